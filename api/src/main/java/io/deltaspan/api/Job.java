@@ -1,0 +1,57 @@
+package io.deltaspan.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job. Ids and distances are strings, since they can exceed 2^53.
+ *
+ * @param kind load, index, sssp, mst or verify
+ * @param state queued, running, complete, failed or cancelled
+ * @param summary present only when complete
+ */
+public record Job(
+    String jobId,
+    String kind,
+    String state,
+    String snapshot,
+    String user,
+    String submittedAt,
+    @Nullable Progress progress,
+    @Nullable Summary summary,
+    Metrics metrics,
+    @Nullable ErrorResponse error) {
+
+  /** How much of the whole job is done, from 0 to 1. */
+  public record Progress(String phase, double fraction) {}
+
+  /** {@code sources} for sssp, the three forest fields for mst, the last two for verify. */
+  public record Summary(
+      @Nullable List<SourceSummary> sources,
+      @Nullable Long edgeCount,
+      @Nullable String totalWeight,
+      @Nullable Long componentCount,
+      @Nullable Boolean valid,
+      @Nullable List<String> violations) {}
+
+  /** The distances from one source, over the vertices that it reaches. */
+  public record SourceSummary(
+      String source, long reachedCount, String maxDistance, String distanceSum) {}
+
+  /** Counters over the committed steps; {@code resultBytes} is the size of one replica. */
+  public record Metrics(
+      long superstepCount,
+      long bytesSent,
+      long frameCount,
+      double relaxationsPerArc,
+      double workImbalance,
+      double receiveImbalance,
+      int attemptCount,
+      int stepCount,
+      long resultBytes,
+      double elapsedSeconds) {}
+
+  public boolean hasFinished() {
+    return !state.equals("queued") && !state.equals("running");
+  }
+}

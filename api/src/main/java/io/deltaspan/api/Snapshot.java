@@ -1,0 +1,29 @@
+package io.deltaspan.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored graph.
+ *
+ * @param weightType integer, decimal or float64
+ * @param indexState none, building, ready or failed
+ * @param sizeBytes size of one replica, without the index
+ * @param notes what the user should know about how the input was read
+ */
+public record Snapshot(
+    String snapshot,
+    long vertexCount,
+    long edgeCount,
+    boolean directed,
+    String weightType,
+    int cellCount,
+    int hubCount,
+    long boundaryVertexCount,
+    long cutEdgeCount,
+    long sizeBytes,
+    String indexState,
+    @Nullable String indexJobId,
+    long indexSizeBytes,
+    String createdAt,
+    List<String> notes) {}

@@ -1,0 +1,123 @@
+package io.deltaspan.common;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A cursor over bytes that a {@link ByteWriter} wrote. */
+public final class ByteReader {
+  private final byte[] bytes;
+  private final int limit;
+  private int position;
+
+  public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public ByteReader(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.position = offset;
+    this.limit = offset + length;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  public int getByte() {
+    return bytes[advance(1)] & 0xff;
+  }
+
+  public int getInt() {
+    return (int) LittleEndian.INT.get(bytes, advance(Integer.BYTES));
+  }
+
+  public long getLong() {
+    return (long) LittleEndian.LONG.get(bytes, advance(Long.BYTES));
+  }
+
+  public long getVarLong() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      int group = getByte();
+      value |= (long) (group & 0x7f) << shift;
+      if (group < 0x80) {
+        return value;
+      }
+    }
+  }
+
+  public int getVarInt() {
+    return Math.toIntExact(getVarLong());
+  }
+
+  public byte[] getBytes(int length) {
+    int start = advance(length);
+    return Arrays.copyOfRange(bytes, start, start + length);
+  }
+
+  public byte[] getByteArray() {
+    return getBytes(getVarInt());
+  }
+
+  public String getString() {
+    return new String(getByteArray(), StandardCharsets.UTF_8);
+  }
+
+  public long[] getPackedLongs() {
+    long[] values = new long[getVarInt()];
+    for (int start = 0; start < values.length; start += ByteWriter.BLOCK_LENGTH) {
+      readPackedBlock(values, start, Math.min(ByteWriter.BLOCK_LENGTH, values.length - start));
+    }
+    return values;
+  }
+
+  public int[] getPackedInts() {
+    int[] values = new int[getVarInt()];
+    long[] block = new long[ByteWriter.BLOCK_LENGTH];
+    for (int start = 0; start < values.length; start += block.length) {
+      int length = Math.min(block.length, values.length - start);
+      readPackedBlock(block, 0, length);
+      for (int index = 0; index < length; index++) {
+        values[start + index] = (int) block[index];
+      }
+    }
+    return values;
+  }
+
+  private void readPackedBlock(long[] output, int start, int length) {
+    long minimum = getVarLong();
+    int bitWidth = getByte();
+    if (bitWidth == 0) {
+      Arrays.fill(output, start, start + length, minimum);
+      return;
+    }
+    int wordCount = Math.ceilDiv(length * bitWidth, Long.SIZE);
+    int firstByte = advance(wordCount * Long.BYTES);
+    int lastByte = position - Long.BYTES;
+    long mask = -1L >>> -bitWidth;
+    for (int index = 0, bit = 0; index < length; index++, bit += bitWidth) {
+      int wordByte = firstByte + (bit >>> 6) * Long.BYTES;
+      long low = (long) LittleEndian.LONG.get(bytes, wordByte);
+      long high = (long) LittleEndian.LONG.get(bytes, Math.min(wordByte + Long.BYTES, lastByte));
+      output[start + index] = minimum + (((low >>> bit) | (high << 1 << ~bit)) & mask);
+    }
+  }
+
+  private int advance(int byteCount) {
+    int start = position;
+    if (byteCount < 0 || byteCount > limit - start) {
+      throw new IndexOutOfBoundsException(
+          "cannot read " + byteCount + " bytes: " + (limit - start) + " remain");
+    }
+    position = start + byteCount;
+    return start;
+  }
+}

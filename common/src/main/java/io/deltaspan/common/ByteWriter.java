@@ -1,0 +1,140 @@
+package io.deltaspan.common;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+
+/** A growing little-endian buffer for frames and stored parts; {@link ByteReader} reads it. */
+public final class ByteWriter {
+  /** Values per block of a packed column. Each block has its own base and bit width. */
+  static final int BLOCK_LENGTH = 256;
+
+  private byte[] bytes;
+  private int size;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  public ByteWriter(int initialCapacity) {
+    bytes = new byte[initialCapacity];
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the backing array, of which the first {@link #getSize} bytes are written. */
+  public byte[] getArray() {
+    return bytes;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  public ByteWriter putByte(int value) {
+    ensureRemaining(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter putInt(int value) {
+    ensureRemaining(Integer.BYTES);
+    LittleEndian.INT.set(bytes, size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
+  public ByteWriter putLong(long value) {
+    ensureRemaining(Long.BYTES);
+    LittleEndian.LONG.set(bytes, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+  /** Writes {@code value} as an unsigned LEB128 integer of 1 to 10 bytes. */
+  public ByteWriter putVarLong(long value) {
+    long remainder = value;
+    for (; (remainder & ~0x7fL) != 0; remainder >>>= 7) {
+      putByte((int) remainder | 0x80);
+    }
+    return putByte((int) remainder);
+  }
+
+  /** Writes raw bytes, without a length. */
+  public ByteWriter putBytes(byte[] source, int offset, int length) {
+    ensureRemaining(length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  /** Writes the length of {@code values}, then its bytes. */
+  public ByteWriter putByteArray(byte[] values) {
+    return putVarLong(values.length).putBytes(values, 0, values.length);
+  }
+
+  public ByteWriter putString(String value) {
+    return putByteArray(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public ByteWriter putPackedLongs(long[] values) {
+    return putPackedColumn(values.length, index -> values[index]);
+  }
+
+  public ByteWriter putPackedInts(int[] values) {
+    return putPackedColumn(values.length, index -> values[index]);
+  }
+
+  /** Writes {@code count} values in frame-of-reference bit packing. */
+  public ByteWriter putPackedColumn(int count, IntToLongFunction column) {
+    putVarLong(count);
+    long[] block = new long[Math.min(count, BLOCK_LENGTH)];
+    for (int start = 0; start < count; start += BLOCK_LENGTH) {
+      int length = Math.min(BLOCK_LENGTH, count - start);
+      for (int index = 0; index < length; index++) {
+        block[index] = column.applyAsLong(start + index);
+      }
+      putPackedBlock(block, length);
+    }
+    return this;
+  }
+
+  private void putPackedBlock(long[] block, int length) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int index = 0; index < length; index++) {
+      minimum = Math.min(minimum, block[index]);
+      maximum = Math.max(maximum, block[index]);
+    }
+    int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    putVarLong(minimum).putByte(bitWidth);
+    long word = 0;
+    int usedBits = 0;
+    for (int index = 0; index < length; index++) {
+      long offset = block[index] - minimum;
+      word |= offset << usedBits;
+      usedBits += bitWidth;
+      if (usedBits >= Long.SIZE) {
+        putLong(word);
+        usedBits -= Long.SIZE;
+        word = usedBits == 0 ? 0 : offset >>> (bitWidth - usedBits);
+      }
+    }
+    if (usedBits > 0) {
+      putLong(word);
+    }
+  }
+
+  private void ensureRemaining(int byteCount) {
+    if (bytes.length - size < byteCount) {
+      int doubled = (int) Math.min(2L * bytes.length, Integer.MAX_VALUE - 8);
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount), doubled));
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.deltaspan.common;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** A failure with a stable code. The code and the message cross remote calls and reach the user. */
+public class DeltaspanException extends RuntimeException {
+  private final ErrorCode code;
+
+  public DeltaspanException(ErrorCode code, String message) {
+    this(code, message, null);
+  }
+
+  public DeltaspanException(ErrorCode code, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.code = code;
+  }
+
+  /** Unwraps the failure of a future, and assigns a code to a failure that has none. */
+  public static DeltaspanException from(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return switch (failure) {
+      case DeltaspanException coded -> coded;
+      case CompletionException _, ExecutionException _ when cause != null -> from(cause);
+      case InterruptedException _, CancellationException _, TimeoutException _ ->
+          new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString(), failure);
+      case OutOfMemoryError _ ->
+          new DeltaspanException(
+              ErrorCode.INSUFFICIENT_CAPACITY, "a node exceeded its memory budget", failure);
+      default -> new DeltaspanException(ErrorCode.INTERNAL, failure.toString(), failure);
+    };
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.deltaspan</groupId>
+    <artifactId>deltaspan-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>deltaspan-consensus</artifactId>
+  <description>The replicated log and its voter rejoin protocol.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,36 @@
+package io.deltaspan.consensus;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's access to the Raft group. Every node has one; only voters run a Raft server. Calls that
+ * need the leader fail with {@code UNAVAILABLE} on any other node.
+ */
+public interface ReplicatedLog extends AutoCloseable {
+  /** Learns when this node starts and stops being a leader that has applied its whole log. */
+  interface LeadershipListener {
+    void startLeading(long term);
+
+    void stopLeading();
+  }
+
+  /** Commits and applies {@code command}. After a failure it may or may not have been committed. */
+  CompletableFuture<byte[]> submitCommand(byte[] command);
+
+  /** Completes once this node is proved leader and its state has every earlier commit. */
+  CompletableFuture<Void> confirmLeadership();
+
+  /** Returns the leader's address as this voter last saw it; empty on other nodes. */
+  Optional<String> findLeaderAddress();
+
+  /** Returns the voters' addresses as this voter last saw them; empty on other nodes. */
+  List<String> getVoterAddresses();
+
+  /** Leader only: makes the nodes at {@code addresses} the voters, once new ones have caught up. */
+  CompletableFuture<Void> changeVoters(List<String> addresses);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,46 @@
+package io.deltaspan.control;
+
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.SnapshotRecord;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The catalog, from any node. Calls are linearizable: they go to the leader, retry for a bounded
+ * time across a fail-over, and then fail with {@code UNAVAILABLE}.
+ */
+public interface ControlPlane {
+  /** Returns after the commit; refuses with {@code BUSY} or {@code INSUFFICIENT_CAPACITY}. */
+  JobRecord submitJob(JobRequest request);
+
+  JobRecord getJob(String jobId);
+
+  /** Returns as soon as the job is terminal, or in its current state after {@code timeout}. */
+  JobRecord awaitJob(String jobId, Duration timeout);
+
+  List<JobRecord> listJobs();
+
+  /** Cancels the job unless it is terminal, and returns it. */
+  JobRecord cancelJob(String jobId);
+
+  /** Deletes a terminal job and its results; {@code CONFLICT} while it is pinned or unfinished. */
+  void deleteJob(String jobId);
+
+  SnapshotRecord getSnapshot(String name);
+
+  List<SnapshotRecord> listSnapshots();
+
+  /** Deletes a snapshot and its index; {@code CONFLICT} while a job or a result pins it. */
+  void deleteSnapshot(String name);
+
+  /** Returns the artifacts in the order of {@code artifactIds}. */
+  List<ArtifactRecord> getArtifacts(List<Long> artifactIds);
+
+  ClusterView getClusterView();
+
+  /** Starts to move the node's blobs and vote elsewhere; it becomes {@code DRAINED} when done. */
+  void drainNode(int nodeId);
+}

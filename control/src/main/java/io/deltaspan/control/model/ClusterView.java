@@ -1,0 +1,18 @@
+package io.deltaspan.control.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's view of the cluster.
+ *
+ * @param underReplicatedCount parts with fewer copies on live machines than {@code replicaCount}
+ * @param writeRefusal why loads and jobs are refused now, or null when they are accepted
+ */
+public record ClusterView(
+    List<NodeRecord> nodes,
+    List<String> voterAddresses,
+    String leaderAddress,
+    int replicaCount,
+    long underReplicatedCount,
+    @Nullable String writeRefusal) {}

@@ -1,0 +1,13 @@
+package io.deltaspan.control.model;
+
+/** What a job does. Loads and index builds are jobs too. */
+public enum JobKind {
+  /** Its one step's artifact becomes the snapshot, and the step's output its descriptor. */
+  LOAD,
+  /** Its one step's artifact becomes the snapshot's index. */
+  INDEX,
+  SSSP,
+  MST,
+  /** Reads the artifacts of another job and writes none. */
+  VERIFY
+}

@@ -1,0 +1,28 @@
+package io.deltaspan.server;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The settings of one node.
+ *
+ * @param listenAddress {@code HOST:PORT} for other nodes; HTTP is served on the next port
+ * @param advertisedAddress the address at which others reach {@code listenAddress}
+ * @param joinAddresses addresses of any other nodes
+ * @param credentialsFile the cluster's secret, client token and TLS key
+ * @param memoryBytes the heap that jobs and caches may use
+ * @param faultTolerance machines that may be lost; used when the cluster is first formed
+ * @param tls whether both kinds of link use TLS
+ */
+public record NodeConfig(
+    Path dataDirectory,
+    String listenAddress,
+    String advertisedAddress,
+    String machine,
+    List<String> joinAddresses,
+    Path credentialsFile,
+    int threadCount,
+    long memoryBytes,
+    int faultTolerance,
+    boolean tls,
+    List<Path> importDirectories) {}

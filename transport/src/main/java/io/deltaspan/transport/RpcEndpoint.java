@@ -1,0 +1,25 @@
+package io.deltaspan.transport;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One node's authenticated remote calls. An address is {@code HOST:PORT}. */
+public interface RpcEndpoint extends AutoCloseable {
+  /** Returns the address at which other nodes reach this one. */
+  String getAddress();
+
+  /** Serves {@code method}. Handlers run on pool threads and may block. */
+  <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler);
+
+  /**
+   * Calls {@code method} at {@code address}, which may be this node's own. The future fails with
+   * the handler's {@code DeltaspanException}, or with {@code UNAVAILABLE} after {@code timeout}, on
+   * a broken connection, or when the method is not registered.
+   */
+  <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+  @Override
+  void close();
+}
