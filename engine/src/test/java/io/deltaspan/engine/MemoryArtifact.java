@@ -1,0 +1,46 @@
+package io.deltaspan.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The parts of one artifact, in memory. */
+public final class MemoryArtifact implements PartSource {
+  private record CacheKey(int partIndex, Decoder<?> decoder) {}
+
+  private final Map<Integer, byte[]> parts = new ConcurrentHashMap<>();
+  private final Map<CacheKey, Object> decodedParts = new ConcurrentHashMap<>();
+
+  /** Stores a part, which must be new. */
+  public void writePart(int partIndex, byte[] content) {
+    assertThat(parts.put(partIndex, content)).as("earlier content of part %d", partIndex).isNull();
+  }
+
+  public int getPartCount() {
+    return parts.size();
+  }
+
+  @Override
+  public byte[] readPart(int partIndex) {
+    return Objects.requireNonNull(parts.get(partIndex), "part " + partIndex);
+  }
+
+  @Override
+  public byte[] readRange(int partIndex, int offset, int length) {
+    byte[] content = readPart(partIndex);
+    return Arrays.copyOfRange(content, offset, offset + Math.min(length, content.length - offset));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> T getDecoded(int partIndex, Decoder<T> decoder) {
+    CacheKey key = new CacheKey(partIndex, decoder);
+    if (!decodedParts.containsKey(key)) {
+      decodedParts.putIfAbsent(key, decoder.function().apply(readPart(partIndex)));
+    }
+    return (T) decodedParts.get(key);
+  }
+}

@@ -1,0 +1,191 @@
+package io.deltaspan.engine;
+
+import io.deltaspan.common.Hashing;
+import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.testing.TestGraph;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Builds snapshots with arbitrary cells and hubs, without the partitioner. */
+public final class TestSnapshots {
+  /** A snapshot in memory, with the address of every vertex id. */
+  public record TestSnapshot(
+      SnapshotLayout layout, MemoryArtifact parts, Map<Long, Long> addresses) {
+    /** Assigns cells to workers round-robin. */
+    public AssignedSnapshot assignCells(int workerCount) {
+      int[] ranks =
+          IntStream.range(0, layout.countCells()).map(cell -> cell % workerCount).toArray();
+      return new AssignedSnapshot(layout, parts, ranks);
+    }
+
+    public Cell getCell(int cellIndex) {
+      return parts.getDecoded(cellIndex, PartSource.CELL);
+    }
+  }
+
+  private final EdgeBatch edges;
+  private final int cellCount;
+  private final Map<Long, List<Long>> neighbors = new TreeMap<>();
+  private final Map<Long, Integer> hubIndexes = new LinkedHashMap<>();
+  private final Map<Long, Integer> owners = new LinkedHashMap<>();
+  private final Map<Long, Long> addresses = new HashMap<>();
+
+  private TestSnapshots(EdgeBatch edges, int cellCount) {
+    this.edges = edges;
+    this.cellCount = cellCount;
+  }
+
+  /**
+   * Splits {@code graph} into {@code cellCount} cells, some of which may be empty: breadth-first
+   * regions for an even seed, random sets for an odd one. Vertices of at least {@code hubDegree}
+   * edges become hubs. The snapshot has no directory shards.
+   */
+  public static TestSnapshot createSnapshot(
+      TestGraph graph, int cellCount, int hubDegree, long seed) {
+    TestSnapshots builder = new TestSnapshots(graph.edges(), cellCount);
+    builder.assignOwners(hubDegree, seed);
+    List<List<Long>> ownedIds =
+        IntStream.range(0, cellCount).mapToObj(builder::numberVertices).toList();
+    List<Cell> cells =
+        IntStream.range(0, cellCount)
+            .mapToObj(cell -> builder.buildCell(cell, ownedIds.get(cell)))
+            .toList();
+    MemoryArtifact parts = new MemoryArtifact();
+    cells.forEach(cell -> parts.writePart(cell.layout().cellIndex(), cell.encode()));
+    long edgeCount = graph.edges().getEdgeCount();
+    SnapshotLayout layout =
+        new SnapshotLayout(
+            graph.directed(),
+            graph.weightFormat(),
+            builder.owners.size(),
+            edgeCount,
+            builder.hubIndexes.size(),
+            cells.stream().mapToLong(cell -> cell.layout().boundaryCount()).sum(),
+            cells.stream().mapToLong(Cell::getEdgeCount).sum() - edgeCount,
+            0,
+            ownedIds.stream().mapToInt(List::size).toArray(),
+            cells.stream().mapToInt(Cell::getEdgeCount).toArray());
+    return new TestSnapshot(layout, parts, builder.addresses);
+  }
+
+  private void assignOwners(int hubDegree, long seed) {
+    for (int edge = 0; edge < edges.getEdgeCount(); edge++) {
+      neighbors
+          .computeIfAbsent(edges.sources()[edge], _ -> new ArrayList<>())
+          .add(edges.targets()[edge]);
+      neighbors
+          .computeIfAbsent(edges.targets()[edge], _ -> new ArrayList<>())
+          .add(edges.sources()[edge]);
+    }
+    for (long vertex : neighbors.keySet()) {
+      if (neighbors.get(vertex).size() >= hubDegree) {
+        owners.put(vertex, hubIndexes.size() % cellCount);
+        hubIndexes.put(vertex, hubIndexes.size());
+      }
+    }
+    SplittableRandom random = new SplittableRandom(seed);
+    for (long start : neighbors.keySet()) {
+      Deque<Long> queue = new ArrayDeque<>(List.of(start));
+      for (Long vertex = queue.poll(); vertex != null; vertex = queue.poll()) {
+        int region = (int) ((long) owners.size() * cellCount / neighbors.size());
+        if (owners.putIfAbsent(vertex, seed % 2 == 0 ? region : random.nextInt(cellCount))
+            == null) {
+          queue.addAll(neighbors.get(vertex));
+        }
+      }
+    }
+  }
+
+  private boolean isHub(long vertex) {
+    return hubIndexes.containsKey(vertex);
+  }
+
+  private boolean isRegularIn(long vertex, int cell) {
+    return !isHub(vertex) && owners.get(vertex) == cell;
+  }
+
+  private boolean isBoundary(long vertex) {
+    int cell = owners.get(vertex);
+    return !isHub(vertex)
+        && neighbors.get(vertex).stream()
+            .anyMatch(other -> !isHub(other) && !isRegularIn(other, cell));
+  }
+
+  private List<Long> numberVertices(int cell) {
+    List<Long> owned =
+        owners.keySet().stream()
+            .filter(vertex -> owners.get(vertex) == cell)
+            .sorted(
+                Comparator.comparingInt(vertex -> isHub(vertex) ? 2 : isBoundary(vertex) ? 0 : 1))
+            .toList();
+    for (int index = 0; index < owned.size(); index++) {
+      addresses.put(owned.get(index), VertexAddress.pack(cell, index));
+    }
+    return owned;
+  }
+
+  private boolean isStoredIn(int edge, int cell) {
+    long source = edges.sources()[edge];
+    long target = edges.targets()[edge];
+    return (isHub(source) && isHub(target))
+        ? Hashing.selectBucket(edge, cellCount) == cell
+        : (isRegularIn(source, cell) || isRegularIn(target, cell));
+  }
+
+  private Cell buildCell(int cell, List<Long> owned) {
+    int[] rows =
+        IntStream.range(0, edges.getEdgeCount()).filter(edge -> isStoredIn(edge, cell)).toArray();
+    IntArrays.mergeSort(
+        rows, (left, right) -> Long.compare(edges.edgeIds()[left], edges.edgeIds()[right]));
+    IntArrays.mergeSort(
+        rows, (left, right) -> Long.compare(edges.weights()[left], edges.weights()[right]));
+    Function<long[], LongStream> select =
+        column -> Arrays.stream(rows).mapToLong(row -> column[row]);
+    List<Long> foreign =
+        LongStream.concat(select.apply(edges.sources()), select.apply(edges.targets()))
+            .boxed()
+            .distinct()
+            .filter(vertex -> owners.get(vertex) != cell)
+            .sorted(
+                Comparator.<Long>comparingInt(
+                        vertex -> hubIndexes.getOrDefault(vertex, Integer.MAX_VALUE))
+                    .thenComparing(addresses::get))
+            .toList();
+    List<Long> locals = Stream.concat(owned.stream(), foreign.stream()).toList();
+    Map<Long, Integer> localIndexes = new HashMap<>();
+    locals.forEach(vertex -> localIndexes.put(vertex, localIndexes.size()));
+    CellLayout layout =
+        new CellLayout(
+            cell,
+            (int) owned.stream().filter(this::isBoundary).count(),
+            (int) owned.stream().filter(vertex -> !isHub(vertex)).count(),
+            owned.size(),
+            locals.stream().filter(this::isHub).mapToInt(hubIndexes::get).toArray(),
+            foreign.stream().filter(vertex -> !isHub(vertex)).mapToLong(addresses::get).toArray());
+    return new Cell(
+        layout,
+        locals.stream().mapToLong(Long::longValue).toArray(),
+        select.apply(edges.sources()).mapToInt(localIndexes::get).toArray(),
+        select.apply(edges.targets()).mapToInt(localIndexes::get).toArray(),
+        select.apply(edges.weights()).toArray(),
+        select.apply(edges.edgeIds()).toArray());
+  }
+}

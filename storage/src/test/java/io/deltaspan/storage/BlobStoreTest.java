@@ -1,0 +1,91 @@
+package io.deltaspan.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlobStoreTest {
+  private static final BlobId ID = new BlobId(7, 3);
+
+  @TempDir Path directory;
+
+  private static byte[] createContent(int length) {
+    byte[] content = new byte[length];
+    new SplittableRandom(length).nextBytes(content);
+    return content;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 65_536, 200_001})
+  void rangesReadBackAfterReopening(int length) {
+    byte[] content = createContent(length);
+    new BlobStore(directory).writeBlob(ID, content);
+    BlobStore store = new BlobStore(directory);
+    assertThat(store.listBlobs()).containsExactly(ID);
+    assertThat(store.readRange(ID, 0, Integer.MAX_VALUE)).isEqualTo(content);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int trial = 0; trial < 100; trial++) {
+      int offset = random.nextInt(length + 1);
+      int count = random.nextInt(100_000);
+      assertThat(store.readRange(ID, offset, count))
+          .isEqualTo(Arrays.copyOfRange(content, offset, Math.min(length, offset + count)));
+    }
+  }
+
+  @Test
+  void everyFlippedByteAndTruncationIsDetected() throws IOException {
+    BlobStore store = new BlobStore(directory);
+    Path file = directory.resolve("7-3.blob");
+    for (int position = 0; position < 60; position++) {
+      store.writeBlob(ID, createContent(10));
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[position / 2] ^= 1;
+      Files.write(file, position % 2 == 0 ? bytes : Arrays.copyOf(bytes, position / 2));
+      assertThatThrownBy(() -> store.readRange(ID, 0, 10)).hasMessageStartingWith("no intact copy");
+      assertThat(store.listBlobs()).isEmpty();
+      assertThat(store.getLossCount()).isEqualTo(position + 1);
+    }
+  }
+
+  @Test
+  void fileUnderAnotherNameIsRejected() throws IOException {
+    new BlobStore(directory).writeBlob(new BlobId(7, 4), createContent(10));
+    Files.move(directory.resolve("7-4.blob"), directory.resolve("7-3.blob"));
+    assertThatThrownBy(() -> new BlobStore(directory).readRange(ID, 0, 10))
+        .hasMessageContaining("checksum");
+  }
+
+  @Test
+  @org.junit.jupiter.api.Timeout(60)
+  void scrubberFindsMissingFile() throws Exception {
+    BlobStore store = new BlobStore(directory);
+    store.writeBlob(ID, createContent(10));
+    store.writeBlob(new BlobId(8, 0), createContent(10));
+    Files.delete(directory.resolve("7-3.blob"));
+    try (Scrubber _ = new Scrubber(store, Duration.ofMillis(1))) {
+      while (store.getLossCount() == 0) {
+        Thread.sleep(5);
+      }
+    }
+    assertThat(store.listBlobs()).containsExactly(new BlobId(8, 0));
+  }
+
+  @Test
+  void deletingArtifactKeepsOthers() {
+    BlobStore store = new BlobStore(directory);
+    store.writeBlob(ID, createContent(10));
+    store.writeBlob(new BlobId(77, 3), createContent(10));
+    store.deleteArtifact(7);
+    assertThat(new BlobStore(directory).listBlobs()).containsExactly(new BlobId(77, 3));
+  }
+}

@@ -1,0 +1,28 @@
+package io.deltaspan.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReplicaSelectorTest {
+  private static final List<StorageNode> NODES =
+      IntStream.range(0, 8).mapToObj(id -> new StorageNode(id, "m" + id / 2, "a" + id)).toList();
+
+  @Test
+  void livePreferredNodesComeFirstAndMachinesAreDistinct() {
+    for (int key = 0; key < 50; key++) {
+      List<StorageNode> nodes = ReplicaSelector.selectNodes(NODES, new int[] {5, 99, 4, 0}, key, 3);
+      assertThat(nodes).extracting(StorageNode::id).hasSize(3).startsWith(5, 0);
+      assertThat(nodes).extracting(StorageNode::machine).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void tooFewMachinesIsAnError() {
+    assertThatThrownBy(() -> ReplicaSelector.selectNodes(NODES.subList(0, 4), new int[0], 1, 3))
+        .hasMessage("3 replicas need as many machines, but 2 are live");
+  }
+}

@@ -1,0 +1,84 @@
+package io.deltaspan.testing;
+
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.WeightFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+
+/** Seeded random graphs that mix the shapes, weights and ids on which algorithms go wrong. */
+public final class RandomGraphs {
+  private RandomGraphs() {}
+
+  /**
+   * Returns a graph of at least one edge and at most {@code maxVertexCount} vertices. The seed also
+   * selects direction, weight format, and whether it has chains, hubs, loops, ties and zero
+   * weights. No distance overflows.
+   */
+  public static TestGraph createGraph(long seed, int maxVertexCount) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int vertexCount = 1 + random.nextInt(maxVertexCount);
+    IntArrayList endpoints = drawEndpoints(random, vertexCount);
+    int edgeCount = endpoints.size() / 2;
+    long[] vertexIds = drawDistinctIds(random, vertexCount);
+    boolean float64 = random.nextInt(4) == 0;
+    int weightStyle = random.nextInt(6);
+    long[] sources = new long[edgeCount];
+    long[] targets = new long[edgeCount];
+    long[] weights = new long[edgeCount];
+    for (int edge = 0; edge < edgeCount; edge++) {
+      sources[edge] = vertexIds[endpoints.getInt(2 * edge)];
+      targets[edge] = vertexIds[endpoints.getInt(2 * edge + 1)];
+      long weight = drawWeight(random, weightStyle);
+      weights[edge] = float64 ? Double.doubleToLongBits(weight / 7.0) : weight;
+    }
+    EdgeBatch edges = new EdgeBatch(sources, targets, weights, drawDistinctIds(random, edgeCount));
+    WeightFormat format = new WeightFormat(float64, float64 ? 0 : random.nextInt(2) * 2);
+    return new TestGraph(edges, random.nextBoolean(), format);
+  }
+
+  private static IntArrayList drawEndpoints(SplittableRandom random, int vertexCount) {
+    IntArrayList endpoints = IntArrayList.of(0, vertexCount - 1);
+    int width = random.nextInt(3) == 0 ? vertexCount : (int) Math.sqrt(vertexCount);
+    double localDensity = new double[] {0, 0.5, 0.9, 1}[random.nextInt(4)];
+    double randomDensity = new double[] {0, 0.02, 0.6, 1}[random.nextInt(4)];
+    int[] hubs = random.ints(random.nextInt(3) * 2L, 0, vertexCount).toArray();
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      int source = vertex;
+      BiConsumer<Integer, Double> link =
+          (target, probability) -> {
+            while (target < vertexCount && random.nextDouble() < probability) {
+              boolean reversed = random.nextInt(4) == 0;
+              endpoints.add(reversed ? (int) target : source);
+              endpoints.add(reversed ? source : (int) target);
+              if (random.nextInt(4) > 0) {
+                break;
+              }
+            }
+          };
+      link.accept(vertex + 1, localDensity);
+      link.accept(vertex + width, localDensity);
+      link.accept(random.nextInt(vertexCount), randomDensity);
+      link.accept(vertex, 0.02);
+      Arrays.stream(hubs).forEach(hub -> link.accept(hub, 0.3));
+    }
+    return endpoints;
+  }
+
+  private static long drawWeight(SplittableRandom random, int style) {
+    return switch (style) {
+      case 0 -> 1;
+      case 1 -> random.nextInt(3);
+      case 2 -> 1 + random.nextInt(1000);
+      case 3 -> (long) Math.pow(10, random.nextDouble(12));
+      case 4 -> random.nextInt(50) == 0 ? 1_000_000_000_000L : random.nextInt(10);
+      default -> random.nextLong(1L << 31);
+    };
+  }
+
+  private static long[] drawDistinctIds(SplittableRandom random, int count) {
+    long bound = random.nextBoolean() ? 2L * count : Long.MAX_VALUE;
+    return random.longs(0, bound).distinct().limit(count).toArray();
+  }
+}

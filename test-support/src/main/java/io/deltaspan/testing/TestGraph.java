@@ -1,0 +1,63 @@
+package io.deltaspan.testing;
+
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.WeightFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A whole graph in memory, for tests. */
+public record TestGraph(EdgeBatch edges, boolean directed, WeightFormat weightFormat) {
+  /** Builds an integer graph from (source, target, weight) triples; edge ids are row indexes. */
+  public static TestGraph fromTriples(boolean directed, long... triples) {
+    int edgeCount = triples.length / 3;
+    IntFunction<long[]> column =
+        offset ->
+            IntStream.range(0, edgeCount).mapToLong(row -> triples[3 * row + offset]).toArray();
+    long[] edgeIds = LongStream.range(0, edgeCount).toArray();
+    EdgeBatch edges = new EdgeBatch(column.apply(0), column.apply(1), column.apply(2), edgeIds);
+    return new TestGraph(edges, directed, WeightFormat.INTEGER);
+  }
+
+  /** Returns the distinct vertex ids, ascending. */
+  public long[] listVertexIds() {
+    long[] ids =
+        LongStream.concat(Arrays.stream(edges.sources()), Arrays.stream(edges.targets())).toArray();
+    Arrays.parallelSort(ids);
+    return IntStream.range(0, ids.length)
+        .filter(index -> index == 0 || ids[index] != ids[index - 1])
+        .mapToLong(index -> ids[index])
+        .toArray();
+  }
+
+  /** Returns every {@code shareCount}-th edge, starting at {@code shareIndex}. */
+  public EdgeBatch selectShare(int shareIndex, int shareCount) {
+    Function<long[], long[]> select =
+        column ->
+            IntStream.iterate(shareIndex, row -> row < column.length, row -> row + shareCount)
+                .mapToLong(row -> column[row])
+                .toArray();
+    return new EdgeBatch(
+        select.apply(edges.sources()),
+        select.apply(edges.targets()),
+        select.apply(edges.weights()),
+        select.apply(edges.edgeIds()));
+  }
+
+  /** Writes the graph as CSV with the header {@code edge_id,source,target,weight}. */
+  public void writeCsv(Path file) throws IOException {
+    try (java.io.Writer output = Files.newBufferedWriter(file)) {
+      output.write("edge_id,source,target,weight\n");
+      for (int row = 0; row < edges.getEdgeCount(); row++) {
+        output.write(
+            edges.edgeIds()[row] + "," + edges.sources()[row] + "," + edges.targets()[row]);
+        output.write("," + weightFormat.format(edges.weights()[row]) + "\n");
+      }
+    }
+  }
+}
