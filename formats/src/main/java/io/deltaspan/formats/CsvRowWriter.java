@@ -131,9 +131,9 @@ public final class CsvRowWriter {
   /** Returns the 8 decimal digits of {@code value}, one per byte, the first in the lowest byte. */
   private static long splitDigits(long value) {
     long quads = value / 10_000 | (value % 10_000) << 32;
-    long highPairs = (quads * 10_486 >>> 20) & 0x0000007f0000007fL;
+    long highPairs = ((quads * 10_486) >>> 20) & 0x0000007f0000007fL;
     long pairs = highPairs | (quads - 100 * highPairs) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000f000f000f000fL;
+    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
     return tens | (pairs - 10 * tens) << 8;
   }
 

@@ -2,6 +2,7 @@ package io.deltaspan.formats.generate;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
 import io.deltaspan.formats.CsvRowWriter;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.WeightFormat;
@@ -43,7 +44,7 @@ public final class GraphGenerator {
     this.scale = scale;
     this.seed = seed;
     blockScale = Math.min(MAX_BLOCK_SCALE, scale - MIN_BLOCK_COUNT_SCALE);
-    Arrays.setAll(shuffleMultipliers, round -> RandomStream.mixBits(seed + round) | 1);
+    Arrays.setAll(shuffleMultipliers, round -> Hashing.mixBits(seed + round) | 1);
   }
 
   /** Returns a generator of {@code model}, transport or kronecker, with 2^scale vertex ids. */
