@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** Entry points of the {@link ReplicatedLog} on Apache Ratis. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class RatisLog {
   private RatisLog() {}
 
