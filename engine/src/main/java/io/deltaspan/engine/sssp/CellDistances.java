@@ -1,0 +1,53 @@
+package io.deltaspan.engine.sssp;
+
+import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
+
+import java.util.Arrays;
+
+/**
+ * The state of one source's search in one cell. The buckets are implicit: a bitmap marks the slots
+ * whose arcs are still to be relaxed, and each word of the bitmap has a lower bound on their
+ * distances. The size therefore depends neither on Δ nor on the range of the weights.
+ */
+final class CellDistances {
+  /** Per slot. For a ghost or a hub, the smallest value sent or received so far. */
+  final long[] distances;
+
+  final long[] pendingBits;
+
+  /** The slots that were relaxed at least once. */
+  final long[] relaxedBits;
+
+  /** A lower bound on the pending distances of each word of {@link #pendingBits}. */
+  final long[] wordMinima;
+
+  /** A lower bound on all pending distances. */
+  long minimum = UNREACHABLE;
+
+  CellDistances(int slotCount) {
+    distances = new long[slotCount];
+    pendingBits = new long[Math.ceilDiv(slotCount, Long.SIZE)];
+    relaxedBits = new long[pendingBits.length];
+    wordMinima = new long[pendingBits.length];
+    Arrays.fill(distances, UNREACHABLE);
+    Arrays.fill(wordMinima, UNREACHABLE);
+  }
+
+  static long estimateBytes(int slotCount) {
+    return 128 + 8L * slotCount + 24L * Math.ceilDiv(slotCount, Long.SIZE);
+  }
+
+  void offerDistance(int slot, long distance) {
+    if (distance < distances[slot]) {
+      distances[slot] = distance;
+      markPending(slot, distance);
+    }
+  }
+
+  void markPending(int slot, long distance) {
+    int word = slot >>> 6;
+    pendingBits[word] |= 1L << slot;
+    wordMinima[word] = Math.min(wordMinima[word], distance);
+    minimum = Math.min(minimum, distance);
+  }
+}

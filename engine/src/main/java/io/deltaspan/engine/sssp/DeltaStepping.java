@@ -1,0 +1,280 @@
+package io.deltaspan.engine.sssp;
+
+import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.transport.Exchange;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part of a bulk-synchronous Δ-stepping search (Meyer and Sanders, 2003) from a wave
+ * of sources that share supersteps. It computes the distances of sequential Dijkstra, saturated at
+ * {@link WeightFormat#OVERFLOW}, on any graph that is given as one {@link SearchGraph} per cell.
+ *
+ * <p>In a superstep each source has a current bucket ({@link BucketSchedule}). The worker visits
+ * its cells one by one, and in each relaxes every source's bucket to a local fixpoint ({@link
+ * CellSearch}). A ghost's slot combines the updates to it by minimum and remembers the last value
+ * sent; improved ghosts go to their owners after the visit. Improved hubs are reduced on the
+ * barrier ({@link StepReport}), after which every cell relaxes its own share of the hub's arcs. The
+ * barrier also yields each source's smallest pending distance, which selects the next non-empty
+ * bucket and detects termination.
+ *
+ * <p>Departures from the paper: Δ adapts per source; a bucket opens before the previous ones are
+ * final; and light arcs precede heavy ones in chunks of ascending weight instead of two classes, so
+ * a vertex of low degree is scanned only once. The search is label-correcting, so none of these
+ * choices, nor the order of messages, affects the result.
+ */
+public final class DeltaStepping {
+  private final Exchange exchange;
+  private final int[] rankOfCell;
+  private final SearchGraph[] graphs;
+  private final Int2IntOpenHashMap graphIndexOfCell = new Int2IntOpenHashMap();
+
+  /** Per graph and source; null until the source reaches the cell. */
+  private final @Nullable CellDistances[][] states;
+
+  private final BucketSchedule[] schedules;
+  private final CellSearch search;
+  private final Long2LongOpenHashMap improvedHubs = new Long2LongOpenHashMap();
+
+  /**
+   * All workers pass the same {@code rankOfCell}, {@code format}, {@code sourceCount} and {@code
+   * options}.
+   *
+   * @param graphs the graphs of exactly the cells that {@code rankOfCell} assigns to this worker
+   */
+  public DeltaStepping(
+      Exchange exchange,
+      int[] rankOfCell,
+      List<SearchGraph> graphs,
+      WeightFormat format,
+      int sourceCount,
+      SearchOptions options) {
+    this.exchange = exchange;
+    this.rankOfCell = rankOfCell;
+    this.graphs = graphs.toArray(SearchGraph[]::new);
+    graphIndexOfCell.defaultReturnValue(-1);
+    for (int index = 0; index < this.graphs.length; index++) {
+      graphIndexOfCell.put(this.graphs[index].layout.cellIndex(), index);
+    }
+    states = new CellDistances[graphs.size()][sourceCount];
+    schedules = new BucketSchedule[sourceCount];
+    Arrays.setAll(schedules, _ -> new BucketSchedule(format, options));
+    search =
+        new CellSearch(format, graphs.stream().mapToInt(SearchGraph::getSlotCount).max().orElse(0));
+    improvedHubs.defaultReturnValue(UNREACHABLE);
+  }
+
+  /**
+   * Starts {@code source} at a vertex with an initial {@code distance}. A source may have any
+   * number of seeds, on any workers.
+   *
+   * @param cellIndex a cell of this worker
+   * @param localIndex an owned vertex or a mirror of that cell, not a ghost
+   */
+  public void addSeed(int source, int cellIndex, int localIndex, long distance) {
+    int graphIndex = graphIndexOfCell.get(cellIndex);
+    CellLayout layout = graphs[graphIndex].layout;
+    if (Objects.checkIndex(localIndex, layout.getFirstGhost()) < layout.firstHub()) {
+      getState(graphIndex, source).offerDistance(localIndex, distance);
+    } else {
+      proposeHubDistance(source, layout.hubIndexes()[localIndex - layout.firstHub()], distance);
+    }
+  }
+
+  /**
+   * Collective: runs the search. Returns cluster-wide work counters; the traffic counters are zero
+   * ({@link WorkCounters#collectTraffic} has them).
+   *
+   * @param progressListener receives the cluster-wide count of arcs reached so far
+   */
+  public WorkCounters runSearch(LongConsumer progressListener) {
+    Exchange.Reducer reducer = StepReport.createReducer(schedules.length);
+    long busiestWork = 0;
+    long totalWork = 0;
+    long repeatedWork = 0;
+    boolean finished = false;
+    while (!finished) {
+      StepReport report =
+          new StepReport(
+              schedules.length,
+              exchange.runSuperstep(this::visitCells, this::receiveGhostUpdates, reducer));
+      applyHubUpdates(report);
+      finished = true;
+      for (int source = 0; source < schedules.length; source++) {
+        schedules[source].advanceBucket(report, source);
+        finished &= schedules[source].isFinished();
+        repeatedWork += report.getRepeatedArcCount(source);
+      }
+      busiestWork += report.getBusiestWork();
+      totalWork += report.getTotalWork();
+      progressListener.accept(totalWork - repeatedWork);
+    }
+    double meanWork = (double) totalWork / exchange.getWorkerCount();
+    return new WorkCounters(
+        0, 0, 0, (double) busiestWork, meanWork, totalWork, totalWork - repeatedWork, 0);
+  }
+
+  /**
+   * Returns the distances of {@code source} in a cell of this worker by local index, and releases
+   * them. Entries below {@link CellLayout#getFirstGhost} are final, mirrors included; the others
+   * are meaningless.
+   */
+  public long[] takeDistances(int cellIndex, int source) {
+    int graphIndex = graphIndexOfCell.get(cellIndex);
+    long[] distances = getState(graphIndex, source).distances;
+    states[graphIndex][source] = null;
+    return distances;
+  }
+
+  private CellDistances getState(int graphIndex, int source) {
+    CellDistances state = states[graphIndex][source];
+    if (state == null) {
+      state = new CellDistances(graphs[graphIndex].getSlotCount());
+      states[graphIndex][source] = state;
+    }
+    return state;
+  }
+
+  private long[] visitCells(Exchange.Outbox outbox) {
+    StepReport report = new StepReport(schedules.length);
+    for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
+      SearchGraph graph = graphs[graphIndex];
+      for (int source = 0; source < schedules.length; source++) {
+        CellDistances state = states[graphIndex][source];
+        if (state == null) {
+          continue;
+        }
+        BucketSchedule schedule = schedules[source];
+        if (state.minimum < schedule.getThreshold()) {
+          search.visitCell(graph, state, schedule.getThreshold(), schedule.getArcLimit());
+          report.addVisit(source, search);
+          collectImprovedHubs(graph.layout, state.distances, source);
+          report.addPendingDistance(
+              source, sendImprovedGhosts(outbox, graph.layout, state.distances, source));
+        }
+        report.addPendingDistance(source, state.minimum);
+      }
+      exchange.checkAborted();
+    }
+    improvedHubs.forEach(
+        (key, distance) -> report.addPendingDistance((int) (key >>> 32), distance));
+    long[] operand = report.encode(improvedHubs);
+    improvedHubs.clear();
+    improvedHubs.trim(1024);
+    return operand;
+  }
+
+  /** Clears and returns the first outgoing slot in {@code [from, to)}, or returns {@code to}. */
+  private int pollOutgoingSlot(int from, int to) {
+    long[] bits = search.outgoingBits;
+    for (int word = from >>> 6; word << 6 < to; word++) {
+      if (bits[word] != 0) {
+        int slot = word << 6 | Long.numberOfTrailingZeros(bits[word]);
+        if (slot >= to) {
+          break;
+        }
+        bits[word] &= bits[word] - 1;
+        return slot;
+      }
+    }
+    return to;
+  }
+
+  private void collectImprovedHubs(CellLayout layout, long[] distances, int source) {
+    int end = layout.getFirstGhost();
+    for (int slot = layout.firstHub(); (slot = pollOutgoingSlot(slot, end)) < end; ) {
+      proposeHubDistance(source, layout.hubIndexes()[slot - layout.firstHub()], distances[slot]);
+    }
+  }
+
+  private void proposeHubDistance(int source, int hubIndex, long distance) {
+    long key = StepReport.packHubKey(source, hubIndex);
+    if (distance < improvedHubs.get(key)) {
+      improvedHubs.put(key, distance);
+    }
+  }
+
+  /**
+   * Sends one record per neighboring cell: cell index, source, then pairs of a positive increment
+   * of the local index and the distance above the source's minimum, then 0; all are varints.
+   * Returns the smallest distance sent.
+   */
+  private long sendImprovedGhosts(
+      Exchange.Outbox outbox, CellLayout layout, long[] distances, int source) {
+    long[] addresses = layout.ghostAddresses();
+    int firstGhost = layout.getFirstGhost();
+    int end = layout.getLocalCount();
+    long baseDistance = schedules[source].getMinimum();
+    long minimum = UNREACHABLE;
+    int slot = pollOutgoingSlot(firstGhost, end);
+    while (slot < end) {
+      int cellIndex = VertexAddress.getCellIndex(addresses[slot - firstGhost]);
+      ByteWriter output = outbox.beginRecord(rankOfCell[cellIndex]);
+      output.putVarLong(cellIndex).putVarLong(source);
+      int previousIndex = -1;
+      do {
+        int localIndex = VertexAddress.getLocalIndex(addresses[slot - firstGhost]);
+        output.putVarLong((long) localIndex - previousIndex);
+        output.putVarLong(distances[slot] - baseDistance);
+        minimum = Math.min(minimum, distances[slot]);
+        previousIndex = localIndex;
+        slot = pollOutgoingSlot(slot, end);
+      } while (slot < end && VertexAddress.getCellIndex(addresses[slot - firstGhost]) == cellIndex);
+      output.putByte(0);
+    }
+    return minimum;
+  }
+
+  private void receiveGhostUpdates(int senderRank, ByteReader records) {
+    while (records.hasRemaining()) {
+      int graphIndex = graphIndexOfCell.get(records.getVarInt());
+      int source = records.getVarInt();
+      CellDistances state = getState(graphIndex, source);
+      long baseDistance = schedules[source].getMinimum();
+      int localIndex = -1;
+      for (int increment; (increment = records.getVarInt()) != 0; ) {
+        localIndex += increment;
+        state.offerDistance(localIndex, baseDistance + records.getVarLong());
+      }
+    }
+  }
+
+  /**
+   * Gives each reduced hub distance to the hub's slot in every cell. A slot never exceeds the hub's
+   * last reduced distance and only improved slots are proposed, so every update is an improvement.
+   */
+  private void applyHubUpdates(StepReport report) {
+    for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
+      for (int update = 0; update < report.getHubUpdateCount(); update++) {
+        int slot = findHubSlot(graphs[graphIndex].layout, report.getHubIndex(update));
+        if (slot >= 0) {
+          CellDistances state = getState(graphIndex, report.getHubSource(update));
+          state.distances[slot] = report.getHubDistance(update);
+          state.markPending(slot, state.distances[slot]);
+        }
+      }
+    }
+  }
+
+  private static int findHubSlot(CellLayout layout, int hubIndex) {
+    int[] hubIndexes = layout.hubIndexes();
+    int ownedHubCount = layout.ownedCount() - layout.firstHub();
+    int index = Arrays.binarySearch(hubIndexes, ownedHubCount, hubIndexes.length, hubIndex);
+    if (index < 0) {
+      index = Arrays.binarySearch(hubIndexes, 0, ownedHubCount, hubIndex);
+    }
+    return index < 0 ? -1 : layout.firstHub() + index;
+  }
+}

@@ -1,0 +1,11 @@
+package io.deltaspan.engine.sssp;
+
+import io.deltaspan.engine.WorkCounters;
+import java.util.List;
+
+/**
+ * The outcome of one wave, complete on rank 0.
+ *
+ * @param sources the totals of the prefix of {@link WaveRequest#sourceAddresses} that was computed
+ */
+public record WaveOutput(List<SourceTotals> sources, WorkCounters counters) {}

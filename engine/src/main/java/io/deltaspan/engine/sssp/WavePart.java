@@ -1,0 +1,99 @@
+package io.deltaspan.engine.sssp;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.FormatVersion;
+import io.deltaspan.engine.PartSource;
+import io.deltaspan.graph.WeightFormat;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * The stored result of one wave in one cell: a column of distances per source, behind an offset
+ * table. A plain wave stores all owned vertices and an indexed wave only the core; both store the
+ * {@link DistanceChecksum} of all owned vertices. The layout is in docs/formats.md.
+ */
+public final class WavePart {
+  /** The size that a wave's width keeps every part below. */
+  public static final int MAX_BYTES = 128 << 20;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  /** One source's stored distances, and the checksum of the distances of all owned vertices. */
+  public record Column(long[] distances, int checksum) {}
+
+  private final int sourceCount;
+  private final ByteWriter header = new ByteWriter();
+  private final ByteWriter columns = new ByteWriter();
+
+  /** Starts a part, to which the caller appends {@code sourceCount} columns in order. */
+  public WavePart(int sourceCount) {
+    this.sourceCount = sourceCount;
+    header.putByte(FORMAT_VERSION).putInt(sourceCount);
+    appendOffset();
+  }
+
+  /** Returns an upper bound on the bytes that a column of {@code count} distances adds. */
+  public static long getMaxColumnBytes(int count) {
+    return 64 + 8L * count + count / 16;
+  }
+
+  /** Appends the first {@code count} of {@code distances} as the next source's column. */
+  public void appendColumn(long[] distances, int count, int checksum) {
+    long usedBits = 0;
+    long maxDistance = 0;
+    for (int index = 0; index < count; index++) {
+      long distance = distances[index] == WeightFormat.UNREACHABLE ? 0 : distances[index];
+      usedBits |= distance;
+      maxDistance = Math.max(maxDistance, distance);
+    }
+    int shift = usedBits == 0 ? 0 : Long.numberOfTrailingZeros(usedBits);
+    long unreachableCode = (maxDistance >>> shift) + 1;
+    columns.putInt(checksum).putByte(shift).putVarLong(unreachableCode);
+    columns.putPackedColumn(
+        count,
+        index ->
+            distances[index] == WeightFormat.UNREACHABLE
+                ? unreachableCode
+                : distances[index] >>> shift);
+    appendOffset();
+  }
+
+  public byte[] toByteArray() {
+    if (header.getSize() != getOffsetPosition(sourceCount + 1)) {
+      throw new IllegalStateException("a wave part needs exactly " + sourceCount + " columns");
+    }
+    byte[] content = Arrays.copyOf(header.getArray(), header.getSize() + columns.getSize());
+    System.arraycopy(columns.getArray(), 0, content, header.getSize(), columns.getSize());
+    return content;
+  }
+
+  /** Reads one column with two range reads: the start of the offset table, then the column. */
+  public static Column readColumn(PartSource waveParts, int cellIndex, int sourceIndex) {
+    byte[] table = waveParts.readRange(cellIndex, 0, getOffsetPosition(sourceIndex + 2));
+    Objects.checkIndex(
+        sourceIndex, FormatVersion.openPart(table, "wave part", FORMAT_VERSION).getInt());
+    ByteReader offsets = new ByteReader(table, getOffsetPosition(sourceIndex), 2 * Integer.BYTES);
+    int start = offsets.getInt();
+    ByteReader input =
+        new ByteReader(waveParts.readRange(cellIndex, start, offsets.getInt() - start));
+    int checksum = input.getInt();
+    int shift = input.getByte();
+    long unreachableCode = input.getVarLong();
+    long[] distances = input.getPackedLongs();
+    for (int index = 0; index < distances.length; index++) {
+      long code = distances[index];
+      distances[index] = code == unreachableCode ? WeightFormat.UNREACHABLE : code << shift;
+    }
+    return new Column(distances, checksum);
+  }
+
+  private void appendOffset() {
+    header.putInt(Math.addExact(getOffsetPosition(sourceCount + 1), columns.getSize()));
+  }
+
+  private static int getOffsetPosition(int sourceIndex) {
+    return HEADER_BYTES + sourceIndex * Integer.BYTES;
+  }
+}

@@ -1,0 +1,82 @@
+package io.deltaspan.engine.sssp;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.transport.Exchange;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Computes and stores one wave of sources by Δ-stepping on the whole snapshot. */
+public final class WaveRunner {
+  private static final int MIN_WIDTH = 16;
+  private static final double ESTIMATED_NANOS_PER_ARC = 15;
+
+  private WaveRunner() {}
+
+  /**
+   * Collective: computes a prefix of the request's sources, and writes a {@link WavePart} for each
+   * cell as the part with the cell's index. The output is complete on rank 0.
+   */
+  public static WaveOutput runWave(Worker worker, AssignedSnapshot snapshot, WaveRequest request) {
+    Exchange exchange = worker.getExchange();
+    SnapshotLayout layout = snapshot.layout();
+    List<SearchGraph> graphs = new ArrayList<>();
+    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
+      exchange.checkAborted();
+      graphs.add(SearchGraph.load(snapshot, cellIndex));
+    }
+    int width = describeCosts(graphs).chooseWidth(worker, request);
+    DeltaStepping search =
+        new DeltaStepping(
+            exchange,
+            snapshot.rankOfCell(),
+            graphs,
+            layout.weightFormat(),
+            width,
+            SearchOptions.withInitialDelta(request.delta()));
+    for (int source = 0; source < width; source++) {
+      long address = request.sourceAddresses()[source];
+      int cellIndex = VertexAddress.getCellIndex(address);
+      if (snapshot.rankOfCell()[cellIndex] == exchange.getRank()) {
+        search.addSeed(source, cellIndex, VertexAddress.getLocalIndex(address), 0);
+      }
+    }
+    double arcCount =
+        Math.max(1, (double) layout.edgeCount() * (layout.directed() ? 1 : 2) * width);
+    WorkCounters work =
+        search.runSearch(reached -> worker.reportProgress("search", 0.9 * reached / arcCount));
+    WaveTotals totals = new WaveTotals(layout.weightFormat(), width);
+    for (SearchGraph graph : graphs) {
+      exchange.checkAborted();
+      worker.writePart(graph.layout.cellIndex(), encodeCell(search, graph.layout, width, totals));
+    }
+    List<SourceTotals> sources = totals.collectTotals(exchange);
+    return new WaveOutput(sources, work.add(WorkCounters.collectTraffic(exchange)));
+  }
+
+  private static WaveWidth describeCosts(List<SearchGraph> graphs) {
+    return new WaveWidth(
+        graphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum(),
+        graphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum(),
+        graphs.stream().mapToInt(graph -> graph.layout.ownedCount()).max().orElse(0),
+        ESTIMATED_NANOS_PER_ARC * graphs.stream().mapToDouble(SearchGraph::getArcCount).sum(),
+        MIN_WIDTH);
+  }
+
+  private static byte[] encodeCell(
+      DeltaStepping search, CellLayout layout, int width, WaveTotals totals) {
+    WavePart part = new WavePart(width);
+    int ownedCount = layout.ownedCount();
+    for (int source = 0; source < width; source++) {
+      long[] distances = search.takeDistances(layout.cellIndex(), source);
+      totals.addDistances(source, distances, ownedCount);
+      part.appendColumn(
+          distances, ownedCount, DistanceChecksum.computeChecksum(distances, ownedCount));
+    }
+    return part.toByteArray();
+  }
+}

@@ -1,0 +1,124 @@
+package io.deltaspan.engine.sssp;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.graph.ExactSum;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.transport.Exchange;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+
+/** Accumulates one worker's share of each source's {@link SourceTotals}, and reduces the shares. */
+public final class WaveTotals {
+  private static final SourceTotals EMPTY = new SourceTotals(0, 0, BigDecimal.ZERO);
+
+  private final WeightFormat format;
+  private final long[] reachedCounts;
+  private final long[] maxDistances;
+  private final ExactSum[] sums;
+
+  public WaveTotals(WeightFormat format, int sourceCount) {
+    this.format = format;
+    reachedCounts = new long[sourceCount];
+    maxDistances = new long[sourceCount];
+    sums = new ExactSum[sourceCount];
+    Arrays.setAll(sums, _ -> new ExactSum(format));
+  }
+
+  /** Adds the first {@code count} of {@code distances}. */
+  public void addDistances(int source, long[] distances, int count) {
+    long reachedCount = 0;
+    long maxDistance = 0;
+    long wrappingSum = 0;
+    for (int index = 0; index < count; index++) {
+      if (distances[index] != WeightFormat.UNREACHABLE) {
+        reachedCount++;
+        maxDistance = Math.max(maxDistance, distances[index]);
+        wrappingSum += distances[index];
+      }
+    }
+    boolean sumIsExact = !format.float64() && maxDistance <= Long.MAX_VALUE / Math.max(1, count);
+    addAggregate(source, reachedCount, maxDistance, sumIsExact ? wrappingSum : 0);
+    for (int index = 0; !sumIsExact && index < count; index++) {
+      if (distances[index] < WeightFormat.OVERFLOW) {
+        sums[source].add(distances[index]);
+      }
+    }
+  }
+
+  /** Adds distances that the caller has aggregated; {@code encodedSum} is non-negative. */
+  public void addAggregate(int source, long reachedCount, long maxDistance, long encodedSum) {
+    reachedCounts[source] += reachedCount;
+    maxDistances[source] = Math.max(maxDistances[source], maxDistance);
+    sums[source].add(encodedSum);
+  }
+
+  /**
+   * Collective: returns the totals of all workers on rank 0, and an empty list on other ranks.
+   *
+   * @throws DeltaspanException on all workers, with {@code DISTANCE_OVERFLOW}, if any worker added
+   *     {@link WeightFormat#OVERFLOW}
+   */
+  public List<SourceTotals> collectTotals(Exchange exchange) {
+    long[] largestDistances = exchange.allReduce(maxDistances, Exchange.Reducer.MAX);
+    if (Arrays.stream(largestDistances).anyMatch(distance -> distance == WeightFormat.OVERFLOW)) {
+      throw new DeltaspanException(
+          ErrorCode.DISTANCE_OVERFLOW,
+          "a shortest distance exceeds the largest value of the snapshot's 64-bit weight type; "
+              + "load the graph with smaller weights or fewer decimals");
+    }
+    SortedMap<Integer, SourceTotals> shares = new TreeMap<>();
+    for (int source = 0; source < sums.length; source++) {
+      if (reachedCounts[source] > 0) {
+        shares.put(
+            source,
+            new SourceTotals(
+                reachedCounts[source], maxDistances[source], sums[source].toDecimal()));
+      }
+    }
+    // Two hops, so that no worker receives workerCount * sourceCount records.
+    SortedMap<Integer, SourceTotals> merged =
+        mergeAtRanks(exchange, shares, source -> source % exchange.getWorkerCount());
+    return List.copyOf(mergeAtRanks(exchange, merged, _ -> 0).values());
+  }
+
+  private static SortedMap<Integer, SourceTotals> mergeAtRanks(
+      Exchange exchange, Map<Integer, SourceTotals> shares, IntUnaryOperator rankOfSource) {
+    SortedMap<Integer, SourceTotals> merged = new TreeMap<>();
+    exchange.exchangeRecords(
+        outbox ->
+            shares.forEach(
+                (source, share) ->
+                    outbox
+                        .beginRecord(rankOfSource.applyAsInt(source))
+                        .putVarLong(source)
+                        .putVarLong(share.reachedCount())
+                        .putVarLong(share.maxDistance())
+                        .putByteArray(share.distanceSum().unscaledValue().toByteArray())
+                        .putInt(share.distanceSum().scale())),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            int source = records.getVarInt();
+            SourceTotals share =
+                new SourceTotals(
+                    records.getVarLong(),
+                    records.getVarLong(),
+                    new BigDecimal(new BigInteger(records.getByteArray()), records.getInt()));
+            merged.put(source, merged.getOrDefault(source, EMPTY).add(share));
+          }
+        });
+    merged.replaceAll(
+        (_, totals) ->
+            new SourceTotals(
+                totals.reachedCount(),
+                totals.maxDistance(),
+                totals.distanceSum().stripTrailingZeros()));
+    return merged;
+  }
+}
