@@ -1,0 +1,87 @@
+package io.deltaspan.engine.mst;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.transport.Exchange;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** One distributed round: every component merges along its lightest edge. */
+final class BoruvkaRound {
+  private final Exchange exchange;
+  private final ResidualGraph graph;
+  private final boolean combinesCandidates;
+  private final OwnedComponents owned;
+  private final RequestLog candidates = new RequestLog();
+  private final LongArrayList candidateEdgeIds = new LongArrayList();
+  private long workCount;
+
+  BoruvkaRound(Exchange exchange, ResidualGraph graph, boolean combinesCandidates) {
+    this.exchange = exchange;
+    this.graph = graph;
+    this.combinesCandidates = combinesCandidates;
+    owned = new OwnedComponents(exchange, graph.getComponentCount() / 2);
+  }
+
+  /** Collective: runs the round and returns the number of components that it produced. */
+  long mergeComponents(ForestMarks marks) {
+    exchange.exchangeRecords(this::sendCandidates, this::receiveCandidates);
+    workCount = (long) graph.getEdgeCount() + graph.getComponentCount() + candidates.getCount();
+    owned.resolveRoots();
+    long[] newLabels = new long[graph.getComponentCount()];
+    candidates.sendReplies(
+        exchange,
+        candidate -> owned.getParent(candidates.getComponent(candidate)),
+        this::isForestEdge,
+        (endpoint, rootLabel, isForestEdge) -> {
+          newLabels[graph.getComponent(endpoint)] = rootLabel;
+          if (isForestEdge) {
+            graph.markEdge(endpoint / 2, marks);
+          }
+        });
+    graph.relabelComponents(newLabels);
+    graph.dropRedundantEdges(combinesCandidates);
+    return exchange.allReduce(new long[] {owned.getRootCount()}, Exchange.Reducer.SUM)[0];
+  }
+
+  /** Returns the number of edges and labels that this worker handled. */
+  long getWorkCount() {
+    return workCount;
+  }
+
+  /** The edges are sorted, so a component's first edge is its lightest on this worker. */
+  private void sendCandidates(Exchange.Outbox outbox) {
+    boolean[] proposed = new boolean[graph.getComponentCount()];
+    for (int endpoint = 0; endpoint < 2 * graph.getEdgeCount(); endpoint++) {
+      int component = graph.getComponent(endpoint);
+      if (!proposed[component]) {
+        proposed[component] = combinesCandidates;
+        long label = graph.getLabel(endpoint);
+        outbox
+            .beginRecord(OwnedComponents.getOwnerRank(exchange, label))
+            .putLong(label)
+            .putLong(graph.getLabel(endpoint ^ 1))
+            .putVarLong(graph.getWeight(endpoint / 2))
+            .putLong(graph.getEdgeId(endpoint / 2))
+            .putInt(endpoint);
+      }
+    }
+  }
+
+  private void receiveCandidates(int senderRank, ByteReader records) {
+    while (records.hasRemaining()) {
+      long label = records.getLong();
+      long neighborLabel = records.getLong();
+      long weight = records.getVarLong();
+      long edgeId = records.getLong();
+      int component = owned.offerEdge(label, neighborLabel, weight, edgeId);
+      candidates.addRequest(senderRank, records.getInt(), component);
+      candidateEdgeIds.add(edgeId);
+    }
+  }
+
+  /** A root's lightest edge is also its neighbor's, and is marked for the neighbor only. */
+  private boolean isForestEdge(int candidate) {
+    int component = candidates.getComponent(candidate);
+    return candidateEdgeIds.getLong(candidate) == owned.getLightestEdgeId(component)
+        && !owned.isRoot(component);
+  }
+}

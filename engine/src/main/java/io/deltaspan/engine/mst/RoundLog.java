@@ -1,0 +1,50 @@
+package io.deltaspan.engine.mst;
+
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.transport.Exchange;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** Each round's work and received bytes on one worker, for the imbalance counters. */
+final class RoundLog {
+  /** A round whose mean received bytes per worker are below this has no receive imbalance. */
+  private static final long MIN_MEAN_RECEIVED_BYTES = 1 << 20;
+
+  private final Exchange exchange;
+
+  /** The work count of round r at index 2r, and its received bytes at 2r + 1. */
+  private final LongArrayList samples = new LongArrayList();
+
+  private long previousReceivedBytes;
+
+  RoundLog(Exchange exchange) {
+    this.exchange = exchange;
+    previousReceivedBytes = exchange.getCounters().bytesReceived();
+  }
+
+  void endRound(long workCount) {
+    long receivedBytes = exchange.getCounters().bytesReceived();
+    samples.add(workCount);
+    samples.add(receivedBytes - previousReceivedBytes);
+    previousReceivedBytes = receivedBytes;
+  }
+
+  /** Collective: returns the counters of all rounds and workers. */
+  WorkCounters collectCounters() {
+    long[] maxima = exchange.allReduce(samples.toLongArray(), Exchange.Reducer.MAX);
+    long[] sums = exchange.allReduce(samples.toLongArray(), Exchange.Reducer.SUM);
+    double workerCount = exchange.getWorkerCount();
+    double busiestWork = 0;
+    double meanWork = 0;
+    double receiveImbalance = 0;
+    for (int index = 0; index < sums.length; index += 2) {
+      busiestWork += (double) maxima[index];
+      meanWork += (double) sums[index] / workerCount;
+      double meanBytes = (double) sums[index + 1] / workerCount;
+      if (meanBytes >= MIN_MEAN_RECEIVED_BYTES) {
+        receiveImbalance = Math.max(receiveImbalance, (double) maxima[index + 1] / meanBytes);
+      }
+    }
+    return WorkCounters.collectTraffic(exchange)
+        .add(new WorkCounters(0, 0, 0, busiestWork, meanWork, 0, 0, receiveImbalance));
+  }
+}

@@ -1,0 +1,244 @@
+package io.deltaspan.engine.verify;
+
+import static io.deltaspan.graph.WeightFormat.OVERFLOW;
+import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.DecimalSums;
+import io.deltaspan.engine.PartSource;
+import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.ExactSum;
+import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.transport.Exchange;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One worker's check of the distances from at most 64 consecutive sources, its lanes. */
+final class DistanceBatch {
+  private final Exchange exchange;
+  private final AssignedSnapshot snapshot;
+  private final List<CellLayout> layouts;
+  private final ViolationLog violations;
+  private final int firstSource;
+  private final int laneCount;
+
+  /** Indexed by cell slot, lane and local index. */
+  private final long[][][] distances;
+
+  private final List<CellSupport> supports = new ArrayList<>();
+
+  DistanceBatch(
+      Exchange exchange,
+      AssignedSnapshot snapshot,
+      List<CellLayout> layouts,
+      ViolationLog violations,
+      int firstSource,
+      int laneCount) {
+    this.exchange = exchange;
+    this.snapshot = snapshot;
+    this.layouts = layouts;
+    this.violations = violations;
+    this.firstSource = firstSource;
+    this.laneCount = laneCount;
+    distances = new long[layouts.size()][laneCount][];
+  }
+
+  /** Collective: checks the batch and returns the summary of each lane. */
+  List<DistanceVerifier.Summary> verifyLanes(
+      long[] sourceAddresses, StoredDistances stored, CopyLinks links) {
+    for (int slot = 0; slot < layouts.size(); slot++) {
+      supports.add(new CellSupport(layouts.get(slot).getLocalCount()));
+      for (int lane = 0; lane < laneCount; lane++) {
+        exchange.checkAborted();
+        readLane(stored, slot, lane, sourceAddresses[firstSource + lane]);
+      }
+    }
+    links.mergeIntoCopies(distances);
+    for (int slot = 0; slot < layouts.size(); slot++) {
+      Cell cell = getCell(slot);
+      for (int lane = 0; lane < laneCount; lane++) {
+        exchange.checkAborted();
+        checkArcs(cell, distances[slot][lane], supports.get(slot), lane);
+      }
+      supports.get(slot).linkLevelArcs(cell, snapshot.layout().directed());
+    }
+    propagateSupport(links);
+    IntStream.range(0, layouts.size()).forEach(this::reportUnsupportedVertices);
+    return collectSummaries();
+  }
+
+  private Cell getCell(int slot) {
+    return snapshot.parts().getDecoded(layouts.get(slot).cellIndex(), PartSource.CELL);
+  }
+
+  private void readLane(StoredDistances stored, int slot, int lane, long sourceAddress) {
+    CellLayout layout = layouts.get(slot);
+    long[] owned = stored.readDistances(layout.cellIndex(), firstSource + lane);
+    if (owned.length != layout.ownedCount()) {
+      violations.addViolation(
+          () ->
+              "source index %d: cell %d has %d distances for %d vertices"
+                  .formatted(
+                      firstSource + lane, layout.cellIndex(), owned.length, layout.ownedCount()));
+    }
+    long[] values = new long[layout.getLocalCount()];
+    System.arraycopy(owned, 0, values, 0, Math.min(owned.length, layout.ownedCount()));
+    distances[slot][lane] = values;
+    long[] masks = supports.get(slot).getMasks();
+    long limit = getDistanceLimit();
+    for (int vertex = 0; vertex < layout.ownedCount(); vertex++) {
+      if (Long.compareUnsigned(values[vertex], limit) >= 0) {
+        if (values[vertex] != UNREACHABLE) {
+          values[vertex] = UNREACHABLE;
+          reportVertex(slot, lane, vertex, "its stored value encodes no distance");
+        }
+        masks[vertex] |= 1L << lane;
+      }
+    }
+    if (VertexAddress.getCellIndex(sourceAddress) == layout.cellIndex()) {
+      int source = VertexAddress.getLocalIndex(sourceAddress);
+      masks[source] |= 1L << lane;
+      if (values[source] != 0) {
+        reportVertex(slot, lane, source, "it is the source");
+      }
+    }
+  }
+
+  private long getDistanceLimit() {
+    return snapshot.layout().weightFormat().float64()
+        ? Double.doubleToLongBits(Double.POSITIVE_INFINITY)
+        : OVERFLOW;
+  }
+
+  /** An undirected edge can only be violated or tight from its end with the smaller distance. */
+  private void checkArcs(Cell cell, long[] values, CellSupport support, int lane) {
+    boolean float64 = snapshot.layout().weightFormat().float64();
+    long swapsEnds = snapshot.layout().directed() ? 0 : -1;
+    int[] sources = cell.edgeSources();
+    int[] targets = cell.edgeTargets();
+    long[] weights = cell.weights();
+    long[] masks = support.getMasks();
+    for (int edge = 0; edge < sources.length; edge++) {
+      int source = sources[edge];
+      int target = targets[edge];
+      long difference = values[target] - values[source];
+      long swap = (difference >> 63) & swapsEnds;
+      long tailDistance = values[source] + (difference & swap);
+      long headDistance = values[target] - (difference & swap);
+      if (tailDistance == UNREACHABLE) {
+        continue;
+      }
+      int head = target ^ ((source ^ target) & (int) swap);
+      // Unsigned, so a fixed-point sum cannot wrap; an infinite double exceeds every distance.
+      long bound = float64 ? addDoubles(tailDistance, weights[edge]) : tailDistance + weights[edge];
+      if (Long.compareUnsigned(bound, headDistance) < 0 || headDistance == UNREACHABLE) {
+        reportArc(cell, values, lane, edge, head);
+      } else if (difference == 0 && bound == headDistance) {
+        support.addLevelEdge(cell, edge, lane);
+      } else {
+        long slack = bound - headDistance;
+        masks[head] |= ((slack - 1) & ~slack) >>> 63 << lane;
+      }
+    }
+  }
+
+  private static long addDoubles(long distance, long weight) {
+    return Double.doubleToRawLongBits(
+        Double.longBitsToDouble(distance) + Double.longBitsToDouble(weight));
+  }
+
+  private void propagateSupport(CopyLinks links) {
+    long[][][] masks =
+        supports.stream()
+            .map(support -> new long[][] {support.getMasks()})
+            .toArray(long[][][]::new);
+    long changedCellCount;
+    do {
+      links.mergeIntoOriginals(masks);
+      links.mergeIntoCopies(masks);
+      changedCellCount = 0;
+      for (CellSupport support : supports) {
+        changedCellCount += support.propagateSupport() ? 1 : 0;
+      }
+    } while (exchange.allReduce(new long[] {changedCellCount}, Exchange.Reducer.SUM)[0] > 0);
+  }
+
+  private void reportUnsupportedVertices(int slot) {
+    long[] masks = supports.get(slot).getMasks();
+    for (int vertex = 0; vertex < layouts.get(slot).ownedCount(); vertex++) {
+      for (long lanes = ~masks[vertex] & (-1L >>> -laneCount); lanes != 0; lanes &= lanes - 1) {
+        reportVertex(
+            slot,
+            Long.numberOfTrailingZeros(lanes),
+            vertex,
+            "no path from the source has that length");
+      }
+    }
+  }
+
+  private void reportVertex(int slot, int lane, int vertex, String reason) {
+    violations.addViolation(
+        () ->
+            "source index %d: %s, but %s"
+                .formatted(
+                    firstSource + lane,
+                    describeVertex(getCell(slot), distances[slot][lane], vertex),
+                    reason));
+  }
+
+  /** Only the primary copy reports, so that a cut edge counts once. */
+  private void reportArc(Cell cell, long[] values, int lane, int edge, int head) {
+    int tail = cell.edgeSources()[edge] ^ cell.edgeTargets()[edge] ^ head;
+    if (cell.edgeSources()[edge] < cell.layout().getFirstGhost()) {
+      violations.addViolation(
+          () ->
+              "source index %d: %s, but %s and edge %d from it has weight %s"
+                  .formatted(
+                      firstSource + lane,
+                      describeVertex(cell, values, head),
+                      describeVertex(cell, values, tail),
+                      cell.edgeIds()[edge],
+                      snapshot.layout().weightFormat().format(cell.weights()[edge])));
+    }
+  }
+
+  private String describeVertex(Cell cell, long[] values, int vertex) {
+    return "vertex "
+        + cell.vertexIds()[vertex]
+        + (values[vertex] == UNREACHABLE
+            ? " is unreachable"
+            : " has distance " + snapshot.layout().weightFormat().format(values[vertex]));
+  }
+
+  private List<DistanceVerifier.Summary> collectSummaries() {
+    long[] reachedCounts = new long[laneCount];
+    long[] maxima = new long[laneCount];
+    List<BigDecimal> sums = new ArrayList<>();
+    for (int lane = 0; lane < laneCount; lane++) {
+      ExactSum sum = new ExactSum(snapshot.layout().weightFormat());
+      for (int slot = 0; slot < layouts.size(); slot++) {
+        long[] values = distances[slot][lane];
+        for (int vertex = layouts.get(slot).ownedCount() - 1; vertex >= 0; vertex--) {
+          if (values[vertex] != UNREACHABLE) {
+            reachedCounts[lane]++;
+            maxima[lane] = Math.max(maxima[lane], values[vertex]);
+            sum.add(values[vertex]);
+          }
+        }
+      }
+      sums.add(sum.toDecimal());
+    }
+    long[] totalCounts = exchange.allReduce(reachedCounts, Exchange.Reducer.SUM);
+    long[] totalMaxima = exchange.allReduce(maxima, Exchange.Reducer.MAX);
+    List<BigDecimal> totalSums = DecimalSums.sumAcrossWorkers(exchange, sums);
+    return IntStream.range(0, laneCount)
+        .mapToObj(
+            lane ->
+                new DistanceVerifier.Summary(
+                    totalCounts[lane], totalMaxima[lane], totalSums.get(lane)))
+        .toList();
+  }
+}

@@ -1,0 +1,64 @@
+package io.deltaspan.engine.verify;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.PartSource;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.graph.CellLayout;
+import io.deltaspan.transport.Exchange;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Checks stored shortest-path distances by certificate, without running a search.
+ *
+ * <p>Distances are exact if the source has distance 0, no arc offers a shorter distance than its
+ * head has (so none is too large), and every reached vertex has a path of tight arcs from the
+ * source (so none is too small). A tight arc from a smaller distance proves the last by induction.
+ * An arc that is tight between equal distances, through a zero weight or a double sum that absorbs
+ * the weight, only passes on the support that its tail has, so a cycle cannot support itself.
+ *
+ * <p>Sources are checked in batches that fit in half of the memory budget.
+ */
+public final class DistanceVerifier {
+  /** One source's totals over its reached vertices; {@code maximum} is an encoded distance. */
+  public record Summary(long reachedCount, long maximum, BigDecimal sum) {}
+
+  /** The verdict, and each source's summary recomputed from the stored distances. */
+  public record Result(Verdict verdict, List<Summary> summaries) {}
+
+  private DistanceVerifier() {}
+
+  /**
+   * Collective; the result is complete on rank 0. Each cell and source is read once: in aligned
+   * batches of a power of two of sources, and cell by cell within a batch.
+   */
+  public static Result verifyDistances(
+      Worker worker, AssignedSnapshot snapshot, long[] sourceAddresses, StoredDistances stored) {
+    Exchange exchange = worker.getExchange();
+    List<CellLayout> layouts =
+        Arrays.stream(snapshot.getCellsOfRank(exchange.getRank()))
+            .mapToObj(cell -> snapshot.parts().getDecoded(cell, PartSource.CELL).layout())
+            .toList();
+    CopyLinks links = new CopyLinks(exchange, snapshot.rankOfCell(), layouts);
+    int batchSize = chooseBatchSize(worker, layouts);
+    ViolationLog violations = new ViolationLog();
+    List<Summary> summaries = new ArrayList<>();
+    for (int first = 0; first < sourceAddresses.length; first += batchSize) {
+      worker.reportProgress("verifying distances", (double) first / sourceAddresses.length);
+      int laneCount = Math.min(batchSize, sourceAddresses.length - first);
+      summaries.addAll(
+          new DistanceBatch(exchange, snapshot, layouts, violations, first, laneCount)
+              .verifyLanes(sourceAddresses, stored, links));
+    }
+    return new Result(violations.collectVerdict(exchange), summaries);
+  }
+
+  private static int chooseBatchSize(Worker worker, List<CellLayout> layouts) {
+    long laneBytes = Long.BYTES * (1 + layouts.stream().mapToLong(CellLayout::getLocalCount).sum());
+    long[] fitting = {worker.getMemoryBudgetBytes() / 2 / laneBytes};
+    long laneCount = worker.getExchange().allReduce(fitting, Exchange.Reducer.MIN)[0];
+    return Integer.highestOneBit(Math.clamp(laneCount, 1, Long.SIZE));
+  }
+}

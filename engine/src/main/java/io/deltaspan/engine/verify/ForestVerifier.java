@@ -1,0 +1,172 @@
+package io.deltaspan.engine.verify;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.DecimalSums;
+import io.deltaspan.engine.PartSource;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.mst.ForestPart;
+import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.ExactSum;
+import io.deltaspan.transport.Exchange;
+import java.math.BigDecimal;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Checks a stored forest by certificate: it is the minimum spanning forest under (weight, edge id)
+ * exactly if it is acyclic and connects the ends of every other edge by lighter edges.
+ *
+ * <p>Each cell checks what it can alone, in edge order. The heaviest edge of a cycle must be
+ * unclaimed. The lightest edge that leaves a group of interior vertices must be claimed, and is
+ * contracted. The other edges go to the {@link CrossCellCheck}; if the unclaimed ones exceed the
+ * memory budget, it runs in several passes.
+ */
+public final class ForestVerifier {
+  /** The verdict, and the totals recomputed from the stored forest. */
+  public record Result(Verdict verdict, long edgeCount, BigDecimal totalWeight) {}
+
+  /** An unclaimed edge's columns, its two groups and their exits, with room for array growth. */
+  private static final int BYTES_PER_UNCLAIMED_EDGE = 512;
+
+  private final PartSource forestParts;
+  private final ViolationLog violations;
+  private final CrossCellCheck crossCellCheck;
+  private final ExactSum totalWeight;
+
+  /** This pass checks the unclaimed cross-cell edges number {@code [windowStart, windowEnd)}. */
+  private final long windowStart;
+
+  private final long windowEnd;
+  private long unclaimedCount;
+  private long claimedCount;
+
+  private ForestVerifier(
+      Worker worker,
+      AssignedSnapshot snapshot,
+      PartSource forestParts,
+      ViolationLog log,
+      int pass) {
+    this.forestParts = forestParts;
+    // Later passes repeat every finding that is not about an edge of their window.
+    violations = pass == 0 ? log : new ViolationLog();
+    crossCellCheck = new CrossCellCheck(worker.getExchange(), violations, log);
+    totalWeight = new ExactSum(snapshot.layout().weightFormat());
+    long windowLength = Math.max(1, worker.getMemoryBudgetBytes() / BYTES_PER_UNCLAIMED_EDGE);
+    windowStart = pass * windowLength;
+    windowEnd = windowStart + windowLength;
+  }
+
+  /** Collective; the result is complete on rank 0. */
+  public static Result verifyForest(
+      Worker worker, AssignedSnapshot snapshot, PartSource forestParts) {
+    Exchange exchange = worker.getExchange();
+    ViolationLog violations = new ViolationLog();
+    for (int pass = 0; ; pass++) {
+      ForestVerifier verifier = new ForestVerifier(worker, snapshot, forestParts, violations, pass);
+      for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
+        exchange.checkAborted();
+        verifier.checkCell(snapshot.parts().getDecoded(cellIndex, PartSource.CELL));
+      }
+      verifier.crossCellCheck.checkEdges();
+      long[] counts = {
+        verifier.claimedCount, Math.max(0, verifier.unclaimedCount - verifier.windowEnd)
+      };
+      long[] totals = exchange.allReduce(counts, Exchange.Reducer.SUM);
+      if (totals[1] == 0) {
+        List<BigDecimal> weight = List.of(verifier.totalWeight.toDecimal());
+        return new Result(
+            violations.collectVerdict(exchange),
+            totals[0],
+            DecimalSums.sumAcrossWorkers(exchange, weight).getFirst());
+      }
+    }
+  }
+
+  static String describeMissingEdge(long edgeId) {
+    return "edge " + edgeId + " is not in the forest, and no lighter forest edges connect its ends";
+  }
+
+  private void checkCell(Cell cell) {
+    CellLayout layout = cell.layout();
+    BitSet claims = readClaims(cell);
+    int[] connected = IntStream.range(0, layout.getLocalCount()).toArray();
+    int[] contracted = connected.clone();
+    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
+      int source = cell.edgeSources()[edge];
+      int target = cell.edgeTargets()[edge];
+      if (source >= layout.getFirstGhost()) {
+        if (claims.get(edge)) {
+          reportClaim(cell.edgeIds()[edge], "is marked in its secondary copy");
+        }
+        continue;
+      }
+      int sourceSet = findRoot(connected, source);
+      int targetSet = findRoot(connected, target);
+      if (sourceSet != targetSet) {
+        connected[Math.max(sourceSet, targetSet)] = Math.min(sourceSet, targetSet);
+        checkConnectingEdge(cell, edge, claims.get(edge), contracted);
+      } else if (claims.get(edge)) {
+        reportClaim(cell.edgeIds()[edge], "is the heaviest edge of a cycle");
+      }
+    }
+  }
+
+  private BitSet readClaims(Cell cell) {
+    int cellIndex = cell.layout().cellIndex();
+    BitSet claims = ForestPart.decode(forestParts.readPart(cellIndex));
+    if (claims.length() > cell.getEdgeCount()) {
+      violations.addViolation(
+          () ->
+              "the forest marks edge index %d of cell %d, which has %d edges"
+                  .formatted(claims.length() - 1, cellIndex, cell.getEdgeCount()));
+    }
+    claims.get(0, cell.getEdgeCount()).stream()
+        .forEach(edge -> totalWeight.add(cell.weights()[edge]));
+    claimedCount += claims.cardinality();
+    return claims;
+  }
+
+  /** A contracted group has at most one vertex that is not interior, which is then its root. */
+  private void checkConnectingEdge(Cell cell, int edge, boolean isClaimed, int[] contracted) {
+    CellLayout layout = cell.layout();
+    long edgeId = cell.edgeIds()[edge];
+    int source = findRoot(contracted, cell.edgeSources()[edge]);
+    int target = findRoot(contracted, cell.edgeTargets()[edge]);
+    if (isInterior(layout, source) || isInterior(layout, target)) {
+      int interior = isInterior(layout, source) ? source : target;
+      contracted[interior] = source ^ target ^ interior;
+      if (!isClaimed) {
+        violations.addViolation(() -> describeMissingEdge(edgeId));
+      }
+    } else if (isClaimed || advanceWindow()) {
+      long[] vertexIds = cell.vertexIds();
+      crossCellCheck.addEdge(
+          vertexIds[source], vertexIds[target], cell.weights()[edge], edgeId, isClaimed);
+    }
+  }
+
+  /** Counts an unclaimed cross-cell edge, and returns whether this pass checks it. */
+  private boolean advanceWindow() {
+    long index = unclaimedCount++;
+    return index >= windowStart && index < windowEnd;
+  }
+
+  private void reportClaim(long edgeId, String reason) {
+    violations.addViolation(() -> "forest edge " + edgeId + " " + reason);
+  }
+
+  private static boolean isInterior(CellLayout layout, int vertex) {
+    return vertex >= layout.boundaryCount() && vertex < layout.firstHub();
+  }
+
+  private static int findRoot(int[] parents, int start) {
+    int vertex = start;
+    while (parents[vertex] != vertex) {
+      parents[vertex] = parents[parents[vertex]];
+      vertex = parents[vertex];
+    }
+    return vertex;
+  }
+}
