@@ -1,0 +1,174 @@
+package io.deltaspan.transport;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.transport.GroupMessage.Kind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** One node's workers in one bulk-synchronous computation. */
+public final class ExchangeGroup implements AutoCloseable {
+  /** The connection to the other members. */
+  interface Link {
+    /** Does not block. Messages to one member arrive in order, or the group is aborted. */
+    void sendMessage(int member, GroupMessage message);
+
+    /** Stops the delivery to this group. Messages already sent are still delivered. */
+    void close();
+  }
+
+  private final GroupTopology topology;
+  private final Link link;
+  private final NodeBarrier barrier;
+  private final WorkerExchange[] workers;
+  private final AtomicReference<@Nullable DeltaspanException> failure = new AtomicReference<>();
+
+  /** For each member, the number of barrier messages received from it: one per superstep. */
+  private final AtomicLongArray barrierMessageCounts;
+
+  /** The first superstep to which a member that has closed the group did not contribute. */
+  private final AtomicLong superstepLimit = new AtomicLong(Long.MAX_VALUE);
+
+  ExchangeGroup(List<GroupMember> members, int localMember, ExchangeTuning tuning, Link link) {
+    this.link = link;
+    topology = new GroupTopology(members, localMember, tuning);
+    barrierMessageCounts = new AtomicLongArray(members.size());
+    workers = new WorkerExchange[topology.getLocalThreadCount()];
+    barrier =
+        new NodeBarrier(
+            topology,
+            message -> link.sendMessage(message.destination(), message),
+            this::wakeWorkers);
+    Arrays.setAll(workers, index -> new WorkerExchange(this, barrier, topology, tuning, index));
+  }
+
+  /** Returns the exchange of the local worker {@code threadIndex}. */
+  public Exchange getExchange(int threadIndex) {
+    return workers[threadIndex];
+  }
+
+  /**
+   * Aborts the computation without blocking; only the first call counts. Local workers then throw
+   * {@code UNAVAILABLE}. Workers of other members throw the code and message of {@code cause}, so
+   * that whichever member reports first reports the cause.
+   */
+  public void abort(DeltaspanException cause) {
+    DeltaspanException localFailure =
+        cause.getCode() == ErrorCode.UNAVAILABLE
+            ? cause
+            : new DeltaspanException(
+                ErrorCode.UNAVAILABLE, "the exchange was aborted: " + cause.getMessage(), cause);
+    if (failWorkers(localFailure)) {
+      sendToNeighbors(Kind.ABORT, FailureCodec.encode(cause));
+    }
+  }
+
+  /** Leaves the group. Other members still complete every superstep that this one completed. */
+  @Override
+  public void close() {
+    failWorkers(new DeltaspanException(ErrorCode.UNAVAILABLE, "the exchange group is closed"));
+    link.close();
+  }
+
+  /** Accepts a message from another member, on any thread. */
+  void receiveMessage(GroupMessage message) {
+    if (failure.get() != null) {
+      return;
+    }
+    try {
+      dispatchMessage(message);
+    } catch (RuntimeException | Error error) {
+      abort(DeltaspanException.from(error));
+    }
+  }
+
+  private void dispatchMessage(GroupMessage message) {
+    switch (message.kind()) {
+      case FRAME, CREDIT -> sendToWorker(message);
+      case ARRIVAL -> {
+        barrierMessageCounts.incrementAndGet(message.source());
+        barrier.handleArrival(message);
+      }
+      case RELEASE -> {
+        barrierMessageCounts.incrementAndGet(message.source());
+        barrier.handleRelease(message);
+      }
+      case ABORT -> {
+        if (failWorkers(FailureCodec.decode(message.openPayload()))) {
+          sendToNeighbors(Kind.ABORT, message.openPayload().getBytes(message.length()));
+        }
+      }
+      case CLOSED -> {
+        superstepLimit.accumulateAndGet(barrierMessageCounts.get(message.source()), Math::min);
+        wakeWorkers();
+      }
+      case PROBE -> {}
+    }
+  }
+
+  void sendToWorker(GroupMessage message) {
+    int threadIndex = message.destination() - workers[0].getRank();
+    if (threadIndex >= 0 && threadIndex < workers.length) {
+      workers[threadIndex].getMailbox().addMessage(message);
+    } else {
+      link.sendMessage(topology.findMember(message.destination()), message);
+    }
+  }
+
+  /** Makes the links to the barrier neighbors carry traffic, so that their failure is detected. */
+  void probeNeighbors() {
+    if (failure.get() == null) {
+      sendToNeighbors(Kind.PROBE, new byte[0]);
+    }
+  }
+
+  boolean hasMember(String address) {
+    return topology.getMembers().stream().anyMatch(member -> member.address().equals(address));
+  }
+
+  boolean canComplete(long superstep) {
+    return failure.get() == null && superstep < superstepLimit.get();
+  }
+
+  void checkSuperstep(long superstep) {
+    if (superstep >= superstepLimit.get()) {
+      abort(
+          new DeltaspanException(
+              ErrorCode.UNAVAILABLE, "a member closed the group before superstep " + superstep));
+    }
+    checkAborted();
+  }
+
+  void checkAborted() {
+    if (Thread.currentThread().isInterrupted()) {
+      abort(new DeltaspanException(ErrorCode.UNAVAILABLE, "a worker thread was interrupted"));
+    }
+    DeltaspanException cause = failure.get();
+    if (cause != null) {
+      throw cause;
+    }
+  }
+
+  private boolean failWorkers(DeltaspanException cause) {
+    boolean isFirst = failure.compareAndSet(null, cause);
+    wakeWorkers();
+    return isFirst;
+  }
+
+  private void sendToNeighbors(Kind kind, byte[] payload) {
+    for (int member : topology.listNeighbors()) {
+      link.sendMessage(
+          member, new GroupMessage(kind, 0, topology.getLocalMember(), member, payload));
+    }
+  }
+
+  private void wakeWorkers() {
+    for (WorkerExchange worker : workers) {
+      worker.getMailbox().wakeWorker();
+    }
+  }
+}
