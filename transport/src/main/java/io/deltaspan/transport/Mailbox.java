@@ -31,6 +31,7 @@ final class Mailbox {
    * Waits until {@code superstep} has a message, {@code condition} holds or {@code timeoutNanos}
    * has passed, and may return earlier. Whoever makes the condition true calls {@link #wakeWorker}.
    */
+  @SuppressWarnings("ThreadPriorityCheck") // Yielding is an optimization of the wait only.
   void awaitMessage(long superstep, BooleanSupplier condition, long timeoutNanos) {
     Queue<GroupMessage> queue = getQueue(superstep);
     long startNanos = System.nanoTime();
