@@ -5,7 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 
-/** The wire form of a failure: its code, its message and, if any, the link that failed. */
+/** The wire form of a failure: its code, its message and, if any, the unreachable peer. */
 final class FailureCodec {
   private FailureCodec() {}
 
@@ -13,7 +13,7 @@ final class FailureCodec {
     ByteWriter output =
         new ByteWriter().putString(failure.getCode().name()).putString(failure.getMessage());
     if (failure instanceof PeerUnreachableException link) {
-      output.putString(link.getObserverAddress()).putString(link.getPeerAddress());
+      output.putString(link.getPeerAddress());
     }
     return output.toByteArray();
   }
@@ -22,7 +22,7 @@ final class FailureCodec {
     ErrorCode code = ErrorCode.valueOf(input.getString());
     String message = input.getString();
     return input.hasRemaining()
-        ? new PeerUnreachableException(input.getString(), input.getString(), message)
+        ? new PeerUnreachableException(input.getString(), message)
         : new DeltaspanException(code, message);
   }
 }
