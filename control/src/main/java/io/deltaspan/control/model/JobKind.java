@@ -9,5 +9,10 @@ public enum JobKind {
   SSSP,
   MST,
   /** Reads the artifacts of another job and writes none. */
-  VERIFY
+  VERIFY;
+
+  /** Returns whether the job builds a snapshot or its index, rather than querying one. */
+  public boolean isBuild() {
+    return this == LOAD || this == INDEX;
+  }
 }

@@ -1,5 +1,6 @@
 package io.deltaspan.control.model;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,16 @@ public record JobRecord(
     @Nullable Progress progress) {
 
   /** Why a job failed. */
-  public record Failure(ErrorCode code, String message) {}
+  public record Failure(ErrorCode code, String message) {
+    public static Failure fromThrowable(Throwable failure) {
+      DeltaspanException coded = DeltaspanException.from(failure);
+      return new Failure(coded.getCode(), coded.getMessage());
+    }
+
+    public DeltaspanException toException() {
+      return new DeltaspanException(code, message);
+    }
+  }
 
   /** How much of a step is done, from 0 to 1. */
   public record Progress(String phase, double fraction) {}

@@ -1,0 +1,128 @@
+package io.deltaspan.control;
+
+import io.deltaspan.consensus.RatisLog;
+import io.deltaspan.consensus.ReplicatedLog;
+import io.deltaspan.control.agent.BlobKeeper;
+import io.deltaspan.control.agent.LeaderClient;
+import io.deltaspan.control.agent.NodeAgent;
+import io.deltaspan.control.agent.NodeIdentity;
+import io.deltaspan.control.agent.RemoteControlPlane;
+import io.deltaspan.control.agent.StepHost;
+import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.leader.LeaderService;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobStore;
+import io.deltaspan.transport.RpcEndpoint;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * One node's share of the control plane: an agent that registers the node and obeys the leader, its
+ * access to the replicated log, and the leader's services while it is elected.
+ */
+public final class ControlNode implements AutoCloseable {
+  /**
+   * The settings of one node.
+   *
+   * @param joinAddresses addresses of any other nodes
+   * @param faultTolerance machines that may be lost; used when the cluster is first formed
+   */
+  public record Settings(
+      Path dataDirectory,
+      String machine,
+      String httpAddress,
+      List<String> joinAddresses,
+      int threadCount,
+      long memoryBytes,
+      int faultTolerance) {}
+
+  private static final String LOG_DIRECTORY = "raft";
+  private static final String IDENTITY_FILE = "node.json";
+
+  private final TaskGroup tasks = new TaskGroup();
+  private final StepHost steps;
+  private final NodeAgent agent;
+  private final LeaderService leaderService;
+  private final ReplicatedLog log;
+  private final ControlPlane controlPlane;
+
+  ControlNode(
+      Settings settings,
+      RpcEndpoint endpoint,
+      BlobStore store,
+      BlobClient blobClient,
+      StepDriver driver,
+      ControlTimings timings) {
+    NodeIdentity identity = new NodeIdentity(settings.dataDirectory().resolve(IDENTITY_FILE));
+    NodeEntry.Registration registration =
+        new NodeEntry.Registration(
+            identity.getDiskId(),
+            UUID.randomUUID().toString(),
+            settings.machine(),
+            endpoint.getAddress(),
+            settings.httpAddress(),
+            settings.threadCount(),
+            settings.memoryBytes(),
+            ProcessHandle.current().pid(),
+            settings.dataDirectory().toAbsolutePath().toString());
+    LeaderClient leader =
+        new LeaderClient(
+            endpoint, identity, settings.joinAddresses(), timings.callTimeout(), tasks);
+    controlPlane = new RemoteControlPlane(leader);
+    steps = new StepHost(driver);
+    BlobKeeper blobs = new BlobKeeper(store, blobClient, registration.incarnation());
+    agent =
+        new NodeAgent(
+            identity, registration, settings.faultTolerance(), leader, steps, blobs, timings);
+    leaderService = new LeaderService(endpoint, timings);
+    log =
+        RatisLog.start(
+            settings.dataDirectory().resolve(LOG_DIRECTORY),
+            endpoint,
+            leader::getSeedAddresses,
+            leaderService.getState(),
+            leaderService);
+    leaderService.start(log);
+    agent.start(endpoint, log, tasks);
+  }
+
+  /** Makes the next start in {@code dataDirectory} the first node of a new cluster. */
+  public static void formatCluster(Path dataDirectory) {
+    RatisLog.formatCluster(dataDirectory.resolve(LOG_DIRECTORY));
+  }
+
+  /** Starts the node without blocking. */
+  public static ControlNode start(
+      Settings settings,
+      RpcEndpoint endpoint,
+      BlobStore store,
+      BlobClient blobClient,
+      StepDriver driver) {
+    return new ControlNode(settings, endpoint, store, blobClient, driver, ControlTimings.DEFAULT);
+  }
+
+  public ControlPlane getControlPlane() {
+    return controlPlane;
+  }
+
+  /** Returns this node's id; fails with {@code UNAVAILABLE} until the node is registered. */
+  public int getNodeId() {
+    return agent.getNodeId();
+  }
+
+  /** Returns the nodes as the leader last reported them, without a remote call. */
+  public List<NodeRecord> getKnownNodes() {
+    return agent.getKnownNodes();
+  }
+
+  @Override
+  public void close() {
+    tasks.close();
+    leaderService.close();
+    steps.abortSteps();
+    log.close();
+  }
+}

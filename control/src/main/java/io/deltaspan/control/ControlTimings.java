@@ -1,0 +1,39 @@
+package io.deltaspan.control;
+
+import java.time.Duration;
+
+/**
+ * The intervals and bounds of the control plane. Tests shorten them.
+ *
+ * @param probeInterval time between the leader's probes of one node, in a small cluster
+ * @param probeTimeout silence after which a node is down
+ * @param replacementDelay how long a node is down before its copies and its vote are replaced
+ * @param callTimeout how long a {@link ControlPlane} call retries
+ * @param blockedTimeout how long a job waits for machines, memory, disk or input before it fails
+ * @param stallTimeout how long a step may report no progress before it is restarted
+ * @param maxRetryDelay the limit of the exponential delay between failed attempts
+ * @param exclusionDuration how long a failed link or a slow node is first avoided
+ * @param inventoryInterval the maximum age of a node's inventory and garbage collection
+ */
+public record ControlTimings(
+    Duration probeInterval,
+    Duration probeTimeout,
+    Duration replacementDelay,
+    Duration callTimeout,
+    Duration blockedTimeout,
+    Duration stallTimeout,
+    Duration maxRetryDelay,
+    Duration exclusionDuration,
+    Duration inventoryInterval) {
+  public static final ControlTimings DEFAULT =
+      new ControlTimings(
+          Duration.ofMillis(200),
+          Duration.ofSeconds(4),
+          Duration.ofSeconds(10),
+          Duration.ofSeconds(20),
+          Duration.ofMinutes(3),
+          Duration.ofMinutes(10),
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(30),
+          Duration.ofMinutes(1));
+}

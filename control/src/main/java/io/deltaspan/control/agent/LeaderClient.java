@@ -1,0 +1,169 @@
+package io.deltaspan.control.agent;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the leader and calls it, retrying across fail-overs. */
+public final class LeaderClient {
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final int DISCOVERY_FAN_OUT = 12;
+
+  private final RpcEndpoint endpoint;
+  private final NodeIdentity identity;
+  private final List<String> joinAddresses;
+  private final Duration callTimeout;
+  private final TaskGroup tasks;
+  private final Signal leaderChanges = new Signal();
+  private volatile @Nullable String leaderAddress;
+  private volatile List<String> hintedVoterAddresses = List.of();
+  private long leaderTerm;
+  private long probedAtNanos;
+  private long discoveredAtNanos = System.nanoTime() - DISCOVERY_TIMEOUT.toNanos();
+
+  public LeaderClient(
+      RpcEndpoint endpoint,
+      NodeIdentity identity,
+      List<String> joinAddresses,
+      Duration callTimeout,
+      TaskGroup tasks) {
+    this.endpoint = endpoint;
+    this.identity = identity;
+    this.joinAddresses = joinAddresses;
+    this.callTimeout = callTimeout;
+    this.tasks = tasks;
+  }
+
+  /** Returns addresses at which voters, or nodes that know them, may be found. */
+  public List<String> getSeedAddresses() {
+    return Stream.of(
+            Optional.ofNullable(leaderAddress).stream().toList(),
+            identity.getVoterAddresses(),
+            hintedVoterAddresses,
+            joinAddresses)
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** Records a message from the leader of {@code term}; returns false if a later one is known. */
+  synchronized boolean recordLeader(long term, String address) {
+    if (term < leaderTerm) {
+      return false;
+    }
+    leaderTerm = term;
+    probedAtNanos = System.nanoTime();
+    setLeaderAddress(address);
+    return true;
+  }
+
+  /**
+   * Names the leader only if its probes arrive or the local voter sees it, so no stale hint
+   * spreads.
+   */
+  synchronized NodeProtocol.LeaderHint getHint(Optional<String> votedLeaderAddress) {
+    return new NodeProtocol.LeaderHint(
+        isProbed() ? leaderAddress : votedLeaderAddress.orElse(null), identity.getVoterAddresses());
+  }
+
+  /** Calls the leader, and retries after {@code UNAVAILABLE} until the call timeout. */
+  <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
+    long deadlineNanos = System.nanoTime() + callTimeout.toNanos();
+    String cause = "no node at " + getSeedAddresses() + " knows a leader";
+    while (!tasks.isClosed() && deadlineNanos - System.nanoTime() > 0) {
+      long seenVersion = leaderChanges.getVersion();
+      String address = leaderAddress;
+      if (address != null) {
+        try {
+          return callWhileLeader(
+              address, method, request, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+        } catch (DeltaspanException failure) {
+          if (failure.getCode() != ErrorCode.UNAVAILABLE
+              || Thread.currentThread().isInterrupted()) {
+            throw failure;
+          }
+          cause = failure.getMessage();
+        }
+      }
+      startDiscovery();
+      leaderChanges.awaitChange(seenVersion, RETRY_DELAY);
+    }
+    throw new DeltaspanException(
+        ErrorCode.UNAVAILABLE,
+        "no leader answered within %d s: %s".formatted(callTimeout.toSeconds(), cause));
+  }
+
+  /** Abandons the call as soon as another leader is known, since a paused one never answers. */
+  private <Q, R> R callWhileLeader(
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    CompletableFuture<R> response = endpoint.call(address, method, request, timeout);
+    while (address.equals(leaderAddress) && !tasks.isClosed()) {
+      try {
+        return response.get(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        startDiscovery();
+      } catch (ExecutionException failure) {
+        throw DeltaspanException.from(failure);
+      } catch (InterruptedException interruption) {
+        Thread.currentThread().interrupt();
+        throw DeltaspanException.from(interruption);
+      }
+    }
+    throw new DeltaspanException(ErrorCode.UNAVAILABLE, address + " is no longer the leader");
+  }
+
+  /** Asks other nodes for the leader, unless the leader's probes arrive here. Does not block. */
+  private void startDiscovery() {
+    synchronized (this) {
+      if (isProbed() || System.nanoTime() - discoveredAtNanos < 2 * RETRY_DELAY.toNanos()) {
+        return;
+      }
+      discoveredAtNanos = System.nanoTime();
+    }
+    List<String> addresses = new ArrayList<>(getSeedAddresses());
+    Collections.shuffle(addresses);
+    addresses.addFirst(endpoint.getAddress());
+    for (String address : addresses.subList(0, Math.min(addresses.size(), DISCOVERY_FAN_OUT))) {
+      var _ =
+          endpoint
+              .call(address, NodeProtocol.FIND_LEADER, true, DISCOVERY_TIMEOUT)
+              .thenAccept(this::acceptHint);
+    }
+  }
+
+  private synchronized void acceptHint(NodeProtocol.LeaderHint hint) {
+    if (!hint.voterAddresses().isEmpty()) {
+      hintedVoterAddresses = hint.voterAddresses();
+    }
+    if (hint.leaderAddress() != null && !isProbed()) {
+      setLeaderAddress(hint.leaderAddress());
+    }
+  }
+
+  private boolean isProbed() {
+    return leaderTerm > 0 && System.nanoTime() - probedAtNanos < 3 * DISCOVERY_TIMEOUT.toNanos();
+  }
+
+  private void setLeaderAddress(String address) {
+    if (!address.equals(leaderAddress)) {
+      leaderAddress = address;
+      leaderChanges.notifyChange();
+    }
+  }
+}

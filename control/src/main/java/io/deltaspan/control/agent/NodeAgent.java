@@ -1,0 +1,171 @@
+package io.deltaspan.control.agent;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.consensus.ReplicatedLog;
+import io.deltaspan.control.ControlTimings;
+import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.transport.RpcEndpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers this node and answers the leader's calls. */
+public final class NodeAgent {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
+  /** Without a probe for this many probe timeouts, the leader has given up the node's steps. */
+  private static final int ISOLATION_TIMEOUT_FACTOR = 4;
+
+  private final NodeIdentity identity;
+  private final NodeEntry.Registration registration;
+  private final int faultTolerance;
+  private final LeaderClient leader;
+  private final StepHost steps;
+  private final BlobKeeper blobs;
+  private final ControlTimings timings;
+  private final Signal collectionRequests = new Signal();
+  private volatile int nodeId;
+  private volatile boolean registrationNeeded = true;
+  private volatile long probedAtNanos = System.nanoTime();
+  private volatile long tombstoneCount;
+  private volatile NodeProtocol.Directory directory =
+      new NodeProtocol.Directory(List.of(), List.of());
+  private long collectedTombstoneCount;
+  private long collectedAtNanos = System.nanoTime();
+  private boolean collectionRepeated;
+
+  public NodeAgent(
+      NodeIdentity identity,
+      NodeEntry.Registration registration,
+      int faultTolerance,
+      LeaderClient leader,
+      StepHost steps,
+      BlobKeeper blobs,
+      ControlTimings timings) {
+    this.identity = identity;
+    this.registration = registration;
+    this.faultTolerance = faultTolerance;
+    this.leader = leader;
+    this.steps = steps;
+    this.blobs = blobs;
+    this.timings = timings;
+  }
+
+  public void start(RpcEndpoint endpoint, ReplicatedLog log, TaskGroup tasks) {
+    endpoint.register(NodeProtocol.PROBE, this::answerProbe);
+    endpoint.register(NodeProtocol.FIND_LEADER, _ -> leader.getHint(log.findLeaderAddress()));
+    endpoint.register(
+        NodeProtocol.RUN_STEP,
+        bytes -> steps.runStep(Json.decode(bytes, NodeProtocol.StepRequest.class)));
+    endpoint.register(
+        NodeProtocol.UPDATE_FENCE,
+        fence -> {
+          steps.updateFence(fence);
+          return true;
+        });
+    endpoint.register(NodeProtocol.LIST_COPIES, blobs::listCopies);
+    endpoint.register(NodeProtocol.MAKE_COPY, blobs::makeCopy);
+    endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
+    tasks.startLoop("agent", new Signal(), MAINTENANCE_INTERVAL, this::maintainRegistration);
+    tasks.startLoop("collector", collectionRequests, MAINTENANCE_INTERVAL, this::collectGarbage);
+  }
+
+  public int getNodeId() {
+    if (nodeId == 0) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "node " + registration.address() + " has not registered with a leader yet");
+    }
+    return nodeId;
+  }
+
+  public List<NodeRecord> getKnownNodes() {
+    return directory.nodes();
+  }
+
+  private NodeProtocol.Heartbeat answerProbe(NodeProtocol.Probe probe) {
+    String clusterId = identity.getClusterId();
+    if (clusterId != null && !clusterId.equals(probe.clusterId())) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "the node belongs to cluster " + clusterId + ", not " + probe.clusterId());
+    }
+    if (!leader.recordLeader(probe.fence().epoch().term(), probe.leaderAddress())) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, probe.leaderAddress() + " was deposed");
+    }
+    probedAtNanos = System.nanoTime();
+    steps.updateFence(probe.fence());
+    if (probe.directory() != null) {
+      directory = probe.directory();
+    }
+    if (probe.tombstoneCount() != tombstoneCount) {
+      tombstoneCount = probe.tombstoneCount();
+      collectionRequests.notifyChange();
+    }
+    if (!probe.incarnation().equals(registration.incarnation())) {
+      registrationNeeded = true;
+    }
+    if (nodeId == 0) {
+      // The node counts as live only once the cluster's id is on its disk.
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the process has not registered yet");
+    }
+    return blobs.createHeartbeat(steps.getProgress());
+  }
+
+  private void maintainRegistration() {
+    Duration isolationTimeout = timings.probeTimeout().multipliedBy(ISOLATION_TIMEOUT_FACTOR);
+    if (System.nanoTime() - probedAtNanos > isolationTimeout.toNanos()) {
+      steps.abortSteps();
+    }
+    if (registrationNeeded) {
+      registerNode();
+    }
+    List<String> voterAddresses = directory.voterAddresses();
+    if (!voterAddresses.isEmpty()) {
+      identity.updateCluster(Objects.requireNonNull(identity.getClusterId()), voterAddresses);
+    }
+  }
+
+  private void registerNode() {
+    Command.RegisterNode command =
+        new Command.RegisterNode(registration, identity.getClusterId(), faultTolerance);
+    LeaderProtocol.Enrollment enrollment;
+    try {
+      enrollment = leader.callLeader(LeaderProtocol.REGISTER_NODE, command);
+    } catch (DeltaspanException failure) {
+      LOG.warn("cannot register: {}", failure.getMessage());
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
+    }
+    identity.updateCluster(enrollment.clusterId(), identity.getVoterAddresses());
+    nodeId = enrollment.nodeId();
+    registrationNeeded = false;
+    LOG.info("registered as node {} of cluster {}", nodeId, enrollment.clusterId());
+  }
+
+  /**
+   * Collects after each new tombstone, and once more a little later and then periodically, because
+   * an aborted attempt's writes can arrive after its tombstone.
+   */
+  private void collectGarbage() {
+    long latestCount = tombstoneCount;
+    boolean changed = latestCount != collectedTombstoneCount;
+    Duration interval = collectionRepeated ? timings.inventoryInterval() : timings.probeTimeout();
+    if (nodeId != 0 && (changed || System.nanoTime() - collectedAtNanos > interval.toNanos())) {
+      blobs.collectGarbage(leader);
+      collectedTombstoneCount = latestCount;
+      collectedAtNanos = System.nanoTime();
+      collectionRepeated = !changed;
+    }
+  }
+}

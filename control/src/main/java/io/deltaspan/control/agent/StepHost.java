@@ -1,0 +1,92 @@
+package io.deltaspan.control.agent;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.NodeProtocol.Epoch;
+import io.deltaspan.control.protocol.NodeProtocol.Fence;
+import io.deltaspan.control.protocol.NodeProtocol.StepOutcome;
+import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.transport.PeerUnreachableException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the steps that the leader assigns to this node, and aborts those that it has fenced off. */
+public final class StepHost {
+  /** How long a new step waits for aborted ones to release their memory and threads. */
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Logger LOG = LoggerFactory.getLogger(StepHost.class);
+
+  private final StepDriver driver;
+  private final Map<Long, StepDriver.RunningStep> runningSteps = new ConcurrentHashMap<>();
+  private final Signal stepEnds = new Signal();
+  private volatile Fence fence = new Fence(Epoch.ZERO, List.of());
+
+  public StepHost(StepDriver driver) {
+    this.driver = driver;
+  }
+
+  /** Blocks until the step has ended on this node. */
+  StepOutcome runStep(NodeProtocol.StepRequest request) {
+    long artifactId = request.assignment().artifactId();
+    updateFence(request.fence());
+    stepEnds.waitUntil(() -> fence.artifactIds().containsAll(runningSteps.keySet()), ABORT_TIMEOUT);
+    try {
+      StepDriver.RunningStep step = startStep(request.assignment());
+      return new StepOutcome(Futures.awaitResult(step.getResult()), null, null);
+    } catch (RuntimeException failure) {
+      DeltaspanException cause = DeltaspanException.from(failure);
+      if (cause.getCode() == ErrorCode.INTERNAL) {
+        LOG.error("attempt {} failed", artifactId, cause);
+      }
+      String peerAddress =
+          cause instanceof PeerUnreachableException peer ? peer.getPeerAddress() : null;
+      return new StepOutcome(null, JobRecord.Failure.fromThrowable(cause), peerAddress);
+    } finally {
+      runningSteps.remove(artifactId);
+      stepEnds.notifyChange();
+    }
+  }
+
+  synchronized void updateFence(Fence received) {
+    if (fence.epoch().isBefore(received.epoch())) {
+      fence = received;
+      runningSteps.forEach(
+          (artifactId, step) -> {
+            if (!received.artifactIds().contains(artifactId)) {
+              step.abort();
+            }
+          });
+    }
+  }
+
+  public synchronized void abortSteps() {
+    runningSteps.values().forEach(StepDriver.RunningStep::abort);
+  }
+
+  Map<Long, JobRecord.Progress> getProgress() {
+    Map<Long, JobRecord.Progress> progress = new HashMap<>();
+    runningSteps.forEach((artifactId, step) -> progress.put(artifactId, step.getProgress()));
+    return progress;
+  }
+
+  private synchronized StepDriver.RunningStep startStep(StepAssignment assignment) {
+    long artifactId = assignment.artifactId();
+    if (!fence.artifactIds().contains(artifactId)) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, "attempt " + artifactId + " was aborted");
+    }
+    StepDriver.RunningStep step = driver.startStep(assignment);
+    runningSteps.put(artifactId, step);
+    return step;
+  }
+}

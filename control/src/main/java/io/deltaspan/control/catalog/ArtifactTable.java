@@ -1,0 +1,110 @@
+package io.deltaspan.control.catalog;
+
+import io.deltaspan.storage.PartPlacement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Artifact ids, placements and tombstones.
+ *
+ * <p>The ids of a Raft term start at {@code term * IDS_PER_TERM}, so that a catalog that lost its
+ * latest entries, in a failure beyond the fault tolerance, neither reuses nor collects their ids.
+ * Tombstones are explicit and stored as ranges, of which there are at most as many as live
+ * artifacts and terms.
+ */
+final class ArtifactTable {
+  /** The serialized table. */
+  record Image(long lastId, List<StoredArtifact> artifacts, Map<Long, Long> tombstoneRanges) {}
+
+  /** An artifact whose placement is encoded against that of its base. */
+  record StoredArtifact(long id, long baseId, long version, byte[] placement) {}
+
+  private static final long IDS_PER_TERM = 1_000_000_000L;
+
+  private final TreeMap<Long, ArtifactEntry> artifacts = new TreeMap<>();
+
+  /** Maps the first id of each range of tombstones to its last id. */
+  private final TreeMap<Long, Long> tombstoneRanges = new TreeMap<>();
+
+  private long lastId;
+
+  long allocateId(long term) {
+    lastId = Math.max(lastId, term * IDS_PER_TERM) + 1;
+    return lastId;
+  }
+
+  Optional<ArtifactEntry> findArtifact(long id) {
+    return Optional.ofNullable(artifacts.get(id));
+  }
+
+  /** Returns the parts of artifact {@code id}, or none if it does not exist. */
+  List<PartPlacement> getParts(long id) {
+    return findArtifact(id).map(ArtifactEntry::parts).orElse(List.of());
+  }
+
+  List<ArtifactEntry> listArtifacts() {
+    return List.copyOf(artifacts.values());
+  }
+
+  void addArtifact(ArtifactEntry artifact) {
+    artifacts.put(artifact.id(), artifact);
+  }
+
+  void moveParts(Command.Move move) {
+    ArtifactEntry artifact = artifacts.get(move.artifactId());
+    if (artifact != null && artifact.version() == move.expectedVersion()) {
+      List<PartPlacement> parts = new ArrayList<>(artifact.parts());
+      move.parts().forEach(part -> parts.set(part.partIndex(), part));
+      addArtifact(
+          new ArtifactEntry(
+              artifact.id(), artifact.baseId(), artifact.version() + 1, List.copyOf(parts)));
+    }
+  }
+
+  /** Deletes an artifact or aborts an intent. */
+  void addTombstone(long id) {
+    if (hasTombstone(id)) {
+      return;
+    }
+    artifacts.remove(id);
+    Map.Entry<Long, Long> previous = tombstoneRanges.floorEntry(id);
+    long firstId = previous != null && previous.getValue() == id - 1 ? previous.getKey() : id;
+    tombstoneRanges.put(firstId, Objects.requireNonNullElse(tombstoneRanges.remove(id + 1), id));
+  }
+
+  boolean hasTombstone(long id) {
+    Map.Entry<Long, Long> range = tombstoneRanges.floorEntry(id);
+    return range != null && id <= range.getValue();
+  }
+
+  long countTombstones() {
+    return tombstoneRanges.entrySet().stream()
+        .mapToLong(range -> range.getValue() - range.getKey() + 1)
+        .sum();
+  }
+
+  Image saveImage() {
+    List<StoredArtifact> stored = new ArrayList<>();
+    for (ArtifactEntry artifact : artifacts.values()) {
+      byte[] placement = PlacementCodec.encode(artifact.parts(), getParts(artifact.baseId()));
+      stored.add(
+          new StoredArtifact(artifact.id(), artifact.baseId(), artifact.version(), placement));
+    }
+    return new Image(lastId, stored, new TreeMap<>(tombstoneRanges));
+  }
+
+  void restoreImage(Image image) {
+    lastId = image.lastId();
+    tombstoneRanges.putAll(image.tombstoneRanges());
+    // A base has a lower id than its dependents, so it is restored before them.
+    for (StoredArtifact stored : image.artifacts()) {
+      List<PartPlacement> parts =
+          PlacementCodec.decode(stored.placement(), getParts(stored.baseId()));
+      addArtifact(new ArtifactEntry(stored.id(), stored.baseId(), stored.version(), parts));
+    }
+  }
+}

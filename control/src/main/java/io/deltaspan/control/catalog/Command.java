@@ -1,0 +1,77 @@
+package io.deltaspan.control.catalog;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.storage.PartPlacement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change of the catalog. The type names and fields are a stored format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = Command.RegisterNode.class, name = "register_node"),
+  @JsonSubTypes.Type(value = Command.MarkFormed.class, name = "mark_formed"),
+  @JsonSubTypes.Type(value = Command.StartDrain.class, name = "start_drain"),
+  @JsonSubTypes.Type(value = Command.FinishDrain.class, name = "finish_drain"),
+  @JsonSubTypes.Type(value = Command.SubmitJob.class, name = "submit_job"),
+  @JsonSubTypes.Type(value = Command.StartAttempt.class, name = "start_attempt"),
+  @JsonSubTypes.Type(value = Command.CommitStep.class, name = "commit_step"),
+  @JsonSubTypes.Type(value = Command.FailJob.class, name = "fail_job"),
+  @JsonSubTypes.Type(value = Command.CancelJob.class, name = "cancel_job"),
+  @JsonSubTypes.Type(value = Command.DeleteJob.class, name = "delete_job"),
+  @JsonSubTypes.Type(value = Command.DeleteSnapshot.class, name = "delete_snapshot"),
+  @JsonSubTypes.Type(value = Command.MoveParts.class, name = "move_parts")
+})
+public sealed interface Command {
+  /**
+   * Responds with the node's id. The first registration sets the cluster's id and fault tolerance.
+   *
+   * @param clusterId the cluster that the disk belongs to, if it has registered before
+   */
+  record RegisterNode(
+      NodeEntry.Registration registration, @Nullable String clusterId, int faultTolerance)
+      implements Command {}
+
+  /** Records that the full set of voters was in place, which enables submissions. */
+  record MarkFormed() implements Command {}
+
+  record StartDrain(int nodeId) implements Command {}
+
+  record FinishDrain(int nodeId) implements Command {}
+
+  /** Responds with the job. */
+  record SubmitJob(JobRequest request) implements Command {}
+
+  /** Aborts the job's open intent, opens a new one, and responds with its artifact id. */
+  record StartAttempt(String jobId) implements Command {}
+
+  /**
+   * Publishes the artifact of an open intent.
+   *
+   * @param placement encoded by {@link PlacementCodec} against the job's snapshot
+   * @param baseVersion the version of the snapshot's placement that it was encoded against
+   */
+  record CommitStep(
+      String jobId, CommittedStep step, boolean lastStep, byte[] placement, long baseVersion)
+      implements Command {}
+
+  record FailJob(String jobId, JobRecord.Failure failure) implements Command {}
+
+  /** Responds with the job. */
+  record CancelJob(String jobId) implements Command {}
+
+  /** A repeated {@code requestId} gets the first response and changes nothing. */
+  record DeleteJob(String requestId, String jobId) implements Command {}
+
+  /** A repeated {@code requestId} gets the first response and changes nothing. */
+  record DeleteSnapshot(String requestId, String name) implements Command {}
+
+  /** Replaces the placements of some parts, in those artifacts that still exist. */
+  record MoveParts(List<Move> moves) implements Command {}
+
+  /** New placements for an artifact; ignored unless it is still at {@code expectedVersion}. */
+  record Move(long artifactId, long expectedVersion, List<PartPlacement> parts) {}
+}

@@ -1,0 +1,74 @@
+package io.deltaspan.control.catalog;
+
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.storage.StorageNode;
+import java.util.Collection;
+
+/** A node in the catalog. An id belongs to one disk forever. */
+@JsonIncludeProperties({"id", "registration", "lifecycle"})
+public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) {
+  /**
+   * What a process reports about itself.
+   *
+   * @param diskId random, and stored in the data directory
+   * @param incarnation random, and drawn at each process start
+   */
+  public record Registration(
+      String diskId,
+      String incarnation,
+      String machine,
+      String address,
+      String httpAddress,
+      int threadCount,
+      long memoryBytes,
+      long pid,
+      String dataDirectory) {}
+
+  /** The replicated part of a node's state. Liveness is known only to the leader. */
+  public enum Lifecycle {
+    ACTIVE,
+    DRAINING,
+    DRAINED,
+    /** Another disk registered at this node's address. */
+    REPLACED
+  }
+
+  public String getAddress() {
+    return registration.address();
+  }
+
+  public String getMachine() {
+    return registration.machine();
+  }
+
+  public boolean isActive() {
+    return lifecycle == Lifecycle.ACTIVE;
+  }
+
+  public StorageNode toStorageNode() {
+    return new StorageNode(id, getMachine(), getAddress());
+  }
+
+  public NodeRecord toRecord(boolean live) {
+    NodeRecord.State state =
+        switch (lifecycle) {
+          case ACTIVE -> live ? NodeRecord.State.UP : NodeRecord.State.DOWN;
+          case DRAINING -> live ? NodeRecord.State.DRAINING : NodeRecord.State.DOWN;
+          case DRAINED -> NodeRecord.State.DRAINED;
+          case REPLACED -> NodeRecord.State.DOWN;
+        };
+    return new NodeRecord(
+        toStorageNode(),
+        state,
+        registration.httpAddress(),
+        registration.threadCount(),
+        registration.memoryBytes(),
+        registration.pid(),
+        registration.dataDirectory());
+  }
+
+  public static int countMachines(Collection<NodeEntry> nodes) {
+    return (int) nodes.stream().map(NodeEntry::getMachine).distinct().count();
+  }
+}

@@ -1,0 +1,121 @@
+package io.deltaspan.control.catalog;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.catalog.NodeEntry.Lifecycle;
+import io.deltaspan.storage.PartPlacement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The registered nodes and the cluster's settings. */
+final class NodeTable {
+  /** The serialized table. */
+  record Image(ClusterSettings settings, List<NodeEntry> nodes) {}
+
+  private final TreeMap<Integer, NodeEntry> nodes = new TreeMap<>();
+  private ClusterSettings settings = ClusterSettings.UNSET;
+
+  ClusterSettings getSettings() {
+    return settings;
+  }
+
+  /** Returns the nodes that were not replaced, by ascending id. */
+  List<NodeEntry> listNodes() {
+    return nodes.values().stream().filter(node -> node.lifecycle() != Lifecycle.REPLACED).toList();
+  }
+
+  int registerNode(Command.RegisterNode command) {
+    NodeEntry.Registration registration = command.registration();
+    if (command.clusterId() != null && !command.clusterId().equals(settings.clusterId())) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "data directory %s belongs to cluster %s, not to cluster %s"
+              .formatted(registration.dataDirectory(), command.clusterId(), settings.clusterId()));
+    }
+    if (nodes.isEmpty()) {
+      settings = new ClusterSettings(registration.incarnation(), command.faultTolerance(), false);
+    }
+    int id = nodes.size() + 1;
+    Lifecycle lifecycle = Lifecycle.ACTIVE;
+    for (NodeEntry node : List.copyOf(nodes.values())) {
+      if (node.registration().diskId().equals(registration.diskId())) {
+        id = node.id();
+        lifecycle = node.lifecycle() == Lifecycle.REPLACED ? Lifecycle.ACTIVE : node.lifecycle();
+      } else if (node.getAddress().equals(registration.address())) {
+        setLifecycle(node, Lifecycle.REPLACED);
+      }
+    }
+    nodes.put(id, new NodeEntry(id, registration, lifecycle));
+    return id;
+  }
+
+  void markFormed() {
+    settings = new ClusterSettings(settings.clusterId(), settings.faultTolerance(), true);
+  }
+
+  void startDrain(int nodeId) {
+    NodeEntry node = nodes.get(nodeId);
+    if (node == null || node.lifecycle() == Lifecycle.REPLACED) {
+      throw new DeltaspanException(ErrorCode.NOT_FOUND, "node " + nodeId + " does not exist");
+    }
+    if (!node.isActive()) {
+      return;
+    }
+    int machineCount =
+        NodeEntry.countMachines(
+            nodes.values().stream()
+                .filter(other -> other.isActive() && other.id() != nodeId)
+                .toList());
+    if (machineCount < settings.countVoters()) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "draining node %d would leave %d machines, and fault tolerance %d needs %d; add a machine first"
+              .formatted(nodeId, machineCount, settings.faultTolerance(), settings.countVoters()));
+    }
+    setLifecycle(node, Lifecycle.DRAINING);
+  }
+
+  /** Retires a draining node, unless one of {@code artifacts} still has a copy on it. */
+  void finishDrain(int nodeId, List<ArtifactEntry> artifacts) {
+    NodeEntry node = nodes.get(nodeId);
+    boolean holdsCopies = artifacts.stream().anyMatch(artifact -> artifact.hasCopyOn(nodeId));
+    if (node != null && node.lifecycle() == Lifecycle.DRAINING && !holdsCopies) {
+      setLifecycle(node, Lifecycle.DRAINED);
+    }
+  }
+
+  /** Fails with {@code UNAVAILABLE} unless {@code part} has all its copies on distinct machines. */
+  void checkReplication(PartPlacement part) {
+    List<NodeEntry> holders =
+        Arrays.stream(part.nodeIds())
+            .mapToObj(nodes::get)
+            .filter(
+                node -> node != null && (node.isActive() || node.lifecycle() == Lifecycle.DRAINING))
+            .toList();
+    int machineCount = NodeEntry.countMachines(holders);
+    if (machineCount < settings.countReplicas()) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "part %d on nodes %s has copies on %d machines; expected %d"
+              .formatted(
+                  part.partIndex(),
+                  Arrays.toString(part.nodeIds()),
+                  machineCount,
+                  settings.countReplicas()));
+    }
+  }
+
+  Image saveImage() {
+    return new Image(settings, List.copyOf(nodes.values()));
+  }
+
+  void restoreImage(Image image) {
+    settings = image.settings();
+    image.nodes().forEach(node -> nodes.put(node.id(), node));
+  }
+
+  private void setLifecycle(NodeEntry node, Lifecycle lifecycle) {
+    nodes.put(node.id(), new NodeEntry(node.id(), node.registration(), lifecycle));
+  }
+}

@@ -1,0 +1,112 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.catalog.ClusterSettings;
+import io.deltaspan.control.catalog.JobEntry;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRequest;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** Decides whether the cluster has the machines, memory and disk for a submission. */
+final class Admission {
+  private Admission() {}
+
+  /** Returns why every submission is refused now, if it is. */
+  static Optional<String> findWriteRefusal(ClusterSettings settings, Collection<Member> members) {
+    int registeredCount = Member.countMachines(members);
+    int liveCount = Member.countMachines(members.stream().filter(Member::isUp).toList());
+    if (!settings.formed() && registeredCount < settings.countVoters()) {
+      return Optional.of(
+          "%d of the %d machines that fault tolerance %d needs have registered; start more machines, or form a cluster with a lower fault tolerance"
+              .formatted(registeredCount, settings.countVoters(), settings.faultTolerance()));
+    }
+    if (!settings.formed()) {
+      return Optional.of("the cluster is still adding its voters; retry in a few seconds");
+    }
+    if (liveCount < settings.countReplicas()) {
+      return Optional.of(
+          "%d machines are up, and %d copies need as many; retry when machines have returned"
+              .formatted(liveCount, settings.countReplicas()));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Fails with {@code BUSY} if capacity can return by itself, else {@code INSUFFICIENT_CAPACITY}.
+   */
+  static void checkCapacity(
+      JobRequest request,
+      ClusterSettings settings,
+      Collection<Member> members,
+      List<JobEntry> unfinishedJobs) {
+    Optional<String> refusal = findWriteRefusal(settings, members);
+    if (refusal.isPresent()) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, refusal.get());
+    }
+    List<Member> active = members.stream().filter(member -> member.entry().isActive()).toList();
+    List<Member> up = active.stream().filter(Member::live).toList();
+    checkLimit(
+        ErrorCode.INSUFFICIENT_CAPACITY,
+        "memory",
+        request.memoryBytes(),
+        Member.sumMemoryBytes(active),
+        "in the cluster; add nodes or give them more memory");
+    checkLimit(
+        ErrorCode.BUSY,
+        "memory",
+        request.memoryBytes(),
+        Member.sumMemoryBytes(up),
+        "on the nodes that are up; retry when the others have returned");
+    long diskBytes = estimateDiskBytes(request, settings);
+    long freeBytes = up.stream().mapToLong(Member::getUsableBytes).sum();
+    checkLimit(
+        up.size() == active.size() ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.BUSY,
+        "disk",
+        diskBytes,
+        freeBytes,
+        "free on the nodes that are up; retry after deleting jobs or snapshots, or adding nodes");
+    long reservedBytes =
+        unfinishedJobs.stream()
+            .mapToLong(entry -> estimateDiskBytes(entry.job().request(), settings))
+            .sum();
+    checkLimit(
+        ErrorCode.BUSY,
+        "disk",
+        diskBytes,
+        Math.max(0, freeBytes - reservedBytes),
+        "free beyond what unfinished jobs reserve; retry when they have finished");
+    int writableCount =
+        Member.countMachines(up.stream().filter(member -> member.getUsableBytes() > 0).toList());
+    if (request.kind() != JobKind.VERIFY && writableCount < settings.countReplicas()) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "%d machines have free disk, and %d copies need as many; retry after deleting jobs or snapshots"
+              .formatted(writableCount, settings.countReplicas()));
+    }
+  }
+
+  static String formatMebibytes(long bytes) {
+    return String.format(Locale.ROOT, "%,d MiB", Math.ceilDiv(bytes, 1L << 20));
+  }
+
+  private static long estimateDiskBytes(JobRequest request, ClusterSettings settings) {
+    JobRequest followUp = request.followUp();
+    return (request.diskBytes() + (followUp == null ? 0 : followUp.diskBytes()))
+        * settings.countReplicas();
+  }
+
+  private static void checkLimit(
+      ErrorCode code, String resource, long neededBytes, long availableBytes, String advice) {
+    if (neededBytes > availableBytes) {
+      throw new DeltaspanException(
+          code,
+          "the job needs about %s of %s, and there is %s %s"
+              .formatted(
+                  formatMebibytes(neededBytes), resource, formatMebibytes(availableBytes), advice));
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.catalog.Catalog;
+import io.deltaspan.control.catalog.ClusterSettings;
+import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.protocol.LeaderProtocol;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One term of leadership: its background components, and the answers that depend on them. */
+final class Leader implements AutoCloseable {
+  /** How long a new leader, or a status request, waits for nodes that have not reported yet. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final LeaderContext context;
+  private final Catalog catalog;
+  private final Membership membership;
+  private final Inventories inventories;
+  private final Scheduler scheduler;
+  private volatile boolean ready;
+
+  Leader(LeaderContext context) {
+    this.context = context;
+    catalog = context.catalog();
+    AttemptFences fences = new AttemptFences(context.term());
+    LinkFailures linkFailures = new LinkFailures(context.timings().exclusionDuration());
+    membership = new Membership(context, fences);
+    inventories = new Inventories(context, membership);
+    StepPlanner planner = new StepPlanner(catalog, inventories, linkFailures);
+    scheduler =
+        new Scheduler(
+            new StepAttempt.Services(
+                context, membership, inventories, fences, linkFailures, planner));
+  }
+
+  /** Does not block. */
+  void start() {
+    membership.start();
+    inventories.start();
+    context
+        .tasks()
+        .startTask(
+            "leader",
+            () -> {
+              context.changes().waitUntil(membership::isDecided, REPORT_TIMEOUT);
+              ready = true;
+              context.changes().notifyChange();
+              scheduler.start();
+              new VoterManager(context, membership).start();
+              new Repairer(context, membership, inventories, scheduler::isParticipant).start();
+            });
+  }
+
+  LeaderContext getContext() {
+    return context;
+  }
+
+  LeaderProtocol.Enrollment registerNode(Command.RegisterNode command) {
+    NodeEntry.Registration registration = command.registration();
+    for (Member member : membership.getMembers().values()) {
+      NodeEntry.Registration other = member.entry().registration();
+      if (member.live()
+          && other.diskId().equals(registration.diskId())
+          && !other.address().equals(registration.address())) {
+        throw new DeltaspanException(
+            ErrorCode.CONFLICT,
+            "data directory %s is a copy of that of the live node at %s"
+                .formatted(registration.dataDirectory(), other.address()));
+      }
+    }
+    int nodeId = context.commitCommand(command).asInt();
+    return new LeaderProtocol.Enrollment(catalog.getSettings().clusterId(), nodeId);
+  }
+
+  LeaderProtocol.Submission submitJob(JobRequest request) {
+    awaitReady();
+    LeaderProtocol.Submission answer = answerWithoutCommit(request);
+    if (answer != null) {
+      // An earlier try of this submission may be committed, so the answer needs a fresh catalog.
+      context.confirmLeadership();
+      answer = answerWithoutCommit(request);
+    }
+    if (answer != null) {
+      return answer;
+    }
+    return new LeaderProtocol.Submission(
+        Json.fromTree(context.commitCommand(new Command.SubmitJob(request)), JobRecord.class),
+        null);
+  }
+
+  JobRecord awaitJob(LeaderProtocol.JobQuery query) {
+    context.confirmLeadership();
+    context
+        .changes()
+        .waitUntil(
+            () -> context.tasks().isClosed() || catalog.getJob(query.jobId()).state().isTerminal(),
+            Duration.ofMillis(query.waitMillis()));
+    return readCatalog(() -> addProgress(catalog.getJob(query.jobId())));
+  }
+
+  JobRecord[] listJobs() {
+    context.confirmLeadership();
+    return readCatalog(
+        () -> catalog.listJobs().stream().map(this::addProgress).toArray(JobRecord[]::new));
+  }
+
+  ClusterView getClusterView() {
+    awaitReady();
+    context.confirmLeadership();
+    ReplicaView view = inventories.awaitView(REPORT_TIMEOUT);
+    ClusterSettings settings = catalog.getSettings();
+    return readCatalog(
+        () ->
+            new ClusterView(
+                view.members().values().stream()
+                    .map(member -> member.entry().toRecord(member.live()))
+                    .toList(),
+                context.log().getVoterAddresses(),
+                context.endpoint().getAddress(),
+                settings.countReplicas(),
+                view.countUnderReplicated(catalog.listArtifacts(), settings.countReplicas()),
+                Admission.findWriteRefusal(settings, view.members().values()).orElse(null)));
+  }
+
+  /** Discards the read if the term ended during it, since the log may then reset the catalog. */
+  <T> T readCatalog(Supplier<T> read) {
+    try {
+      return read.get();
+    } finally {
+      context.checkLeading();
+    }
+  }
+
+  @Override
+  public void close() {
+    context.tasks().close();
+    context.changes().notifyChange();
+  }
+
+  /** Returns the repeated job or the refusal, or null if {@code request} is to be committed. */
+  private LeaderProtocol.@Nullable Submission answerWithoutCommit(JobRequest request) {
+    return readCatalog(
+            () -> {
+              try {
+                Optional<JobRecord> earlier = catalog.checkSubmission(request);
+                if (earlier.isEmpty()) {
+                  Admission.checkCapacity(
+                      request,
+                      catalog.getSettings(),
+                      membership.getMembers().values(),
+                      catalog.listUnfinishedJobs());
+                }
+                return earlier.map(job -> new LeaderProtocol.Submission(job, null));
+              } catch (DeltaspanException refusal) {
+                return Optional.of(
+                    new LeaderProtocol.Submission(null, JobRecord.Failure.fromThrowable(refusal)));
+              }
+            })
+        .orElse(null);
+  }
+
+  private void awaitReady() {
+    context.changes().waitUntil(() -> ready, REPORT_TIMEOUT);
+  }
+
+  private JobRecord addProgress(JobRecord job) {
+    return job.state() != JobState.RUNNING
+        ? job
+        : new JobRecord(
+            job.jobId(),
+            job.request(),
+            job.state(),
+            job.steps(),
+            job.attemptCount(),
+            job.submittedAtMillis(),
+            job.startedAtMillis(),
+            job.finishedAtMillis(),
+            job.failure(),
+            scheduler.findProgress(job.jobId()).orElse(null));
+  }
+}

@@ -1,0 +1,57 @@
+package io.deltaspan.control.leader;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.consensus.ReplicatedLog;
+import io.deltaspan.control.ControlTimings;
+import io.deltaspan.control.catalog.Catalog;
+import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.transport.RpcEndpoint;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What the components of one leadership term share.
+ *
+ * @param changes fires when the catalog, a node's liveness or an attempt changes
+ * @param tasks closed when the term ends
+ */
+record LeaderContext(
+    long term,
+    Catalog catalog,
+    ReplicatedLog log,
+    RpcEndpoint endpoint,
+    ControlTimings timings,
+    Signal changes,
+    TaskGroup tasks) {
+
+  /** Commits {@code command} and returns its response. After {@code UNAVAILABLE} it is in doubt. */
+  JsonNode commitCommand(Command command) {
+    checkLeading();
+    byte[] entry = Catalog.encodeCommand(term, System.currentTimeMillis(), command);
+    return Catalog.decodeResponse(awaitLog(log.submitCommand(entry)));
+  }
+
+  /** Makes the reads that follow linearizable. */
+  void confirmLeadership() {
+    awaitLog(log.confirmLeadership());
+    checkLeading();
+  }
+
+  void checkLeading() {
+    if (tasks.isClosed()) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          endpoint.getAddress() + " is no longer the leader of term " + term);
+    }
+  }
+
+  <T> T awaitLog(CompletableFuture<T> operation) {
+    return Futures.awaitResult(
+        operation.copy().orTimeout(timings.callTimeout().toMillis(), TimeUnit.MILLISECONDS));
+  }
+}

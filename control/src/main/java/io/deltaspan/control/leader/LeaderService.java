@@ -1,0 +1,126 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.consensus.ReplicatedLog;
+import io.deltaspan.consensus.ReplicatedState;
+import io.deltaspan.control.ControlTimings;
+import io.deltaspan.control.catalog.Catalog;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.RpcMethod;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves {@link LeaderProtocol} while this node leads, and refuses it otherwise. */
+public final class LeaderService implements ReplicatedLog.LeadershipListener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderService.class);
+
+  private final RpcEndpoint endpoint;
+  private final ControlTimings timings;
+  private final Signal changes = new Signal();
+  private final Catalog catalog = new Catalog(changes::notifyChange);
+  private volatile @Nullable Leader leader;
+  private @Nullable ReplicatedLog log;
+  private @Nullable Long term;
+  private boolean closed;
+
+  public LeaderService(RpcEndpoint endpoint, ControlTimings timings) {
+    this.endpoint = endpoint;
+    this.timings = timings;
+  }
+
+  public ReplicatedState getState() {
+    return catalog;
+  }
+
+  /** Starts to serve; {@code startedLog} may have reported leadership already. */
+  public synchronized void start(ReplicatedLog startedLog) {
+    log = startedLog;
+    endpoint.register(LeaderProtocol.REGISTER_NODE, command -> getLeader().registerNode(command));
+    endpoint.register(LeaderProtocol.SUBMIT_JOB, request -> getLeader().submitJob(request));
+    endpoint.register(
+        LeaderProtocol.COMMIT_COMMAND, command -> getLeader().getContext().commitCommand(command));
+    endpoint.register(LeaderProtocol.GET_JOB, query -> getLeader().awaitJob(query));
+    endpoint.register(LeaderProtocol.LIST_JOBS, _ -> getLeader().listJobs());
+    endpoint.register(LeaderProtocol.GET_CLUSTER_VIEW, _ -> getLeader().getClusterView());
+    registerRead(LeaderProtocol.GET_SNAPSHOT, catalog::getSnapshot);
+    registerRead(
+        LeaderProtocol.LIST_SNAPSHOTS, _ -> catalog.listSnapshots().toArray(SnapshotRecord[]::new));
+    registerRead(
+        LeaderProtocol.GET_ARTIFACTS,
+        ids ->
+            Arrays.stream(ids)
+                .map(id -> catalog.getArtifact(id).toRecord())
+                .toArray(ArtifactRecord[]::new));
+    // A tombstone is permanent, so even a deposed leader's answer is true.
+    endpoint.register(
+        LeaderProtocol.FIND_TOMBSTONES,
+        ids ->
+            getLeader()
+                .readCatalog(
+                    () -> Arrays.stream(ids).filter(catalog::hasTombstone).toArray(Long[]::new)));
+    updateLeader();
+  }
+
+  @Override
+  public synchronized void startLeading(long newTerm) {
+    term = newTerm;
+    updateLeader();
+  }
+
+  @Override
+  public synchronized void stopLeading() {
+    term = null;
+    updateLeader();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    updateLeader();
+  }
+
+  private void updateLeader() {
+    Leader previous = leader;
+    if (previous != null) {
+      LOG.info("stopped leading term {}", previous.getContext().term());
+      previous.close();
+      leader = null;
+    }
+    if (term != null && log != null && !closed) {
+      LOG.info("leading term {}", term);
+      Leader next =
+          new Leader(
+              new LeaderContext(term, catalog, log, endpoint, timings, changes, new TaskGroup()));
+      next.start();
+      leader = next;
+    }
+  }
+
+  private <Q, R> void registerRead(RpcMethod<Q, R> method, Function<Q, R> read) {
+    endpoint.register(
+        method,
+        request -> {
+          Leader current = getLeader();
+          current.getContext().confirmLeadership();
+          return current.readCatalog(() -> read.apply(request));
+        });
+  }
+
+  private Leader getLeader() {
+    Leader current = leader;
+    if (current == null) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, endpoint.getAddress() + " is not the leader");
+    }
+    return current;
+  }
+}

@@ -1,0 +1,242 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.NodeProtocol.Directory;
+import io.deltaspan.control.protocol.NodeProtocol.Heartbeat;
+import io.deltaspan.control.protocol.Signal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Probes every registered node. A probe tells the node who leads and which attempts may run; its
+ * answer is the node's heartbeat.
+ */
+final class Membership {
+  /** The probing state of one registered process. */
+  private static final class Peer {
+    final FailureDetector detector;
+    NodeEntry entry;
+    Heartbeat heartbeat = new Heartbeat("", 0, 0, Map.of());
+    boolean probing;
+    long nextProbeNanos;
+    long liveSinceNanos;
+    long nextDirectoryNanos;
+    @Nullable Directory acknowledgedDirectory;
+
+    Peer(NodeEntry entry, FailureDetector detector) {
+      this.entry = entry;
+      this.detector = detector;
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  /** The most that one tick advances the clock, so that the leader's own pause is not silence. */
+  private static final long MAX_TICK_NANOS = 5 * TICK.toNanos();
+
+  /** In a large cluster the probe interval grows, to at most 1,000 probes per second in total. */
+  private static final long PROBE_SPACING_NANOS = 1_000_000;
+
+  /**
+   * Likewise at most 100 directories per second are sent, since their size grows with the cluster.
+   */
+  private static final long DIRECTORY_SPACING_NANOS = 10_000_000;
+
+  private static final long SLOW_ROUND_TRIP_NANOS = Duration.ofMillis(150).toNanos();
+  private static final int SLOW_FACTOR = 10;
+
+  private final LeaderContext context;
+  private final AttemptFences fences;
+  private final Signal probeRequests = new Signal();
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private volatile Map<Integer, Member> members = Map.of();
+  private volatile boolean decided;
+  private Directory directory = new Directory(List.of(), List.of());
+  private long clockNanos;
+  private long tickedAtNanos = System.nanoTime();
+
+  Membership(LeaderContext context, AttemptFences fences) {
+    this.context = context;
+    this.fences = fences;
+  }
+
+  void start() {
+    context.tasks().startLoop("membership", probeRequests, TICK, this::probeNodes);
+  }
+
+  /** Returns the nodes that were not replaced, by ascending id. */
+  Map<Integer, Member> getMembers() {
+    return members;
+  }
+
+  /** Returns whether every node has answered, refused or timed out in this term. */
+  boolean isDecided() {
+    return decided;
+  }
+
+  synchronized Optional<JobRecord.Progress> findProgress(int nodeId, long artifactId) {
+    return Optional.ofNullable(peers.get(nodeId))
+        .map(peer -> peer.heartbeat.progress().get(artifactId));
+  }
+
+  /** Probes the node at {@code address} without waiting for the interval. */
+  synchronized void requestProbe(String address) {
+    peers.values().stream()
+        .filter(peer -> peer.entry.getAddress().equals(address))
+        .forEach(peer -> peer.nextProbeNanos = 0);
+    probeRequests.notifyChange();
+  }
+
+  private void probeNodes() {
+    List<String> voterAddresses = context.log().getVoterAddresses();
+    long tombstoneCount = context.catalog().countTombstones();
+    List<Runnable> sends = new ArrayList<>();
+    synchronized (this) {
+      advanceClock();
+      updatePeers();
+      publishMembers();
+      List<NodeRecord> nodes =
+          members.values().stream().map(member -> member.entry().toRecord(member.live())).toList();
+      Directory latest = new Directory(nodes, voterAddresses);
+      directory = latest.equals(directory) ? directory : latest;
+      for (Peer peer : peers.values()) {
+        if (!peer.probing && clockNanos >= peer.nextProbeNanos) {
+          sends.add(prepareProbe(peer, tombstoneCount));
+        }
+      }
+    }
+    sends.forEach(Runnable::run);
+  }
+
+  private void advanceClock() {
+    long nowNanos = System.nanoTime();
+    clockNanos += Math.min(nowNanos - tickedAtNanos, MAX_TICK_NANOS);
+    tickedAtNanos = nowNanos;
+  }
+
+  private void updatePeers() {
+    Map<Integer, Peer> previous = new HashMap<>(peers);
+    peers.clear();
+    for (NodeEntry entry : context.catalog().listNodes()) {
+      Peer peer = previous.get(entry.id());
+      if (peer == null || !peer.entry.registration().equals(entry.registration())) {
+        peer = new Peer(entry, new FailureDetector(context.timings().probeTimeout(), clockNanos));
+      }
+      peer.entry = entry;
+      peer.detector.checkSilence(clockNanos);
+      peers.put(entry.id(), peer);
+    }
+  }
+
+  private void publishMembers() {
+    long[] roundTrips =
+        peers.values().stream()
+            .filter(peer -> peer.detector.isLive())
+            .mapToLong(peer -> peer.detector.getSustainedRoundTripNanos())
+            .sorted()
+            .toArray();
+    long medianNanos = roundTrips.length == 0 ? 0 : roundTrips[roundTrips.length / 2];
+    long slowNanos = Math.max(SLOW_ROUND_TRIP_NANOS, SLOW_FACTOR * medianNanos);
+    Map<Integer, Member> latest = new LinkedHashMap<>();
+    boolean changed = !members.keySet().equals(peers.keySet());
+    for (Peer peer : peers.values()) {
+      Member previous = members.get(peer.entry.id());
+      boolean live = peer.detector.isLive();
+      if (live != (previous != null && previous.live())) {
+        LOG.info(
+            "node {} at {} is {}", peer.entry.id(), peer.entry.getAddress(), live ? "up" : "down");
+      }
+      Member member =
+          new Member(
+              peer.entry,
+              live,
+              peer.detector.getDownNanos(clockNanos)
+                  > context.timings().replacementDelay().toNanos(),
+              peer.detector.getSustainedRoundTripNanos() > slowNanos,
+              peer.liveSinceNanos,
+              peer.heartbeat.freeBytes(),
+              peer.heartbeat.lossCount());
+      changed |=
+          previous == null || previous.live() != live || !previous.entry().equals(peer.entry);
+      latest.put(member.getId(), member);
+    }
+    members = Collections.unmodifiableMap(latest);
+    if (!decided && peers.values().stream().allMatch(peer -> peer.detector.isDecided())) {
+      decided = true;
+      changed = true;
+    }
+    if (changed) {
+      context.changes().notifyChange();
+    }
+  }
+
+  private Runnable prepareProbe(Peer peer, long tombstoneCount) {
+    boolean sendsDirectory =
+        !directory.equals(peer.acknowledgedDirectory) && clockNanos >= peer.nextDirectoryNanos;
+    if (sendsDirectory) {
+      peer.nextDirectoryNanos = clockNanos + peers.size() * DIRECTORY_SPACING_NANOS;
+    }
+    NodeProtocol.Probe probe =
+        new NodeProtocol.Probe(
+            context.catalog().getSettings().clusterId(),
+            context.endpoint().getAddress(),
+            peer.entry.registration().incarnation(),
+            fences.getFence(),
+            tombstoneCount,
+            sendsDirectory ? directory : null);
+    peer.probing = true;
+    peer.nextProbeNanos =
+        clockNanos
+            + Math.max(
+                context.timings().probeInterval().toNanos(), peers.size() * PROBE_SPACING_NANOS);
+    long sentAtNanos = clockNanos;
+    String address = peer.entry.getAddress();
+    return () -> {
+      var _ =
+          context
+              .endpoint()
+              .call(address, NodeProtocol.PROBE, probe, context.timings().probeTimeout())
+              .whenComplete((heartbeat, _) -> recordOutcome(peer, probe, sentAtNanos, heartbeat));
+    };
+  }
+
+  private synchronized void recordOutcome(
+      Peer peer, NodeProtocol.Probe probe, long sentAtNanos, @Nullable Heartbeat heartbeat) {
+    advanceClock();
+    peer.probing = false;
+    boolean wasLive = peer.detector.isLive();
+    boolean repeats = false;
+    if (heartbeat != null && heartbeat.incarnation().equals(probe.incarnation())) {
+      peer.heartbeat = heartbeat;
+      peer.detector.recordAnswer(sentAtNanos, clockNanos);
+      if (!wasLive) {
+        peer.liveSinceNanos = System.nanoTime();
+      }
+      if (probe.directory() != null) {
+        peer.acknowledgedDirectory = probe.directory();
+      }
+    } else {
+      repeats = peer.detector.recordRefusal(clockNanos);
+    }
+    if (repeats) {
+      peer.nextProbeNanos = 0;
+    }
+    if (repeats || wasLive != peer.detector.isLive()) {
+      probeRequests.notifyChange();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlTimings;
+import io.deltaspan.control.model.JobRecord;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether and when one step of a job is attempted again. A committed step starts afresh.
+ */
+final class RetryPolicy {
+  /** Attempts at one step, under all leaders together. */
+  static final int MAX_ATTEMPTS = 100;
+
+  private static final int MAX_STALLS = 3;
+  private static final int MAX_DATA_LOSSES = 3;
+  private static final int IMMEDIATE_RETRIES = 3;
+  private static final Duration FIRST_DELAY = Duration.ofMillis(50);
+
+  private final ControlTimings timings;
+  private JobRecord.Failure lastFailure =
+      new JobRecord.Failure(ErrorCode.UNAVAILABLE, "the leader changed");
+  private int failureCount;
+  private int stallCount;
+  private int dataLossCount;
+  private boolean exclusive;
+  private long retryAtNanos = System.nanoTime();
+  private @Nullable Long blockedSinceNanos;
+
+  RetryPolicy(ControlTimings timings) {
+    this.timings = timings;
+  }
+
+  boolean isDue() {
+    return System.nanoTime() - retryAtNanos >= 0;
+  }
+
+  /** Returns whether the step must run alone, having run out of memory beside another. */
+  boolean isExclusive() {
+    return exclusive;
+  }
+
+  /** Returns the job's failure if {@code attemptCount} attempts are too many. */
+  Optional<JobRecord.Failure> checkAttemptCount(int attemptCount) {
+    return attemptCount < MAX_ATTEMPTS
+        ? Optional.empty()
+        : Optional.of(
+            new JobRecord.Failure(
+                lastFailure.code(),
+                "%d attempts at one step failed; the last because %s"
+                    .formatted(attemptCount, lastFailure.message())));
+  }
+
+  void recordUnblocked() {
+    blockedSinceNanos = null;
+  }
+
+  /** Records that no attempt can start; returns the job's failure if it has waited long enough. */
+  Optional<JobRecord.Failure> recordBlocked(DeltaspanException reason, boolean hasDownNodes) {
+    long nowNanos = System.nanoTime();
+    if (blockedSinceNanos == null) {
+      blockedSinceNanos = nowNanos;
+    }
+    // With every node up, only the adoption of a surplus copy can still bring a part back.
+    boolean hopeless = reason.getCode() == ErrorCode.DATA_LOST && !hasDownNodes;
+    Duration timeout = hopeless ? timings.replacementDelay() : timings.blockedTimeout();
+    return nowNanos - blockedSinceNanos <= timeout.toNanos()
+        ? Optional.empty()
+        : Optional.of(
+            new JobRecord.Failure(
+                reason.getCode(),
+                "%s; waited %d s".formatted(reason.getMessage(), timeout.toSeconds())));
+  }
+
+  /** Records a failed attempt; returns the job's failure if there is to be no other attempt. */
+  Optional<JobRecord.Failure> recordFailure(
+      JobRecord.Failure failure, StepAttempt attempt, boolean overlapped) {
+    lastFailure = failure;
+    int delayedCount = ++failureCount - IMMEDIATE_RETRIES;
+    if (delayedCount > 0 || failure.code() == ErrorCode.DATA_LOST) {
+      long delayNanos = FIRST_DELAY.toNanos() << Math.clamp(delayedCount, 0, 16);
+      retryAtNanos = System.nanoTime() + Math.min(delayNanos, timings.maxRetryDelay().toNanos());
+    }
+    boolean retries =
+        switch (failure.code()) {
+          case UNAVAILABLE -> !attempt.hasStalled() || ++stallCount < MAX_STALLS;
+          case DATA_LOST ->
+              attempt.getPlan().hasAbsentHolders() || ++dataLossCount < MAX_DATA_LOSSES;
+          case INSUFFICIENT_CAPACITY -> overlapped;
+          default -> false;
+        };
+    exclusive |= failure.code() == ErrorCode.INSUFFICIENT_CAPACITY;
+    return retries ? Optional.empty() : Optional.of(failure);
+  }
+}

@@ -1,0 +1,316 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.catalog.ArtifactEntry;
+import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.catalog.PlacementCodec;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StepResult;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.NodeProtocol.StepOutcome;
+import io.deltaspan.storage.PartPlacement;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at a step: its intent, the calls to its participants, and its commit or abort. */
+final class StepAttempt {
+  /** The leader's components that an attempt uses. */
+  record Services(
+      LeaderContext context,
+      Membership membership,
+      Inventories inventories,
+      AttemptFences fences,
+      LinkFailures linkFailures,
+      StepPlanner planner) {}
+
+  /** The call lasts as long as the step; the stall timeout and the probes bound it instead. */
+  private static final Duration CALL_TIMEOUT = Duration.ofDays(1);
+
+  /** How long an aborted attempt waits for the participant that knows the root cause. */
+  private static final Duration ROOT_CAUSE_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final int MAX_COMMIT_TRIES = 5;
+
+  private final Services services;
+  private final LeaderContext context;
+  private final String jobId;
+  private final JobRequest request;
+  private final StepPlanner.Plan plan;
+
+  /** Outcomes by index in the plan's participants. */
+  private final Map<Integer, StepOutcome> outcomes = new ConcurrentSkipListMap<>();
+
+  private final AtomicInteger outcomeCount = new AtomicInteger();
+  private final AtomicReference<JobRecord.@Nullable Failure> firstFailure = new AtomicReference<>();
+  private volatile long artifactId;
+  private boolean stalled;
+
+  StepAttempt(Services services, JobRecord job, StepPlanner.Plan plan) {
+    this.services = services;
+    this.context = services.context();
+    this.jobId = job.jobId();
+    this.request = job.request();
+    this.plan = plan;
+  }
+
+  StepPlanner.Plan getPlan() {
+    return plan;
+  }
+
+  JobRequest getRequest() {
+    return request;
+  }
+
+  boolean hasStalled() {
+    return stalled;
+  }
+
+  Optional<JobRecord.Progress> findProgress() {
+    return services.membership().findProgress(plan.participants().getFirst().getId(), artifactId);
+  }
+
+  /** Returns the root cause of the attempt's failure, or nothing once the step is committed. */
+  Optional<JobRecord.Failure> run() {
+    try {
+      artifactId = context.commitCommand(new Command.StartAttempt(jobId)).asLong();
+      long startNanos = System.nanoTime();
+      services.fences().addAttempt(artifactId);
+      dispatchStep();
+      JobRecord.Failure failure = awaitOutcomes();
+      if (failure != null) {
+        abortParticipants();
+        return Optional.of(findRootCause(failure));
+      }
+      commitStep(Duration.ofNanos(System.nanoTime() - startNanos));
+      return Optional.empty();
+    } catch (RuntimeException failure) {
+      // The job was cancelled, or the log or a holder is unavailable; only a defect fails the job.
+      DeltaspanException cause = DeltaspanException.from(failure);
+      ErrorCode code =
+          cause.getCode() == ErrorCode.INTERNAL ? ErrorCode.INTERNAL : ErrorCode.UNAVAILABLE;
+      return Optional.of(new JobRecord.Failure(code, cause.getMessage()));
+    } finally {
+      services.fences().removeAttempt(artifactId);
+    }
+  }
+
+  private void dispatchStep() {
+    StepPlanner.Inputs inputs = services.planner().getInputs(request);
+    StepAssignment assignment =
+        new StepAssignment(
+            artifactId,
+            context.catalog().getJob(jobId),
+            inputs.snapshot(),
+            inputs.inputJob(),
+            inputs.artifacts().stream().map(ArtifactEntry::toRecord).toList(),
+            plan.participants().stream().map(member -> member.entry().toRecord(true)).toList(),
+            plan.readableNodes().stream().map(member -> member.entry().toStorageNode()).toList(),
+            context.catalog().getSettings().countReplicas());
+    byte[] encoded =
+        Json.encode(new NodeProtocol.StepRequest(services.fences().getFence(), assignment));
+    for (int index = 0; index < plan.participants().size(); index++) {
+      int participantIndex = index;
+      String address = plan.participants().get(index).entry().getAddress();
+      var _ =
+          context
+              .endpoint()
+              .call(address, NodeProtocol.RUN_STEP, encoded, CALL_TIMEOUT)
+              .exceptionally(failure -> describeCallFailure(address, failure))
+              .thenAccept(outcome -> recordOutcome(participantIndex, outcome));
+    }
+  }
+
+  /** A failed call counts against the node alone, so the retry avoids it before a probe fails. */
+  private static StepOutcome describeCallFailure(String address, Throwable failure) {
+    return new StepOutcome(null, JobRecord.Failure.fromThrowable(failure), address);
+  }
+
+  private void recordOutcome(int participantIndex, StepOutcome outcome) {
+    // Later failures may be echoes of the first, which accuse innocent peers.
+    String peerAddress = outcome.unreachableAddress();
+    if (peerAddress != null && firstFailure.get() == null) {
+      int reporterId = plan.participants().get(participantIndex).getId();
+      plan.readableNodes().stream()
+          .filter(member -> member.entry().getAddress().equals(peerAddress))
+          .forEach(
+              peer ->
+                  services
+                      .linkFailures()
+                      .recordFailure(reporterId, peer.getId(), System.nanoTime()));
+      services.membership().requestProbe(peerAddress);
+    }
+    outcomes.put(participantIndex, outcome);
+    boolean failedFirst =
+        outcome.failure() != null && firstFailure.compareAndSet(null, outcome.failure());
+    if (outcomeCount.incrementAndGet() == plan.participants().size() || failedFirst) {
+      context.changes().notifyChange();
+    }
+  }
+
+  /** Returns null once every participant has a result, or else why the attempt must be aborted. */
+  private JobRecord.@Nullable Failure awaitOutcomes() {
+    List<?> lastProgress = List.of();
+    long progressedAtNanos = System.nanoTime();
+    while (true) {
+      long seenVersion = context.changes().getVersion();
+      boolean complete = hasAllOutcomes();
+      if (firstFailure.get() != null || complete) {
+        return firstFailure.get();
+      }
+      List<?> progress =
+          plan.participants().stream()
+              .map(member -> services.membership().findProgress(member.getId(), artifactId))
+              .toList();
+      if (!progress.equals(lastProgress)) {
+        lastProgress = progress;
+        progressedAtNanos = System.nanoTime();
+      }
+      stalled = System.nanoTime() - progressedAtNanos > context.timings().stallTimeout().toNanos();
+      Optional<String> reason = findAbortReason();
+      if (reason.isPresent()) {
+        firstFailure.compareAndSet(
+            null, new JobRecord.Failure(ErrorCode.UNAVAILABLE, reason.get()));
+        return firstFailure.get();
+      }
+      context.changes().awaitChange(seenVersion, context.timings().probeInterval());
+    }
+  }
+
+  private Optional<String> findAbortReason() {
+    if (context.tasks().isClosed() || !isIntentOpen()) {
+      return Optional.of("the job was cancelled or the leader changed");
+    }
+    if (stalled) {
+      return Optional.of(
+          "no node reported progress for " + context.timings().stallTimeout().toSeconds() + " s");
+    }
+    Map<Integer, Member> members = services.membership().getMembers();
+    return findLostNode()
+        .map(lost -> "node %d at %s is down".formatted(lost.getId(), lost.entry().getAddress()))
+        .or(
+            () ->
+                plan.participants().stream()
+                    .filter(member -> members.getOrDefault(member.getId(), member).slow())
+                    .filter(member -> services.planner().isAvoidable(request, member))
+                    .findFirst()
+                    .map(
+                        slow ->
+                            "node %d at %s is slow"
+                                .formatted(slow.getId(), slow.entry().getAddress())));
+  }
+
+  private Optional<Member> findLostNode() {
+    Map<Integer, Member> members = services.membership().getMembers();
+    return plan.participants().stream()
+        .filter(
+            participant -> {
+              Member current = members.get(participant.getId());
+              return current == null
+                  || !current.live()
+                  || current.liveSinceNanos() != participant.liveSinceNanos();
+            })
+        .findFirst();
+  }
+
+  private void abortParticipants() {
+    services.fences().removeAttempt(artifactId);
+    NodeProtocol.Fence fence = services.fences().getFence();
+    for (Member member : plan.participants()) {
+      // Every probe repeats the fence, so a failure here needs no retry.
+      var _ =
+          context
+              .endpoint()
+              .call(
+                  member.entry().getAddress(),
+                  NodeProtocol.UPDATE_FENCE,
+                  fence,
+                  context.timings().probeTimeout());
+    }
+  }
+
+  private JobRecord.Failure findRootCause(JobRecord.Failure first) {
+    // After a lost node the retry does not wait: a root cause that it misses will occur again.
+    context
+        .changes()
+        .waitUntil(() -> hasAllOutcomes() || findLostNode().isPresent(), ROOT_CAUSE_TIMEOUT);
+    return outcomes.values().stream()
+        .map(StepOutcome::failure)
+        .filter(failure -> failure != null && failure.code() != ErrorCode.UNAVAILABLE)
+        .findFirst()
+        .orElse(first);
+  }
+
+  private void commitStep(Duration duration) {
+    List<StepResult> results =
+        outcomes.values().stream()
+            .map(outcome -> Objects.requireNonNull(outcome.result()))
+            .toList();
+    List<PartPlacement> parts =
+        results.stream()
+            .flatMap(result -> result.writtenParts().stream())
+            .sorted(Comparator.comparingInt(PartPlacement::partIndex))
+            .toList();
+    checkParts(parts);
+    CommittedStep step =
+        new CommittedStep(artifactId, duration.toMillis(), results.getFirst().output());
+    for (int tryCount = 1; context.catalog().findArtifact(artifactId).isEmpty(); tryCount++) {
+      Optional<ArtifactEntry> base = context.catalog().findArtifact(request.snapshotArtifactId());
+      byte[] placement =
+          PlacementCodec.encode(parts, base.map(ArtifactEntry::parts).orElse(List.of()));
+      try {
+        context.commitCommand(
+            new Command.CommitStep(
+                jobId,
+                step,
+                results.getFirst().lastStep(),
+                placement,
+                base.map(ArtifactEntry::version).orElse(0L)));
+        break;
+      } catch (DeltaspanException failure) {
+        // A repair may have moved the snapshot's parts, or the log may have been slow.
+        if (tryCount == MAX_COMMIT_TRIES) {
+          throw failure;
+        }
+      }
+    }
+    services.inventories().recheckHolders(plan.participants());
+  }
+
+  private void checkParts(List<PartPlacement> parts) {
+    int replicaCount = context.catalog().getSettings().countReplicas();
+    for (int index = 0; index < parts.size(); index++) {
+      PartPlacement part = parts.get(index);
+      if (part.partIndex() != index || part.nodeIds().length != replicaCount) {
+        throw new DeltaspanException(
+            ErrorCode.INTERNAL,
+            "the step wrote part %d with %d copies; expected part %d with %d"
+                .formatted(part.partIndex(), part.nodeIds().length, index, replicaCount));
+      }
+    }
+  }
+
+  private boolean hasAllOutcomes() {
+    return outcomeCount.get() == plan.participants().size();
+  }
+
+  private boolean isIntentOpen() {
+    return context
+        .catalog()
+        .findJob(jobId)
+        .filter(entry -> entry.intentId() == artifactId)
+        .isPresent();
+  }
+}

@@ -1,0 +1,172 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.catalog.ArtifactEntry;
+import io.deltaspan.control.catalog.Catalog;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartPlacement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the nodes of a job's next step. */
+final class StepPlanner {
+  /**
+   * The nodes of a step.
+   *
+   * @param hasAbsentHolders whether a copy of the step's input is on a node that it may not read
+   */
+  record Plan(List<Member> participants, List<Member> readableNodes, boolean hasAbsentHolders) {}
+
+  /** What a step reads. */
+  record Inputs(
+      @Nullable SnapshotRecord snapshot,
+      @Nullable JobRecord inputJob,
+      List<ArtifactEntry> artifacts) {}
+
+  private final Catalog catalog;
+  private final Inventories inventories;
+  private final LinkFailures linkFailures;
+
+  StepPlanner(Catalog catalog, Inventories inventories, LinkFailures linkFailures) {
+    this.catalog = catalog;
+    this.inventories = inventories;
+    this.linkFailures = linkFailures;
+  }
+
+  Inputs getInputs(JobRequest request) {
+    SnapshotRecord snapshot =
+        request.kind() == JobKind.LOAD ? null : catalog.getSnapshot(request.snapshotName());
+    JobRecord inputJob = request.inputJobId() == null ? null : catalog.getJob(request.inputJobId());
+    List<CommittedStep> steps = new ArrayList<>();
+    if (snapshot != null) {
+      steps.add(snapshot.load());
+      Optional.ofNullable(snapshot.index()).ifPresent(steps::add);
+    }
+    if (inputJob != null) {
+      steps.addAll(inputJob.steps());
+    }
+    return new Inputs(
+        snapshot,
+        inputJob,
+        steps.stream().map(step -> catalog.getArtifact(step.artifactId())).toList());
+  }
+
+  /** Fails, with the reason, if the step cannot run now. */
+  Plan planStep(JobRequest request) {
+    ReplicaView view = inventories.getView();
+    List<Member> participants = selectParticipants(request, view.members().values());
+    List<ArtifactEntry> artifacts = getInputs(request).artifacts();
+    // Excluded nodes may be slow or cut off, so they serve reads only if a part has no other
+    // holder.
+    Set<Member> participantSet = Set.copyOf(participants);
+    List<Member> liveNodes = view.members().values().stream().filter(Member::live).toList();
+    List<Member> readableNodes =
+        liveNodes.stream()
+            .filter(
+                member ->
+                    participantSet.contains(member)
+                        || !member.entry().isActive()
+                        || member.getUsableBytes() == 0)
+            .toList();
+    if (findUnreadablePart(artifacts, readableNodes, view).isPresent()) {
+      readableNodes = liveNodes;
+      Optional<BlobId> part = findUnreadablePart(artifacts, liveNodes, view);
+      if (part.isPresent()) {
+        throw new DeltaspanException(
+            ErrorCode.DATA_LOST,
+            "part %d of artifact %d has no copy on a live node"
+                .formatted(part.get().partIndex(), part.get().artifactId()));
+      }
+    }
+    boolean hasAbsentHolders =
+        readableNodes.size() < view.members().size()
+            && hasAbsentHolders(artifacts, getIds(readableNodes), view.members().keySet());
+    return new Plan(participants, readableNodes, hasAbsentHolders);
+  }
+
+  /** Returns whether a new step of {@code request} would leave out {@code member}. */
+  boolean isAvoidable(JobRequest request, Member member) {
+    try {
+      return !getIds(selectParticipants(request, inventories.getView().members().values()))
+          .contains(member.getId());
+    } catch (DeltaspanException _) {
+      return false;
+    }
+  }
+
+  private List<Member> selectParticipants(JobRequest request, Collection<Member> members) {
+    int replicaCount = catalog.getSettings().countReplicas();
+    List<Member> candidates = members.stream().filter(Member::isUp).toList();
+    checkMachineCount(candidates, replicaCount, ErrorCode.UNAVAILABLE, "are up");
+    if (request.kind() != JobKind.VERIFY) {
+      candidates = candidates.stream().filter(member -> member.getUsableBytes() > 0).toList();
+      checkMachineCount(
+          candidates, replicaCount, ErrorCode.INSUFFICIENT_CAPACITY, "have free disk");
+    }
+    long memoryBytes = Member.sumMemoryBytes(candidates);
+    if (request.memoryBytes() > memoryBytes) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "the job needs about %s of memory, and the usable nodes have %s"
+              .formatted(
+                  Admission.formatMebibytes(request.memoryBytes()),
+                  Admission.formatMebibytes(memoryBytes)));
+    }
+    long nowNanos = System.nanoTime();
+    candidates.stream()
+        .filter(Member::slow)
+        .forEach(member -> linkFailures.recordFailure(member.getId(), member.getId(), nowNanos));
+    List<Member> selected = linkFailures.excludeFailedLinks(candidates, replicaCount, nowNanos);
+    return request.memoryBytes() <= Member.sumMemoryBytes(selected) ? selected : candidates;
+  }
+
+  private static void checkMachineCount(
+      List<Member> members, int replicaCount, ErrorCode code, String condition) {
+    int machineCount = Member.countMachines(members);
+    if (machineCount < replicaCount) {
+      throw new DeltaspanException(
+          code,
+          "%d machines %s, and %d copies need as many"
+              .formatted(machineCount, condition, replicaCount));
+    }
+  }
+
+  private static Optional<BlobId> findUnreadablePart(
+      List<ArtifactEntry> artifacts, List<Member> readableNodes, ReplicaView view) {
+    Set<Integer> readableIds = getIds(readableNodes);
+    for (ArtifactEntry artifact : artifacts) {
+      for (PartPlacement part : artifact.parts()) {
+        BlobId blobId = new BlobId(artifact.id(), part.partIndex());
+        if (Arrays.stream(part.nodeIds())
+            .noneMatch(nodeId -> readableIds.contains(nodeId) && !view.isMissing(nodeId, blobId))) {
+          return Optional.of(blobId);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean hasAbsentHolders(
+      List<ArtifactEntry> artifacts, Set<Integer> readableIds, Set<Integer> memberIds) {
+    return artifacts.stream()
+        .flatMap(artifact -> artifact.parts().stream())
+        .flatMapToInt(part -> Arrays.stream(part.nodeIds()))
+        .anyMatch(nodeId -> memberIds.contains(nodeId) && !readableIds.contains(nodeId));
+  }
+
+  private static Set<Integer> getIds(List<Member> members) {
+    return members.stream().map(Member::getId).collect(Collectors.toSet());
+  }
+}

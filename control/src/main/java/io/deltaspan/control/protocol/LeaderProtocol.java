@@ -1,0 +1,51 @@
+package io.deltaspan.control.protocol;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.transport.RpcMethod;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that the leader serves. Each is safe to repeat after {@code UNAVAILABLE}. */
+public final class LeaderProtocol {
+  /** The identity that the catalog gave a disk. */
+  public record Enrollment(String clusterId, int nodeId) {}
+
+  /** A job, or a refusal. A refusal is a value so that it is not retried, whatever its code. */
+  public record Submission(@Nullable JobRecord job, JobRecord.@Nullable Failure refusal) {}
+
+  /** Reads a job once it is terminal, or after {@code waitMillis}. */
+  public record JobQuery(String jobId, long waitMillis) {}
+
+  public static final RpcMethod<Command.RegisterNode, Enrollment> REGISTER_NODE =
+      RpcMethod.forJson("control.register_node", Command.RegisterNode.class, Enrollment.class);
+  public static final RpcMethod<JobRequest, Submission> SUBMIT_JOB =
+      RpcMethod.forJson("control.submit_job", JobRequest.class, Submission.class);
+
+  /** Commits a command that needs no check by the leader: a cancel, a delete or a drain. */
+  public static final RpcMethod<Command, JsonNode> COMMIT_COMMAND =
+      RpcMethod.forJson("control.commit_command", Command.class, JsonNode.class);
+
+  public static final RpcMethod<JobQuery, JobRecord> GET_JOB =
+      RpcMethod.forJson("control.get_job", JobQuery.class, JobRecord.class);
+  public static final RpcMethod<Boolean, JobRecord[]> LIST_JOBS =
+      RpcMethod.forJson("control.list_jobs", Boolean.class, JobRecord[].class);
+  public static final RpcMethod<String, SnapshotRecord> GET_SNAPSHOT =
+      RpcMethod.forJson("control.get_snapshot", String.class, SnapshotRecord.class);
+  public static final RpcMethod<Boolean, SnapshotRecord[]> LIST_SNAPSHOTS =
+      RpcMethod.forJson("control.list_snapshots", Boolean.class, SnapshotRecord[].class);
+  public static final RpcMethod<Long[], ArtifactRecord[]> GET_ARTIFACTS =
+      RpcMethod.forJson("control.get_artifacts", Long[].class, ArtifactRecord[].class);
+  public static final RpcMethod<Boolean, ClusterView> GET_CLUSTER_VIEW =
+      RpcMethod.forJson("control.get_cluster_view", Boolean.class, ClusterView.class);
+
+  /** Returns those of the given artifact ids that have a committed tombstone. */
+  public static final RpcMethod<Long[], Long[]> FIND_TOMBSTONES =
+      RpcMethod.forJson("control.find_tombstones", Long[].class, Long[].class);
+
+  private LeaderProtocol() {}
+}

@@ -1,0 +1,100 @@
+package io.deltaspan.control.protocol;
+
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StepResult;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.StorageNode;
+import io.deltaspan.transport.RpcMethod;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that every node serves, mostly to the leader. */
+public final class NodeProtocol {
+  /** Orders the messages of all leaders: by Raft term, then by a counter of that term's leader. */
+  public record Epoch(long term, long sequence) {
+    public static final Epoch ZERO = new Epoch(0, 0);
+
+    public boolean isBefore(Epoch other) {
+      return term != other.term ? term < other.term : sequence < other.sequence;
+    }
+  }
+
+  /** The attempts that may run. A node aborts or refuses every attempt not in its newest fence. */
+  public record Fence(Epoch epoch, List<Long> artifactIds) {}
+
+  /** The leader's list of nodes and voters. */
+  public record Directory(List<NodeRecord> nodes, List<String> voterAddresses) {}
+
+  /**
+   * The leader's periodic message to a node.
+   *
+   * @param incarnation the process that is registered at the node's address
+   * @param directory present when the node has not acknowledged the current one
+   */
+  public record Probe(
+      String clusterId,
+      String leaderAddress,
+      String incarnation,
+      Fence fence,
+      long tombstoneCount,
+      @Nullable Directory directory) {}
+
+  /** A node's answer to a probe; {@code progress} is keyed by artifact id. */
+  public record Heartbeat(
+      String incarnation, long freeBytes, long lossCount, Map<Long, JobRecord.Progress> progress) {}
+
+  /** Where a node believes the leader and the voters to be. */
+  public record LeaderHint(@Nullable String leaderAddress, List<String> voterAddresses) {}
+
+  /** Starts a step. The call returns when the step ends on that node. */
+  public record StepRequest(Fence fence, StepAssignment assignment) {}
+
+  /**
+   * A result or a failure.
+   *
+   * @param unreachableAddress the peer that the node could not send to or write to
+   */
+  public record StepOutcome(
+      @Nullable StepResult result,
+      JobRecord.@Nullable Failure failure,
+      @Nullable String unreachableAddress) {}
+
+  /** Addresses one process, which refuses a deletion once it has seen a later {@code epoch}. */
+  public record RepairFence(String incarnation, Epoch epoch) {}
+
+  /** The part indexes that a node holds, by artifact id. */
+  public record Inventory(Map<Long, int[]> partIndexes) {}
+
+  /** Makes a durable copy, from the node's own copy if it has an intact one. */
+  public record CopyRequest(RepairFence fence, BlobId blobId, List<StorageNode> sources) {}
+
+  /** Deletes surplus copies. */
+  public record DeleteRequest(RepairFence fence, List<BlobId> blobIds) {}
+
+  public static final RpcMethod<Probe, Heartbeat> PROBE =
+      RpcMethod.forJson("control.probe", Probe.class, Heartbeat.class);
+  public static final RpcMethod<Boolean, LeaderHint> FIND_LEADER =
+      RpcMethod.forJson("control.find_leader", Boolean.class, LeaderHint.class);
+
+  /** Takes a JSON {@link StepRequest}, which the leader encodes once for all participants. */
+  public static final RpcMethod<byte[], StepOutcome> RUN_STEP =
+      new RpcMethod<>(
+          "control.run_step", RpcMethod.Codec.BYTES, RpcMethod.Codec.forJson(StepOutcome.class));
+
+  public static final RpcMethod<Fence, Boolean> UPDATE_FENCE =
+      RpcMethod.forJson("control.update_fence", Fence.class, Boolean.class);
+
+  /** Takes the incarnation that the leader expects. */
+  public static final RpcMethod<String, Inventory> LIST_COPIES =
+      RpcMethod.forJson("control.list_copies", String.class, Inventory.class);
+
+  public static final RpcMethod<CopyRequest, Boolean> MAKE_COPY =
+      RpcMethod.forJson("control.make_copy", CopyRequest.class, Boolean.class);
+  public static final RpcMethod<DeleteRequest, Boolean> DELETE_COPIES =
+      RpcMethod.forJson("control.delete_copies", DeleteRequest.class, Boolean.class);
+
+  private NodeProtocol() {}
+}

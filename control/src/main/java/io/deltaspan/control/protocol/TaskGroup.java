@@ -1,0 +1,56 @@
+package io.deltaspan.control.protocol;
+
+import io.deltaspan.common.DeltaspanException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Background threads that stop together. They are never interrupted, because an interrupt closes
+ * any file channel that the thread is using; each blocking call has a timeout instead.
+ */
+public final class TaskGroup implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskGroup.class);
+
+  private volatile boolean closed;
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public void startTask(String name, Runnable task) {
+    Thread.ofPlatform().daemon().name("control-" + name).start(task);
+  }
+
+  /** Runs {@code iteration} after each change of {@code signal}, and at least once per interval. */
+  public void startLoop(String name, Signal signal, Duration interval, Runnable iteration) {
+    startTask(
+        name,
+        () -> {
+          while (!closed) {
+            long seenVersion = signal.getVersion();
+            try {
+              iteration.run();
+            } catch (RuntimeException | OutOfMemoryError failure) {
+              logFailure(name, failure);
+            }
+            signal.awaitChange(seenVersion, interval);
+          }
+        });
+  }
+
+  /** Logs the failure of background work that will be repeated. */
+  public static void logFailure(String taskName, Throwable failure) {
+    DeltaspanException coded = DeltaspanException.from(failure);
+    switch (coded.getCode()) {
+      case UNAVAILABLE -> LOG.debug("{} failed: {}", taskName, coded.getMessage());
+      case INTERNAL -> LOG.error("{} failed", taskName, coded);
+      default -> LOG.warn("{} failed: {}", taskName, coded.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}
