@@ -1,0 +1,219 @@
+package io.deltaspan.formats.edges;
+
+import static io.deltaspan.formats.edges.WeightColumn.POWERS_OF_TEN;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Reads plain rows straight from bytes, eight digits at a time. It accepts a subset of what {@link
+ * RecordParser} accepts, with the same result, and declines every other line without judging it.
+ */
+final class FastRowScanner {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONE_PER_BYTE = 0x0101010101010101L;
+
+  /** Numbers of this many digits fit an unsigned long, so an overflow shows in the sign. */
+  private static final int MAX_DIGIT_COUNT = 19;
+
+  private static final int DECLINED = -1;
+
+  private final byte[] bytes;
+  private final ColumnRole[] roles;
+  private final byte separator;
+  private final boolean whitespace;
+  private final boolean dimacs;
+  private final byte decimalMark;
+  private final ParsedChunk output;
+
+  /** The number that {@link #scanDigits} has accumulated. */
+  private long value;
+
+  private long source;
+  private long target;
+  private long edgeId;
+  private long mantissa;
+  private int decimalCount;
+
+  FastRowScanner(byte[] bytes, FileLayout layout, ParsedChunk output) {
+    this.bytes = bytes;
+    this.output = output;
+    roles = layout.roles().toArray(ColumnRole[]::new);
+    separator = (byte) layout.separator().getCharacter();
+    whitespace = layout.separator() == Separator.WHITESPACE;
+    dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
+    decimalMark = (byte) (layout.decimalComma() ? ',' : '.');
+  }
+
+  static int countLineFeeds(byte[] bytes) {
+    long lowBits = 0x7f * ONE_PER_BYTE;
+    int count = 0;
+    for (int offset = 0; offset < bytes.length; offset += Long.BYTES) {
+      long word = readWord(bytes, offset) ^ ('\n' * ONE_PER_BYTE);
+      count += Long.bitCount(~(((word & lowBits) + lowBits) | word | lowBits));
+    }
+    return count;
+  }
+
+  /** Adds the rows from {@code start} on, and returns the offset of the first line it declines. */
+  int scanRows(int start) {
+    int offset = start;
+    for (int next = scanRow(offset); next != DECLINED; next = scanRow(offset)) {
+      output.addRow(source, target, edgeId);
+      output.getWeights().addWeight(mantissa, decimalCount);
+      offset = next;
+    }
+    return offset;
+  }
+
+  private int scanRow(int start) {
+    int offset = start;
+    if (dimacs) {
+      if (getByte(offset) != 'a' || getByte(offset + 1) != ' ') {
+        return DECLINED;
+      }
+      offset++;
+    }
+    for (int column = 0; ; column++) {
+      offset = scanField(skipPadding(offset), roles[column]);
+      if (offset == DECLINED) {
+        return DECLINED;
+      }
+      if (column == roles.length - 1) {
+        break;
+      }
+      int next = getByte(offset++);
+      if (next != separator && !(whitespace && next == '\t')) {
+        return DECLINED;
+      }
+    }
+    offset = skipPadding(offset);
+    offset += getByte(offset) == separator ? 1 : 0;
+    offset += getByte(offset) == '\r' ? 1 : 0;
+    return getByte(offset) == '\n' ? offset + 1 : DECLINED;
+  }
+
+  private int scanField(int start, ColumnRole role) {
+    boolean quoted = getByte(start) == '"';
+    if (quoted && separator == '\t' && start > 0 && bytes[start - 1] == ' ') {
+      return DECLINED;
+    }
+    int offset = quoted ? start + 1 : start;
+    if (role == ColumnRole.WEIGHT) {
+      offset = scanWeight(offset, quoted || decimalMark != separator);
+    } else if (role == ColumnRole.IGNORED) {
+      offset = skipText(offset, quoted);
+    } else {
+      offset = scanId(offset, role);
+    }
+    if (quoted && offset != DECLINED) {
+      boolean closed = getByte(offset) == '"' && getByte(offset + 1) != ' ';
+      return closed || (whitespace && getByte(offset) == '"') ? offset + 1 : DECLINED;
+    }
+    return offset;
+  }
+
+  private int scanId(int start, ColumnRole role) {
+    value = 0;
+    int end = scanDigits(start);
+    int digitCount = end - start;
+    if (digitCount == 0
+        || digitCount > MAX_DIGIT_COUNT
+        || value < 0
+        || (bytes[start] == '0' && digitCount > 1)) {
+      return DECLINED;
+    }
+    if (role == ColumnRole.SOURCE) {
+      source = value;
+    } else if (role == ColumnRole.TARGET) {
+      target = value;
+    } else {
+      edgeId = value;
+    }
+    return end;
+  }
+
+  private int scanWeight(int start, boolean markAllowed) {
+    value = 0;
+    int end = scanDigits(start);
+    int integerDigitCount = end - start;
+    decimalCount = 0;
+    if (getByte(end) == decimalMark && markAllowed) {
+      int fractionStart = end + 1;
+      end = scanDigits(fractionStart);
+      decimalCount = end - fractionStart;
+    }
+    mantissa = value;
+    return integerDigitCount == 0 || integerDigitCount + decimalCount > MAX_DIGIT_COUNT || value < 0
+        ? DECLINED
+        : end;
+  }
+
+  /** Appends the digits at {@code start} to {@link #value} and returns the offset after them. */
+  private int scanDigits(int start) {
+    int offset = start;
+    while (true) {
+      long digits = readWord(bytes, offset) ^ ('0' * ONE_PER_BYTE);
+      // A carry only leaves a byte that is no digit, so it cannot hide the first of them.
+      long nonDigits = (digits | (digits + 0x76 * ONE_PER_BYTE)) & (ONE_PER_BYTE << 7);
+      int count = Long.numberOfTrailingZeros(nonDigits) >>> 3;
+      if (count == 0) {
+        return offset;
+      }
+      value =
+          value * POWERS_OF_TEN[count] + combineDigits(digits << (Long.SIZE - Byte.SIZE * count));
+      offset += count;
+      if (count < Long.BYTES) {
+        return offset;
+      }
+    }
+  }
+
+  /** Returns the number whose eight digits are the bytes of {@code digits}, lowest byte first. */
+  private static long combineDigits(long digits) {
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00ff00ff00ff00ffL;
+    long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000ffff0000ffffL;
+    return (quads * 10_000 + (quads >>> 32)) & 0xffffffffL;
+  }
+
+  /** Skips an ignored field. One that could start a comment is left to the record parser. */
+  private int skipText(int start, boolean quoted) {
+    int first = getByte(start);
+    if (first == '#' || first == '%' || first == '/') {
+      return DECLINED;
+    }
+    int offset = start;
+    for (int next = first; next != '"' && (next < 0 || next >= ' '); next = getByte(++offset)) {
+      if (next == separator && !quoted) {
+        break;
+      }
+    }
+    return whitespace && offset == start ? DECLINED : offset;
+  }
+
+  private int skipPadding(int start) {
+    int offset = start;
+    while (getByte(offset) == ' ' || (whitespace && getByte(offset) == '\t')) {
+      offset++;
+    }
+    return offset;
+  }
+
+  private int getByte(int offset) {
+    return offset < bytes.length ? bytes[offset] : 0;
+  }
+
+  /** Reads eight bytes, with zeros past the end. */
+  private static long readWord(byte[] bytes, int offset) {
+    if (offset <= bytes.length - Long.BYTES) {
+      return (long) LONG_VIEW.get(bytes, offset);
+    }
+    long word = 0;
+    for (int i = bytes.length - 1; i >= offset; i--) {
+      word = (word << Byte.SIZE) | (bytes[i] & 0xff);
+    }
+    return word;
+  }
+}

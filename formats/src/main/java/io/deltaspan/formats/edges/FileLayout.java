@@ -1,0 +1,41 @@
+package io.deltaspan.formats.edges;
+
+import java.util.List;
+
+/**
+ * Everything that a parser must know to read any chunk of one file.
+ *
+ * @param roles the role of each column
+ * @param header the column names, or an empty list
+ * @param dataOffset the byte offset of the first line after the preamble and the header
+ * @param preambleLineCount the lines before {@code dataOffset}
+ * @param declaredEdgeCount the edge count that the preamble states, or {@link #UNDECLARED}
+ * @param notes what the user should know about lines and columns that were skipped
+ */
+public record FileLayout(
+    Dialect dialect,
+    Separator separator,
+    List<ColumnRole> roles,
+    List<String> header,
+    boolean decimalComma,
+    int dataOffset,
+    int preambleLineCount,
+    long declaredEdgeCount,
+    List<String> notes) {
+  public static final long UNDECLARED = -1;
+
+  /** The file format, which may state whether the graph is directed. */
+  public enum Dialect {
+    EDGE_LIST,
+    /** Directed; each edge line starts with {@code a} and each comment with {@code c}. */
+    DIMACS,
+    /** Matrix Market; directed. */
+    GENERAL_MATRIX,
+    /** Matrix Market; undirected. */
+    SYMMETRIC_MATRIX
+  }
+
+  public boolean hasEdgeIds() {
+    return roles.contains(ColumnRole.EDGE_ID);
+  }
+}

@@ -1,0 +1,137 @@
+package io.deltaspan.formats.edges;
+
+import io.deltaspan.formats.edges.FileLayout.Dialect;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Recognizes the format of a file from its head. */
+public final class LayoutDetector {
+  /** The bytes at the start of a file that must include its header and first row. */
+  public static final int HEAD_SIZE_BYTES = 256 << 10;
+
+  private static final Map<String, String> UNSUPPORTED_SIGNATURES =
+      Map.of(
+          "\u001f\u008b", "gzip; decompress it first",
+          "(\u00b5/\u00fd", "zstd; decompress it first",
+          "PAR1", "Parquet; convert it to CSV",
+          "PK\u0003\u0004", "ZIP or XLSX; extract it, or save it as CSV",
+          "\u00ff\u00fe", "UTF-16; save it as UTF-8",
+          "\u00fe\u00ff", "UTF-16; save it as UTF-8");
+  private static final Pattern DIMACS_COMMENT = Pattern.compile("(?s)\\s*[cC](\\s.*)?");
+  private static final Pattern DIMACS_PROBLEM =
+      Pattern.compile("(?i)\\s*p\\s+\\w+\\s+[0-9]+\\s+([0-9]{1,18})\\s*");
+  private static final Pattern DIMACS_ARC =
+      Pattern.compile("(?i)\\s*a\\s+[-0-9]\\S*\\s+\\S+\\s+\\S+\\s*");
+  private static final Pattern MATRIX_BANNER =
+      Pattern.compile(
+          "(?i)%%MatrixMarket\\s+matrix\\s+coordinate\\s+(?:real|double|integer)\\s+(general|symmetric)\\s*");
+  private static final Pattern MATRIX_SIZE =
+      Pattern.compile("\\s*([0-9]+)\\s+\\1\\s+([0-9]{1,18})\\s*");
+
+  private LayoutDetector() {}
+
+  /**
+   * Detects the layout from the first {@link #HEAD_SIZE_BYTES} bytes of a file, or all if fewer.
+   */
+  public static FileLayout detectLayout(String fileName, byte[] head, ColumnResolver columns) {
+    requireText(fileName, head);
+    boolean wholeFile = head.length < HEAD_SIZE_BYTES;
+    List<HeadLine> lines = HeadLine.splitLines(head, wholeFile);
+    List<HeadLine> content = lines.stream().filter(HeadLine::hasContent).toList();
+    if (content.isEmpty() && !wholeFile) {
+      throw InvalidRowException.createError(
+          fileName,
+          lines.size() + 1L,
+          "no row ends within the first " + HEAD_SIZE_BYTES + " bytes");
+    }
+    if (!lines.isEmpty()
+        && lines.getFirst().text().toLowerCase(Locale.ROOT).startsWith("%%matrixmarket")) {
+      return detectMatrix(fileName, lines.getFirst(), content);
+    }
+    return content.stream()
+        .filter(line -> !isDimacsComment(line.text()))
+        .findFirst()
+        .filter(_ -> !columns.isOptionGiven())
+        .flatMap(LayoutDetector::detectDimacs)
+        .orElseGet(() -> new TableDetector(fileName, lines, columns).detectLayout());
+  }
+
+  static boolean isDimacsComment(String text) {
+    return DIMACS_COMMENT.matcher(text).matches();
+  }
+
+  private static void requireText(String fileName, byte[] head) {
+    String bytes = new String(head, 0, Math.min(head.length, 512), StandardCharsets.ISO_8859_1);
+    UNSUPPORTED_SIGNATURES.entrySet().stream()
+        .filter(entry -> bytes.startsWith(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .findAny()
+        .or(
+            () ->
+                bytes.indexOf(0) < 0
+                    ? Optional.empty()
+                    : Optional.of("binary, or text that is not UTF-8"))
+        .ifPresent(
+            format -> {
+              throw InvalidRowException.createError(
+                  fileName, 1, "the file has an unsupported format: " + format);
+            });
+  }
+
+  private static Optional<FileLayout> detectDimacs(HeadLine first) {
+    Matcher problem = DIMACS_PROBLEM.matcher(first.text());
+    if (problem.matches()) {
+      return Optional.of(
+          createLayout(
+              Dialect.DIMACS,
+              first.endOffset(),
+              first.index() + 1,
+              Long.parseLong(problem.group(1))));
+    }
+    return DIMACS_ARC.matcher(first.text()).matches()
+        ? Optional.of(
+            createLayout(Dialect.DIMACS, first.startOffset(), first.index(), FileLayout.UNDECLARED))
+        : Optional.empty();
+  }
+
+  private static FileLayout detectMatrix(
+      String fileName, HeadLine bannerLine, List<HeadLine> content) {
+    Matcher banner = MATRIX_BANNER.matcher(bannerLine.text());
+    if (!banner.matches()) {
+      throw bannerLine.createError(
+          fileName,
+          "a Matrix Market file must be 'coordinate', 'real' or 'integer', and 'general' or 'symmetric'");
+    }
+    HeadLine sizeLine = content.isEmpty() ? bannerLine : content.getFirst();
+    Matcher size = MATRIX_SIZE.matcher(sizeLine.text());
+    if (!size.matches()) {
+      throw sizeLine.createError(
+          fileName, "expected the size of a square matrix: rows, columns and entries");
+    }
+    Dialect dialect =
+        banner.group(1).equalsIgnoreCase("general")
+            ? Dialect.GENERAL_MATRIX
+            : Dialect.SYMMETRIC_MATRIX;
+    return createLayout(
+        dialect, sizeLine.endOffset(), sizeLine.index() + 1, Long.parseLong(size.group(2)));
+  }
+
+  private static FileLayout createLayout(
+      Dialect dialect, int dataOffset, int preambleLineCount, long declaredEdgeCount) {
+    return new FileLayout(
+        dialect,
+        Separator.WHITESPACE,
+        ColumnResolver.DEFAULT_ROLES,
+        List.of(),
+        false,
+        dataOffset,
+        preambleLineCount,
+        declaredEdgeCount,
+        List.of());
+  }
+}

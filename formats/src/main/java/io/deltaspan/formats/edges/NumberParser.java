@@ -1,0 +1,121 @@
+package io.deltaspan.formats.edges;
+
+import static io.deltaspan.formats.edges.InvalidRowException.quoteText;
+
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+
+/** Converts fields to ids and weights, and explains why a field is neither. */
+final class NumberParser {
+  private static final int MAX_WEIGHT_LENGTH = 1100;
+  private static final Pattern DIGITS = Pattern.compile("[0-9]+");
+  private static final Pattern NUMERIC =
+      Pattern.compile("[-+]?[.,]?[0-9]([0-9.,]*[0-9])?([eE][-+]?[0-9]+)?");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[-+]?([0-9]+(\\.[0-9]*)?|\\.[0-9]+)([eE][-+]?[0-9]{1,4})?");
+  private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?(nan|inf|infinity)");
+
+  /** Reads as a decimal and as a grouped integer alike. */
+  private static final Pattern AMBIGUOUS = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
+
+  private static final Pattern COMMA_DECIMAL =
+      Pattern.compile("[0-9. '\u00a0\u202f]*,[0-9]+([eE][-+]?[0-9]+)?");
+  private static final Pattern GROUPED =
+      Pattern.compile("[1-9][0-9]{0,2}([, '\u00a0\u202f][0-9]{3}){1,9}(\\.[0-9]*)?");
+
+  private NumberParser() {}
+
+  /** Returns whether {@code field} looks like a number, valid or not, rather than like a name. */
+  static boolean isNumeric(String field) {
+    return NUMERIC.matcher(field).matches();
+  }
+
+  /** Returns whether {@code field} is a number only if its comma is a decimal mark. */
+  static boolean requiresDecimalComma(String field) {
+    return COMMA_DECIMAL.matcher(field).matches() && !AMBIGUOUS.matcher(field).matches();
+  }
+
+  static long parseId(String field, ColumnRole role) {
+    if (field.isEmpty()) {
+      throw new InvalidRowException(role.getName() + " is empty");
+    }
+    String subject = role.getName() + " " + quoteText(field);
+    String limitation =
+        role == ColumnRole.EDGE_ID
+            ? "; to number the edges by row, leave the column out of --columns"
+            : "; text vertex ids are not supported";
+    if (!DIGITS.matcher(field).matches()) {
+      throw new InvalidRowException(subject + " is not a non-negative integer" + limitation);
+    }
+    if (field.length() > 1 && field.charAt(0) == '0') {
+      throw new InvalidRowException(subject + " has a leading zero, so it is text" + limitation);
+    }
+    try {
+      return Long.parseLong(field);
+    } catch (NumberFormatException _) {
+      throw new InvalidRowException(subject + " exceeds the largest id, " + Long.MAX_VALUE);
+    }
+  }
+
+  /** Returns the exact, non-negative value of {@code field}, which is finite as a double. */
+  static BigDecimal parseWeight(String field, boolean decimalComma) {
+    if (field.isEmpty()) {
+      throw new InvalidRowException("weight is empty");
+    }
+    if (field.length() > MAX_WEIGHT_LENGTH) {
+      throw createWeightError(field, "is longer than " + MAX_WEIGHT_LENGTH + " characters");
+    }
+    String text = decimalComma ? swapPointAndComma(field) : field;
+    if (!DECIMAL.matcher(text).matches()) {
+      if (!GROUPED.matcher(text).matches() || AMBIGUOUS.matcher(text).matches()) {
+        throw createWeightError(field, explainSyntax(text, decimalComma));
+      }
+      text = text.replaceAll("[^0-9.]", "");
+    }
+    BigDecimal weight = new BigDecimal(text);
+    if (weight.signum() < 0) {
+      throw createWeightError(
+          field,
+          "is negative; if a negative cost means that the edge does not exist, as in pgRouting, remove the row");
+    }
+    double nearest = weight.doubleValue();
+    if (Double.isInfinite(nearest) || (nearest == 0 && weight.signum() != 0)) {
+      throw createWeightError(field, "is outside the range of float64");
+    }
+    return weight;
+  }
+
+  private static String explainSyntax(String text, boolean decimalComma) {
+    if (NOT_FINITE.matcher(text).matches()) {
+      return "is not a finite number";
+    }
+    if (AMBIGUOUS.matcher(text).matches()) {
+      return "is ambiguous: the "
+          + (decimalComma ? "point" : "comma")
+          + " may be a decimal mark or a thousands separator; write weights with a decimal point and without thousands separators";
+    }
+    if (COMMA_DECIMAL.matcher(text).matches()) {
+      return decimalComma
+          ? "has a decimal point, but other rows have a decimal comma"
+          : "has a decimal comma, but the first rows of the file have none";
+    }
+    return "is not a number";
+  }
+
+  private static String swapPointAndComma(String field) {
+    char[] characters = field.toCharArray();
+    for (int i = 0; i < characters.length; i++) {
+      characters[i] =
+          switch (characters[i]) {
+            case '.' -> ',';
+            case ',' -> '.';
+            default -> characters[i];
+          };
+    }
+    return new String(characters);
+  }
+
+  private static InvalidRowException createWeightError(String field, String cause) {
+    return new InvalidRowException("weight " + quoteText(field) + " " + cause);
+  }
+}

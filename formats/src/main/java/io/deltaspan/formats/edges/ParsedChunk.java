@@ -1,0 +1,113 @@
+package io.deltaspan.formats.edges;
+
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.WeightFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one chunk. Row and line indexes are zero-based and relative to the chunk. */
+public final class ParsedChunk {
+  private final LongArrayList sources;
+  private final LongArrayList targets;
+  private final LongArrayList edgeIds;
+  private final WeightColumn weights;
+  private final boolean hasEdgeIds;
+
+  /** The rows that follow lines without an edge, and the total of such lines before each. */
+  private final IntArrayList gapRows = IntArrayList.of(0);
+
+  private final IntArrayList gapTotals = IntArrayList.of(0);
+  private int lineCount;
+  private byte[] remainder = new byte[0];
+  private @Nullable String error;
+
+  ParsedChunk(FileLayout layout, WeightOptions options, int capacity) {
+    hasEdgeIds = layout.hasEdgeIds();
+    sources = new LongArrayList(capacity);
+    targets = new LongArrayList(capacity);
+    edgeIds = new LongArrayList(hasEdgeIds ? capacity : 0);
+    weights = new WeightColumn(options, capacity);
+  }
+
+  public int getRowCount() {
+    return sources.size();
+  }
+
+  /** Returns the lines consumed, which is the index of the bad line if there is an error. */
+  public int getLineCount() {
+    return lineCount;
+  }
+
+  /** Returns the index of the line at which {@code row} starts. */
+  public int getLineIndex(int row) {
+    int index = Arrays.binarySearch(gapRows.elements(), 0, gapRows.size(), row);
+    return row + gapTotals.getInt(index >= 0 ? index : -index - 2);
+  }
+
+  /** Returns the bytes of an unfinished last record, which the next chunk continues. */
+  public byte[] getRemainder() {
+    return remainder;
+  }
+
+  /** Returns the cause for which parsing stopped at a bad line. */
+  public @Nullable String getError() {
+    return error;
+  }
+
+  public WeightColumn getWeights() {
+    return weights;
+  }
+
+  /** Returns the values of the edge_id column, which are none if the file has no such column. */
+  public LongArrayList getEdgeIds() {
+    return edgeIds;
+  }
+
+  /** Moves the rows into a batch, numbering them from {@code firstRowIndex} if they have no ids. */
+  public EdgeBatch takeBatch(WeightFormat format, long firstRowIndex) {
+    long[] ids =
+        hasEdgeIds
+            ? takeArray(edgeIds)
+            : LongStream.range(firstRowIndex, firstRowIndex + getRowCount()).toArray();
+    return new EdgeBatch(
+        takeArray(sources), takeArray(targets), weights.encodeWeights(format), ids);
+  }
+
+  /** Adds a row of one line, whose weight the caller adds to {@link #getWeights}. */
+  void addRow(long source, long target, long edgeId) {
+    sources.add(source);
+    targets.add(target);
+    if (hasEdgeIds) {
+      edgeIds.add(edgeId);
+    }
+    lineCount++;
+  }
+
+  /** Counts a line that starts no row. */
+  void skipLine() {
+    lineCount++;
+    if (gapRows.topInt() == getRowCount()) {
+      gapTotals.popInt();
+    } else {
+      gapRows.add(getRowCount());
+    }
+    gapTotals.add(lineCount - getRowCount());
+  }
+
+  void setRemainder(byte[] remainder) {
+    this.remainder = remainder;
+  }
+
+  void setError(String error) {
+    this.error = error;
+  }
+
+  /** Returns the values of {@code list}, without a copy if its capacity was exact. */
+  static long[] takeArray(LongArrayList list) {
+    list.trim();
+    return list.elements();
+  }
+}

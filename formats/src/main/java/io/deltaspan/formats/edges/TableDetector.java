@@ -1,0 +1,221 @@
+package io.deltaspan.formats.edges;
+
+import io.deltaspan.formats.edges.FileLayout.Dialect;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the separator, the header and the first row of an edge list.
+ *
+ * <p>A line of recognized column names is the header, and whatever precedes it is a title. Without
+ * such a line, the first row of numbers gives the separator, and each line above it is classified:
+ * one that resembles a row is data, so that a damaged first row is reported and never skipped; one
+ * with a name for every column is a header; any other is a title. Titles are reported in a note.
+ */
+final class TableDetector {
+  private static final int MAX_PREAMBLE_LINE_COUNT = 100;
+
+  /** A line as one separator splits it. */
+  private record Row(HeadLine line, Separator separator, List<String> fields) {
+    static Row split(HeadLine line, Separator separator) {
+      return new Row(line, separator, separator.splitLeniently(line.text()));
+    }
+
+    /**
+     * Splits {@code line} with the separator that yields the most numbers, then the most fields.
+     */
+    static Row splitBest(HeadLine line) {
+      return Arrays.stream(Separator.values())
+          .map(separator -> split(line, separator))
+          .max(Comparator.comparingLong(Row::countNumbers).thenComparingLong(Row::countValues))
+          .orElseThrow();
+    }
+
+    long countNumbers() {
+      return fields.stream().filter(NumberParser::isNumeric).count();
+    }
+
+    long countValues() {
+      return fields.stream().filter(field -> !field.isEmpty()).count();
+    }
+
+    boolean isData() {
+      return countNumbers() >= 3
+          && (separator != Separator.WHITESPACE || 2 * countNumbers() > countValues());
+    }
+  }
+
+  private final String fileName;
+  private final List<HeadLine> lines;
+  private final List<HeadLine> content;
+  private final ColumnResolver columns;
+
+  TableDetector(String fileName, List<HeadLine> lines, ColumnResolver columns) {
+    this.fileName = fileName;
+    this.lines = lines;
+    this.columns = columns;
+    content = lines.stream().filter(HeadLine::hasContent).limit(MAX_PREAMBLE_LINE_COUNT).toList();
+  }
+
+  FileLayout detectLayout() {
+    if (content.isEmpty()) {
+      return new FileLayout(
+          Dialect.EDGE_LIST,
+          Separator.COMMA,
+          ColumnResolver.DEFAULT_ROLES,
+          List.of(),
+          false,
+          0,
+          0,
+          FileLayout.UNDECLARED,
+          List.of());
+    }
+    for (int i = 0; i < content.size(); i++) {
+      Optional<Row> header = recognizeHeader(i);
+      if (header.isPresent()) {
+        return createLayout(header.get(), true);
+      }
+      Row row = Row.splitBest(content.get(i));
+      if (row.isData()) {
+        return detectFromRow(row);
+      }
+    }
+    return detectFromRow(Row.splitBest(content.getLast()));
+  }
+
+  private Optional<Row> recognizeHeader(int contentIndex) {
+    return Arrays.stream(Separator.values())
+        .map(separator -> Row.split(content.get(contentIndex), separator))
+        .filter(row -> columns.recognizesHeader(row.fields()))
+        // A sentence can contain "from", "to" and "distance", so the next line must match its
+        // shape.
+        .filter(
+            row ->
+                row.separator() != Separator.WHITESPACE
+                    || contentIndex + 1 == content.size()
+                    || row.fields().size() == ColumnResolver.DEFAULT_ROLES.size()
+                    || Row.split(content.get(contentIndex + 1), row.separator()).fields().size()
+                        == row.fields().size())
+        .findFirst();
+  }
+
+  private FileLayout detectFromRow(Row sample) {
+    Row header = null;
+    Row firstRow = sample;
+    for (HeadLine line : content.subList(0, content.indexOf(sample.line()) + 1)) {
+      Row row = Row.split(line, sample.separator());
+      if (resemblesData(row, sample)) {
+        firstRow = row;
+        break;
+      }
+      if (row.countValues() >= 2
+          && row.fields().size() >= sample.countValues()
+          && (row.separator() != Separator.WHITESPACE
+              || row.fields().size() == sample.fields().size())) {
+        header = row;
+      }
+    }
+    Row tableStart = firstRow;
+    return Optional.ofNullable(header)
+        .or(() -> findCommentedHeader(tableStart))
+        .map(row -> createLayout(row, true))
+        .orElseGet(() -> createLayout(tableStart, false));
+  }
+
+  private static boolean resemblesData(Row row, Row sample) {
+    if (row.separator() == Separator.WHITESPACE && row.fields().size() != sample.fields().size()) {
+      Row best = Row.splitBest(row.line());
+      return 2 * best.countNumbers() > best.countValues();
+    }
+    Row best = Row.splitBest(row.line());
+    return (row.countNumbers() > 0 && row.countValues() >= 2)
+        || 2 * best.countNumbers() > best.countValues();
+  }
+
+  /** Finds column names in a comment above {@code firstRow}, as NumPy and SNAP write them. */
+  private Optional<Row> findCommentedHeader(Row firstRow) {
+    for (HeadLine line : lines.subList(0, firstRow.line().index()).reversed()) {
+      for (Separator separator : Separator.values()) {
+        for (String text : List.of(Lines.stripCommentPrefix(line.text()), line.text())) {
+          List<String> fields = separator.splitLeniently(text);
+          if (fields.size() == firstRow.fields().size() && columns.recognizesHeader(fields)) {
+            return Optional.of(new Row(line, firstRow.separator(), fields));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Creates the layout of the table that starts with {@code first}, its header or its first row.
+   */
+  private FileLayout createLayout(Row first, boolean isHeader) {
+    List<String> header = isHeader ? first.fields() : List.of();
+    int fieldCount = first.fields().size();
+    while (!columns.isOptionGiven()
+        && !isHeader
+        && fieldCount > 0
+        && first.fields().get(fieldCount - 1).isEmpty()) {
+      fieldCount--;
+    }
+    List<ColumnRole> roles;
+    try {
+      roles = columns.resolveRoles(header, fieldCount);
+    } catch (InvalidRowException e) {
+      throw first.line().createError(fileName, e.getMessage());
+    }
+    int preambleLineCount = first.line().index() + (isHeader ? 1 : 0);
+    return new FileLayout(
+        Dialect.EDGE_LIST,
+        first.separator(),
+        roles,
+        header,
+        hasDecimalComma(preambleLineCount, first.separator(), roles.indexOf(ColumnRole.WEIGHT)),
+        isHeader ? first.line().endOffset() : first.line().startOffset(),
+        preambleLineCount,
+        FileLayout.UNDECLARED,
+        describeSkippedInput(first.line(), header, roles));
+  }
+
+  private boolean hasDecimalComma(int firstLineIndex, Separator separator, int weightIndex) {
+    String marker = separator == Separator.COMMA ? "\"" : ",";
+    return lines.subList(firstLineIndex, lines.size()).stream()
+        .filter(line -> line.text().contains(marker) && line.hasContent())
+        .map(line -> separator.splitLeniently(line.text()))
+        .anyMatch(
+            fields ->
+                weightIndex < fields.size()
+                    && NumberParser.requiresDecimalComma(fields.get(weightIndex)));
+  }
+
+  private List<String> describeSkippedInput(
+      HeadLine first, List<String> header, List<ColumnRole> roles) {
+    List<String> notes = new ArrayList<>();
+    long titleCount = content.stream().filter(line -> line.index() < first.index()).count();
+    if (titleCount > 0) {
+      notes.add(
+          fileName
+              + ": skipped "
+              + titleCount
+              + " title line(s) above line "
+              + (first.index() + 1)
+              + ", starting with "
+              + InvalidRowException.quoteText(content.getFirst().text()));
+    }
+    String ignored =
+        IntStream.range(0, header.size())
+            .filter(i -> roles.get(i) == ColumnRole.IGNORED && !header.get(i).isEmpty())
+            .mapToObj(header::get)
+            .collect(Collectors.joining(","));
+    if (!ignored.isEmpty() && !columns.isOptionGiven()) {
+      notes.add(fileName + ": ignored the column(s) " + InvalidRowException.quoteText(ignored));
+    }
+    return notes;
+  }
+}

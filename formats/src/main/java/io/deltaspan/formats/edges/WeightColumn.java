@@ -1,0 +1,125 @@
+package io.deltaspan.formats.edges;
+
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.graph.WeightFormat;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.LongStream;
+
+/**
+ * The weights of one chunk, kept exact until all chunks have been seen and a format is chosen. A
+ * weight is a mantissa and a decimal count without trailing zeros; one that has no such form is the
+ * bits of its nearest double, with the decimal count {@link #INEXACT}.
+ */
+public final class WeightColumn {
+  public static final int MAX_DECIMAL_COUNT = 18;
+  public static final int INEXACT = MAX_DECIMAL_COUNT + 1;
+
+  /** The largest mantissa of a decimal count that no weight has. */
+  public static final long ABSENT = -1;
+
+  static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(MAX_DECIMAL_COUNT + 1).toArray();
+
+  private final int decimalLimit;
+  private final boolean rounding;
+  private final LongArrayList mantissas;
+  private final ByteWriter decimalCounts;
+  private final long[] maxMantissas = new long[INEXACT + 1];
+  private final int[] maxMantissaRows = new int[INEXACT + 1];
+  private int roundedCount;
+
+  WeightColumn(WeightOptions options, int capacity) {
+    rounding = options.roundedDecimalCount() != null;
+    decimalLimit = Objects.requireNonNullElse(options.roundedDecimalCount(), MAX_DECIMAL_COUNT);
+    mantissas = new LongArrayList(capacity);
+    decimalCounts = new ByteWriter(capacity);
+    Arrays.fill(maxMantissas, ABSENT);
+  }
+
+  /** Adds {@code mantissa / 10^decimalCount}, with at most {@link #MAX_DECIMAL_COUNT} decimals. */
+  void addWeight(long mantissa, int decimalCount) {
+    long digits = mantissa;
+    int count = decimalCount;
+    if (count > decimalLimit) {
+      long divisor = POWERS_OF_TEN[count - decimalLimit];
+      long remainder = digits % divisor;
+      roundedCount += remainder == 0 ? 0 : 1;
+      digits = digits / divisor + (2 * remainder >= divisor ? 1 : 0);
+      count = decimalLimit;
+    }
+    for (; count > 0 && digits % 10 == 0; count--) {
+      digits /= 10;
+    }
+    append(digits, count);
+  }
+
+  void addWeight(BigDecimal weight) {
+    BigDecimal value = weight;
+    if (rounding && value.scale() > decimalLimit) {
+      value = weight.setScale(decimalLimit, RoundingMode.HALF_UP);
+      roundedCount += value.compareTo(weight) == 0 ? 0 : 1;
+    }
+    value = value.stripTrailingZeros();
+    value = value.setScale(Math.max(0, value.scale()), RoundingMode.UNNECESSARY);
+    if (value.scale() <= MAX_DECIMAL_COUNT && value.unscaledValue().bitLength() < Long.SIZE) {
+      append(value.unscaledValue().longValueExact(), value.scale());
+    } else {
+      append(Double.doubleToRawLongBits(value.doubleValue()), INEXACT);
+    }
+  }
+
+  /** Returns the largest mantissa of each decimal count, from 0 to {@link #INEXACT}. */
+  public long[] getMaxMantissas() {
+    return maxMantissas.clone();
+  }
+
+  /** Returns the first row that has the largest mantissa of {@code decimalCount}. */
+  public int getMaxMantissaRow(int decimalCount) {
+    return maxMantissaRows[decimalCount];
+  }
+
+  /** Returns how many weights {@code --weight-decimals} changed. */
+  public int getRoundedCount() {
+    return roundedCount;
+  }
+
+  /** Converts the weights in place to {@code format}, which must fit all of them. Call it once. */
+  public long[] encodeWeights(WeightFormat format) {
+    long[] weights = ParsedChunk.takeArray(mantissas);
+    if (!format.equals(WeightFormat.INTEGER)) {
+      for (int row = 0; row < weights.length; row++) {
+        int decimalCount = decimalCounts.getArray()[row];
+        weights[row] =
+            format.float64()
+                ? Double.doubleToRawLongBits(convertToDouble(weights[row], decimalCount))
+                : Math.multiplyExact(
+                    weights[row], POWERS_OF_TEN[format.decimalCount() - decimalCount]);
+      }
+    }
+    return weights;
+  }
+
+  /** Returns the double nearest to a weight. */
+  static double convertToDouble(long mantissa, int decimalCount) {
+    if (decimalCount == INEXACT) {
+      return Double.longBitsToDouble(mantissa);
+    }
+    // Both operands are exact doubles up to 2^53 and 10^22, so the quotient is rounded once.
+    return mantissa <= 1L << 53
+        ? (double) mantissa / (double) POWERS_OF_TEN[decimalCount]
+        : BigDecimal.valueOf(mantissa, decimalCount).doubleValue();
+  }
+
+  private void append(long mantissa, int decimalCount) {
+    if (mantissa > maxMantissas[decimalCount]) {
+      maxMantissas[decimalCount] = mantissa;
+      maxMantissaRows[decimalCount] = mantissas.size();
+    }
+    mantissas.add(mantissa);
+    decimalCounts.putByte(decimalCount);
+  }
+}

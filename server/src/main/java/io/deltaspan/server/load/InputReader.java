@@ -1,0 +1,167 @@
+package io.deltaspan.server.load;
+
+import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.formats.edges.ColumnResolver;
+import io.deltaspan.formats.edges.WeightOptions;
+import io.deltaspan.formats.generate.GraphGenerator;
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.server.load.Agreement.Proposal;
+import io.deltaspan.server.load.InputPlan.SourceFile;
+import io.deltaspan.transport.Exchange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The first phase of a load: turns files, or a generator, into batches of edges spread over the
+ * workers. Bad or lost input makes all workers throw the same exception.
+ */
+public final class InputReader {
+  private static final int BYTES_PER_EDGE = 4 * Long.BYTES;
+  private static final int MAX_NOTED_FILE_COUNT = 5;
+
+  /** What a worker needs from its node, and the node of every worker of the step. */
+  public record NodeContext(
+      UploadStore uploadStore, ImportDirectories importDirectories, int[] nodeIdOfRank) {}
+
+  private InputReader() {}
+
+  /**
+   * Checks what can be checked without reading the files, and returns their total size in bytes.
+   */
+  public static long validateRequest(LoadRequest request, ImportDirectories importDirectories) {
+    requireInput(
+        request.files() != null && !request.files().isEmpty(), "files must list at least one file");
+    for (LoadRequest.InputFile file : request.files()) {
+      requireInput(
+          file != null && file.name() != null && !file.name().isBlank(), "each file needs a name");
+      for (UploadedChunk chunk :
+          Objects.requireNonNullElse(file.chunks(), List.<UploadedChunk>of())) {
+        requireInput(
+            chunk != null
+                && chunk.sizeBytes() >= 0
+                && chunk.sizeBytes() <= UploadedChunk.MAX_SIZE_BYTES,
+            "each chunk needs size_bytes from 0 to " + UploadedChunk.MAX_SIZE_BYTES);
+        UploadStore.validateChunkId(chunk.chunkId());
+      }
+    }
+    requireInput(
+        request.columns() == null || request.columns().stream().allMatch(Objects::nonNull),
+        "columns must not contain null");
+    var _ = new ColumnResolver(request.columns());
+    var _ = WeightOptions.parse(request.weightType(), request.weightDecimals());
+    return InputPlan.sumSizes(InputPlan.listFiles(request, importDirectories));
+  }
+
+  /** Parses the files of a validated {@code request}. A collective call. */
+  public static LoadedEdges readEdges(Worker worker, LoadRequest request, NodeContext context) {
+    Exchange exchange = worker.getExchange();
+    WeightOptions options = WeightOptions.parse(request.weightType(), request.weightDecimals());
+    InputPlan plan = new InputPlan(listFiles(exchange, request, context), context.nodeIdOfRank());
+    ParsedInput input =
+        new ParallelParser(worker, plan, context)
+            .parseInput(new ColumnResolver(request.columns()), options);
+    input.validateRows();
+    boolean directed = input.resolveDirected(request.directed());
+    if (input.resolveHasEdgeIds()) {
+      new EdgeIdValidator(exchange, input, plan.getChunks().size()).validateUniqueness();
+    }
+    List<String> notes = input.gatherLayoutNotes(MAX_NOTED_FILE_COUNT);
+    WeightFormat format = new WeightFormatSelector(exchange, input, options).selectFormat(notes);
+    List<EdgeBatch> batches = new ArrayList<>();
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) -> {
+              exchange.checkAborted();
+              if (parsed.getRowCount() > 0) {
+                batches.add(parsed.takeBatch(format, input.getFirstRowIndex(chunk)));
+              }
+            });
+    return new LoadedEdges(batches, format, directed, List.copyOf(notes));
+  }
+
+  /**
+   * Generates the same edges and edge ids as a load of the graph's edge list. A collective call.
+   */
+  public static LoadedEdges generateEdges(Worker worker, GenerateRequest request) {
+    Exchange exchange = worker.getExchange();
+    GraphGenerator generator =
+        GraphGenerator.create(request.model(), request.scale(), request.seed());
+    int workerCount = exchange.getWorkerCount();
+    long minBudgetBytes =
+        exchange.allReduce(new long[] {worker.getMemoryBudgetBytes()}, Exchange.Reducer.MIN)[0];
+    requireMemory(generator.estimateEdgeCount() / workerCount, minBudgetBytes);
+    long[] edgeCounts = new long[generator.getBlockCount()];
+    List<EdgeBatch> batches = new ArrayList<>();
+    for (int block = exchange.getRank(); block < edgeCounts.length; block += workerCount) {
+      exchange.checkAborted();
+      batches.add(generator.generateBlock(block));
+      edgeCounts[block] = batches.getLast().getEdgeCount();
+      worker.reportProgress("generate", (block + 1.0) / edgeCounts.length);
+    }
+    long[] rowOffsets = sumPrefixes(exchange, edgeCounts);
+    for (int i = 0; i < batches.size(); i++) {
+      long firstRowIndex = rowOffsets[exchange.getRank() + i * workerCount];
+      Arrays.setAll(batches.get(i).edgeIds(), row -> firstRowIndex + row);
+    }
+    return new LoadedEdges(batches, WeightFormat.INTEGER, false, List.of());
+  }
+
+  /** Adds all workers' {@code counts}, and returns the sum before each index, then the total. */
+  static long[] sumPrefixes(Exchange exchange, long[] counts) {
+    long[] totals = exchange.allReduce(counts, Exchange.Reducer.SUM);
+    long[] offsets = new long[totals.length + 1];
+    for (int i = 0; i < totals.length; i++) {
+      offsets[i + 1] = offsets[i] + totals[i];
+    }
+    return offsets;
+  }
+
+  static void requireMemory(long edgeCount, long budgetBytes) {
+    if (edgeCount * BYTES_PER_EDGE > budgetBytes) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "one worker's share of the input needs at least "
+              + edgeCount * BYTES_PER_EDGE
+              + " bytes of memory, but "
+              + budgetBytes
+              + " are available; add nodes or raise the memory per node");
+    }
+  }
+
+  /** Lists imported files on one worker only, so that all agree on their names and sizes. */
+  private static List<SourceFile> listFiles(
+      Exchange exchange, LoadRequest request, NodeContext context) {
+    if (request.files().stream().allMatch(file -> file.chunks() != null)) {
+      return InputPlan.listFiles(request, context.importDirectories());
+    }
+    Agreement agreement = new Agreement(exchange);
+    List<Proposal> listing = new ArrayList<>();
+    if (exchange.getRank() == 0) {
+      agreement.runDeferringFailure(
+          0,
+          () ->
+              listing.add(
+                  new Proposal(
+                      0, Json.encode(InputPlan.listFiles(request, context.importDirectories())))));
+    }
+    agreement.throwFirstFailure();
+    return List.of(
+        Json.decode(agreement.selectFirst(listing).orElseThrow().content(), SourceFile[].class));
+  }
+
+  private static void requireInput(boolean condition, String message) {
+    if (!condition) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+    }
+  }
+}
