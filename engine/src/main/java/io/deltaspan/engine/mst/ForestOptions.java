@@ -7,7 +7,9 @@ package io.deltaspan.engine.mst;
  * @param combinesCandidates whether a worker sends one candidate per component instead of one per
  *     edge. Turn it off only to reproduce the overload of a large component's owner, as in
  *     journal/boruvka.md.
+ * @param filtersByHubs whether cells use {@link HubLevels} on graphs with many hubs
  */
-public record ForestOptions(int baseCaseComponentCount, boolean combinesCandidates) {
-  public static final ForestOptions DEFAULT = new ForestOptions(4096, true);
+public record ForestOptions(
+    int baseCaseComponentCount, boolean combinesCandidates, boolean filtersByHubs) {
+  public static final ForestOptions DEFAULT = new ForestOptions(4096, true, true);
 }

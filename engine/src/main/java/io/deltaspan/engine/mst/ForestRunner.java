@@ -40,13 +40,17 @@ public final class ForestRunner {
     int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
     ForestMarks marks = new ForestMarks(snapshot.layout(), cellIndexes);
     RoundLog rounds = new RoundLog(exchange);
+    HubLevels levels =
+        options.filtersByHubs() && HubLevels.isWorthwhile(snapshot.layout())
+            ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
+            : HubLevels.createEmpty();
     Deque<EdgeRun> runs = new ArrayDeque<>();
     long scannedEdgeCount = 0;
     for (int slot = 0; slot < cellIndexes.length; slot++) {
       exchange.checkAborted();
       worker.reportProgress("contracting cells", 0.7 * slot / cellIndexes.length);
       Cell cell = snapshot.parts().getDecoded(cellIndexes[slot], PartSource.CELL);
-      runs.add(CellContraction.contractCell(cell, slot, marks));
+      runs.add(CellContraction.contractCell(cell, slot, levels, marks));
       scannedEdgeCount += cell.getEdgeCount();
     }
     rounds.endRound(scannedEdgeCount);

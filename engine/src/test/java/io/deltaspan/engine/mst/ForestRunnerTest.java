@@ -1,0 +1,104 @@
+package io.deltaspan.engine.mst;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.formats.generate.GraphGenerator;
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.testing.TestGraph;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ForestRunnerTest {
+  private static final ForestOptions ROUNDS_ONLY = new ForestOptions(0, true, true);
+  private static final int NO_HUBS = Integer.MAX_VALUE;
+
+  @Test
+  void equalsKruskalOnRandomGraphs() {
+    for (long seed = 0; seed < 150; seed++) {
+      SplittableRandom random = new SplittableRandom(~seed);
+      TestGraph graph = RandomGraphs.createGraph(seed, seed % 3 == 0 ? 20 : 600);
+      int hubDegree = new int[] {1, 6, 20, NO_HUBS}[random.nextInt(4)];
+      TestSnapshot snapshot =
+          TestSnapshots.createSnapshot(graph, random.nextInt(1, 14), hubDegree, seed);
+      ForestOptions options =
+          new ForestOptions(
+              new int[] {0, 10, 4096}[random.nextInt(3)],
+              random.nextInt(5) > 0,
+              random.nextInt(5) > 0);
+      TestForests.computeCheckedForest(graph, snapshot, random.nextInt(1, 7), seed, options);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, 0", "64, 7", "300, 0"})
+  void equalsKruskalOnManyWorkers(int workerCount, long seed) {
+    GraphGenerator generator = GraphGenerator.create("transport", 12, workerCount);
+    TestGraph graph = new TestGraph(generator.generateBlock(0), false, WeightFormat.INTEGER);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 100, 100, seed);
+    TestForests.computeCheckedForest(
+        graph, snapshot, workerCount, seed, new ForestOptions(300, true, true));
+  }
+
+  @Test
+  void selectsTheLighterParallelEdge() {
+    assertForest(TestGraph.fromTriples(true, 0, 1, 2, 0, 1, 1), 1, 1);
+  }
+
+  @Test
+  void breaksTiesByEdgeId() {
+    TestGraph triangle = TestGraph.fromTriples(false, 0, 1, 1, 1, 2, 1, 2, 0, 1);
+    assertForest(triangle, 1, 0, 1);
+    EdgeBatch edges = triangle.edges();
+    EdgeBatch renumbered =
+        new EdgeBatch(edges.sources(), edges.targets(), edges.weights(), new long[] {30, 20, 10});
+    assertForest(new TestGraph(renumbered, false, WeightFormat.INTEGER), 1, 10, 20);
+  }
+
+  @Test
+  void keepsZeroWeightEdges() {
+    assertForest(TestGraph.fromTriples(false, 0, 1, 0, 0, 2, 1, 1, 2, 1), 1, 0, 1);
+  }
+
+  @Test
+  void countsAVertexWithOnlyALoopAsAComponent() {
+    assertForest(TestGraph.fromTriples(false, 0, 1, 5, 2, 3, 7, 4, 4, 1), 3, 0, 1);
+  }
+
+  @Test
+  void sumsWeightsBeyond64Bits() {
+    long weight = WeightFormat.OVERFLOW - 1;
+    assertForest(
+        TestGraph.fromTriples(false, 0, 1, weight, 1, 2, weight, 2, 3, weight), 1, 0, 1, 2);
+  }
+
+  @Test
+  void resolvesALongChainInLogarithmicallyManySupersteps() {
+    long[] triples =
+        LongStream.range(0, 20_000).flatMap(edge -> LongStream.of(edge, edge + 1, edge)).toArray();
+    TestGraph chain = TestGraph.fromTriples(false, triples);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(chain, 16, NO_HUBS, 1);
+    ForestOutput output =
+        TestForests.computeCheckedForest(chain, snapshot, 4, 0, ROUNDS_ONLY).output();
+    assertThat(output.counters().superstepCount()).isLessThan(60);
+  }
+
+  private static void assertForest(TestGraph graph, long componentCount, long... expectedEdgeIds) {
+    for (int cellCount : new int[] {1, 5}) {
+      for (ForestOptions options : List.of(ForestOptions.DEFAULT, ROUNDS_ONLY)) {
+        TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, cellCount, NO_HUBS, 2);
+        TestForests.Computed forest =
+            TestForests.computeCheckedForest(graph, snapshot, cellCount, 2, options);
+        assertThat(forest.edgeIds()).containsExactly(expectedEdgeIds);
+        assertThat(forest.output().componentCount()).isEqualTo(componentCount);
+      }
+    }
+  }
+}
