@@ -1,27 +1,248 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.RpcMethod;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Entry points of the {@link ReplicatedLog} on Apache Ratis. */
-@SuppressWarnings("DoNotCallSuggester")
-public final class RatisLog {
-  private RatisLog() {}
+/**
+ * The {@link ReplicatedLog} on Apache Ratis. {@link RecoveryRules} explains how voters restart. A
+ * node that is not a voter runs one idle thread and loads no Ratis class.
+ */
+public final class RatisLog implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
 
-  /** Marks {@code directory} so that its next start becomes the first voter of a new cluster. */
-  public static void formatCluster(Path directory) {
-    throw new UnsupportedOperationException("formatCluster is not implemented yet");
+  /** A remote call's handler. */
+  private interface Handler<Q, R> {
+    R handleRequest(VoterHost host, Q request) throws IOException;
   }
 
-  /** Starts this node's access to the log, without blocking. Every node calls it. */
+  private final RpcEndpoint endpoint;
+  private final LogSettings settings;
+  private final LeadershipEvents events;
+  private final MembershipManager membership;
+  private final CompletableFuture<VoterHost> loadedHost = new CompletableFuture<>();
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
+  private final AtomicBoolean maintenanceRunning = new AtomicBoolean();
+  private volatile String refusalReason = "";
+
+  private RatisLog(RpcEndpoint endpoint, LeadershipListener listener, LogSettings settings) {
+    this.endpoint = endpoint;
+    this.settings = settings;
+    this.events = new LeadershipEvents(listener);
+    this.membership = new MembershipManager(endpoint, settings);
+  }
+
+  /**
+   * Marks {@code directory} so that its next start becomes the first voter of a new cluster. It has
+   * no effect if the directory has belonged to a voter, or if a seed node has a log at that start.
+   */
+  public static void formatCluster(Path directory) {
+    try {
+      VoterStore.markBootstrap(directory);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Starts this node's access to the log, without blocking. Every node calls it.
+   *
+   * @param seedAddresses a few nodes to survey besides the stored voters, ideally current voters
+   */
   public static ReplicatedLog start(
       Path directory,
       RpcEndpoint endpoint,
       Supplier<List<String>> seedAddresses,
       ReplicatedState state,
-      ReplicatedLog.LeadershipListener listener) {
-    throw new UnsupportedOperationException("start is not implemented yet");
+      LeadershipListener listener) {
+    return start(directory, endpoint, seedAddresses, state, listener, LogSettings.DEFAULT);
+  }
+
+  static ReplicatedLog start(
+      Path directory,
+      RpcEndpoint endpoint,
+      Supplier<List<String>> seedAddresses,
+      ReplicatedState state,
+      LeadershipListener listener,
+      LogSettings settings) {
+    RatisLog log = new RatisLog(endpoint, listener, settings);
+    log.registerMethod(VoterMethods.SURVEY, VoterHost::handleSurvey);
+    log.registerMethod(VoterMethods.SEAL, VoterHost::handleSeal);
+    log.registerMethod(VoterMethods.INSTALL, VoterHost::handleInstall);
+    log.registerMethod(VoterMethods.JOIN, VoterHost::handleJoin);
+    log.registerMethod(VoterMethods.RAFT, VoterHost::handleRaftMessage);
+    Thread.ofPlatform()
+        .name("voter")
+        .daemon()
+        .start(() -> log.runVoter(directory.toAbsolutePath(), seedAddresses, state));
+    return log;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> submitCommand(byte[] command) {
+    if (command.length > LogSettings.MAX_COMMAND_BYTES) {
+      return createFailure(
+          ErrorCode.TOO_LARGE,
+          "a command of %d bytes exceeds the limit of %d"
+              .formatted(command.length, LogSettings.MAX_COMMAND_BYTES));
+    }
+    return callLeader(leader -> leader.submitCommand(command));
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return callLeader(leader -> leader.commitBarrier().thenAccept(_ -> {}));
+  }
+
+  @Override
+  public Optional<String> findLeaderAddress() {
+    return findMember().flatMap(RaftMember::findLeaderAddress);
+  }
+
+  @Override
+  public List<String> getVoterAddresses() {
+    return findMember().map(member -> member.getConfiguration().listAddresses()).orElse(List.of());
+  }
+
+  @Override
+  public CompletableFuture<Void> changeVoters(List<String> addresses) {
+    List<String> voters = List.copyOf(addresses);
+    if (voters.isEmpty() || Set.copyOf(voters).size() < voters.size()) {
+      return createFailure(
+          ErrorCode.INVALID_INPUT, "addresses must be distinct and not empty, but are " + voters);
+    }
+    return callLeader(
+        leader ->
+            CompletableFuture.runAsync(
+                () -> membership.changeVoters(leader, voters), RatisLog::startThread));
+  }
+
+  @Override
+  public void close() {
+    closeSignal.countDown();
+    try {
+      Futures.awaitResult(loadedHost).closeHost();
+    } catch (IOException | DeltaspanException failure) {
+      LOG.warn("the log at {} did not close cleanly", endpoint.getAddress(), failure);
+    }
+    events.closeEvents();
+  }
+
+  private void runVoter(Path directory, Supplier<List<String>> seeds, ReplicatedState state) {
+    VoterHost host;
+    try {
+      host = new VoterHost(new VoterStore(directory), endpoint, state, events, settings);
+      loadedHost.complete(host);
+    } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+      LOG.error("cannot read {}; this node cannot be a voter", directory, failure);
+      refusalReason = failure.toString();
+      loadedHost.completeExceptionally(failure);
+      return;
+    }
+    RecoveryCoordinator coordinator = new RecoveryCoordinator(host, endpoint, seeds, settings);
+    try {
+      do {
+        host.awaitVoterRole();
+        runRound(host, coordinator);
+      } while (!closeSignal.await(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runRound(VoterHost host, RecoveryCoordinator coordinator) {
+    try {
+      host.maintainMember();
+      host.findMember().ifPresent(this::startMaintenance);
+      coordinator.runRound();
+      refusalReason = coordinator.getRefusalReason();
+    } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+      if (closeSignal.getCount() > 0) {
+        LOG.warn(
+            "voter maintenance at {} failed and will be retried", endpoint.getAddress(), failure);
+      }
+    }
+  }
+
+  /** Runs the tasks that wait for Ratis on their own thread, so that they cannot delay surveys. */
+  private void startMaintenance(RaftMember member) {
+    boolean hasStoppedMember =
+        member.isLeader()
+            && member.getConfiguration().members().stream().anyMatch(member::isStopped);
+    if ((hasStoppedMember || member.needsSnapshot())
+        && maintenanceRunning.compareAndSet(false, true)) {
+      startThread(
+          () -> {
+            try {
+              if (member.needsSnapshot()) {
+                Futures.awaitResult(member.takeSnapshot());
+              }
+              if (hasStoppedMember) {
+                membership.replaceStoppedMembers(member);
+              }
+            } catch (DeltaspanException failure) {
+              LOG.warn("a snapshot failed and will be retried: {}", failure.getMessage());
+            } finally {
+              maintenanceRunning.set(false);
+            }
+          });
+    }
+  }
+
+  private <T> CompletableFuture<T> callLeader(Function<RaftMember, CompletableFuture<T>> call) {
+    RaftMember leader = findMember().filter(RaftMember::isLeader).orElse(null);
+    if (leader == null) {
+      String reason = refusalReason;
+      return createFailure(
+          ErrorCode.UNAVAILABLE,
+          endpoint.getAddress() + " is not the leader" + (reason.isEmpty() ? "" : ": " + reason));
+    }
+    Optional<String> conflict = membership.findConflict();
+    return conflict.isPresent()
+        ? createFailure(ErrorCode.DATA_LOST, conflict.get())
+        : call.apply(leader);
+  }
+
+  private Optional<RaftMember> findMember() {
+    return loadedHost.state() == Future.State.SUCCESS
+        ? loadedHost.resultNow().findMember()
+        : Optional.empty();
+  }
+
+  private <Q, R> void registerMethod(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    endpoint.register(
+        method,
+        request -> {
+          try {
+            return handler.handleRequest(Futures.awaitResult(loadedHost), request);
+          } catch (IOException failure) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString(), failure);
+          }
+        });
+  }
+
+  private static void startThread(Runnable task) {
+    Thread.ofPlatform().name("voter-maintenance").daemon().start(task);
+  }
+
+  private static <T> CompletableFuture<T> createFailure(ErrorCode code, String message) {
+    return CompletableFuture.failedFuture(new DeltaspanException(code, message));
   }
 }

@@ -1,0 +1,254 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.consensus.VoterMethods.RaftMessage;
+import io.deltaspan.transport.RpcEndpoint;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+
+/** Carries one member's Raft messages over the node's {@link RpcEndpoint}, until it is closed. */
+final class EndpointRpc implements RaftServerRpc, ServerFactory {
+  private static final int PROBE = 0;
+  private static final int REQUEST_VOTE = 1;
+  private static final int APPEND_ENTRIES = 2;
+  private static final int INSTALL_SNAPSHOT = 3;
+
+  private final RpcEndpoint endpoint;
+  private final long generation;
+  private final LogSettings settings;
+  private final StorageSync storageSync;
+  private final Map<String, String> addressesById = new ConcurrentHashMap<>();
+  private final Map<String, FollowerInfo> followersById = new ConcurrentHashMap<>();
+  private final Set<String> stoppedMemberIds = ConcurrentHashMap.newKeySet();
+  private final ReentrantLock appendLock = new ReentrantLock();
+  private volatile @Nullable RaftServer server;
+  private volatile boolean closed;
+  private volatile long leaderContactNanos;
+
+  EndpointRpc(
+      RpcEndpoint endpoint, long generation, LogSettings settings, StorageSync storageSync) {
+    this.endpoint = endpoint;
+    this.generation = generation;
+    this.settings = settings;
+    this.storageSync = storageSync;
+    recordLeaderContact();
+  }
+
+  void recordLeaderContact() {
+    leaderContactNanos = System.nanoTime();
+  }
+
+  Duration getTimeSinceLeaderContact() {
+    return Duration.ofNanos(System.nanoTime() - leaderContactNanos);
+  }
+
+  /** Returns whether the node of {@code member} last responded that it does not run that id. */
+  boolean isStopped(Member member) {
+    return stoppedMemberIds.contains(member.id());
+  }
+
+  /** Returns the response to {@code message}, once everything that it acknowledges is durable. */
+  byte[] handleMessage(RaftMessage message) throws IOException {
+    checkOpen();
+    RaftServer target = Objects.requireNonNull(server);
+    byte[] response =
+        switch (message.kind()) {
+          case PROBE -> new byte[0];
+          case REQUEST_VOTE ->
+              target
+                  .requestVote(RequestVoteRequestProto.parseFrom(message.payload()))
+                  .toByteArray();
+          case APPEND_ENTRIES, INSTALL_SNAPSHOT -> handleWrite(target, message);
+          default -> throw new IOException("unknown Raft message kind " + message.kind());
+        };
+    checkOpen();
+    return response;
+  }
+
+  private byte[] handleWrite(RaftServer target, RaftMessage message) throws IOException {
+    recordLeaderContact();
+    if (!appendLock.tryLock()) {
+      throw new IOException("an earlier append is still in progress");
+    }
+    try {
+      MessageLite reply =
+          message.kind() == APPEND_ENTRIES
+              ? target.appendEntries(AppendEntriesRequestProto.parseFrom(message.payload()))
+              : target.installSnapshot(InstallSnapshotRequestProto.parseFrom(message.payload()));
+      storageSync.syncSegmentNames();
+      if (message.kind() == INSTALL_SNAPSHOT) {
+        storageSync.syncSnapshotNames();
+      }
+      return reply.toByteArray();
+    } finally {
+      recordLeaderContact();
+      appendLock.unlock();
+    }
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return RequestVoteReplyProto.parseFrom(
+        callMember(request.getServerRequest(), REQUEST_VOTE, request));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        callMember(request.getServerRequest(), APPEND_ENTRIES, request));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callMember(request.getServerRequest(), INSTALL_SNAPSHOT, request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("leadership transfer is not supported");
+  }
+
+  private byte[] callMember(RaftRpcRequestProto header, int kind, MessageLite request)
+      throws IOException {
+    checkOpen();
+    String memberId = header.getReplyId().toStringUtf8();
+    byte[] payload = request.toByteArray();
+    try {
+      Future<byte[]> response =
+          sendMessage(memberId, kind, payload, settings.getCallTimeout(payload.length));
+      byte[] reply = awaitResponse(memberId, response);
+      stoppedMemberIds.remove(memberId);
+      checkOpen();
+      return reply;
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted in a call to member " + memberId);
+    } catch (ExecutionException failure) {
+      DeltaspanException cause = DeltaspanException.from(failure);
+      if (cause.getCode() == ErrorCode.NOT_FOUND) {
+        stoppedMemberIds.add(memberId);
+      } else {
+        stoppedMemberIds.remove(memberId);
+      }
+      throw new IOException(cause.getMessage(), failure);
+    }
+  }
+
+  /**
+   * Ratis sends no heartbeat to a follower while an append to it is pending. Probes keep a slow
+   * disk from deposing the leader, and detect a cut link long before the append times out.
+   */
+  private byte[] awaitResponse(String memberId, Future<byte[]> response)
+      throws IOException, InterruptedException, ExecutionException {
+    while (true) {
+      try {
+        return response.get(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException _) {
+        checkOpen();
+        sendMessage(memberId, PROBE, new byte[0], settings.getLeaderTimeout()).get();
+        FollowerInfo follower = followersById.get(memberId);
+        if (follower != null) {
+          follower.updateLastRpcResponseTime();
+        }
+      }
+    }
+  }
+
+  private Future<byte[]> sendMessage(String memberId, int kind, byte[] payload, Duration timeout)
+      throws IOException {
+    String address = addressesById.get(memberId);
+    if (address == null) {
+      throw new IOException("member " + memberId + " has no known address");
+    }
+    RaftMessage message =
+        new RaftMessage(endpoint.getAddress(), generation, memberId, kind, payload);
+    return endpoint.call(address, VoterMethods.RAFT, message, timeout);
+  }
+
+  private void checkOpen() throws IOException {
+    if (closed) {
+      throw new IOException("the Raft server at " + endpoint.getAddress() + " has stopped");
+    }
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer raftServer) {
+    server = raftServer;
+    return this;
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+    followersById.put(follower.getId().toString(), follower);
+    return LogAppender.newLogAppenderDefault(division, leaderState, follower);
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    RatisTypes.toMembers(peers).forEach(member -> addressesById.put(member.id(), member.address()));
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new EndpointRpcType();
+  }
+
+  /** Ratis uses this address only to describe a server that is in no configuration. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved("localhost", 0);
+  }
+
+  @Override
+  public void handleException(RaftPeerId memberId, Exception failure, boolean reconnect) {
+    // The endpoint manages its own connections.
+  }
+
+  @Override
+  public void start() {
+    // VoterHost has registered the method with the endpoint.
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,47 @@
+package io.deltaspan.consensus;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The timeouts and thresholds of the log.
+ *
+ * @param electionTimeout the minimum Raft election timeout; the others are multiples of it
+ * @param absentVoterDelay how long a recovery waits for each voter that does not respond
+ * @param snapshotEntryCount a snapshot is taken after this many entries
+ * @param segmentBytes the size of a log file; a snapshot is also taken after four times this size
+ */
+record LogSettings(
+    Duration electionTimeout, Duration absentVoterDelay, int snapshotEntryCount, int segmentBytes) {
+  static final LogSettings DEFAULT =
+      new LogSettings(Duration.ofMillis(900), Duration.ofSeconds(5), 8192, 8 << 20);
+
+  static final int MAX_COMMAND_BYTES = 16 << 20;
+
+  /** Returns the interval of surveys, liveness probes and the leader's maintenance. */
+  Duration getPollInterval() {
+    return electionTimeout.dividedBy(6);
+  }
+
+  /** Returns the time without contact after which a leader counts as absent. */
+  Duration getLeaderTimeout() {
+    return electionTimeout.multipliedBy(2);
+  }
+
+  /** Returns the timeout of a call that may start or stop a server, or write {@code byteCount}. */
+  Duration getCallTimeout(long byteCount) {
+    return Duration.ofSeconds(10 + (byteCount >> 20));
+  }
+
+  /** Returns how long surveys must continuously allow {@code recovery} before it starts. */
+  Duration getRecoveryDelay(RecoveryRules.Recover recovery) {
+    // An incomplete configuration may be obsolete; the current voters need time to make contact.
+    Duration delay = recovery.complete() ? Duration.ZERO : getLeaderTimeout();
+    // Running servers normally elect a leader. Ratis cannot if it needs a new member's first vote.
+    Duration electionDelay =
+        recovery.quorumRunning() ? electionTimeout.multipliedBy(10) : Duration.ZERO;
+    return Collections.max(
+        List.of(delay, electionDelay, absentVoterDelay.multipliedBy(recovery.absentCount())));
+  }
+}

@@ -1,0 +1,80 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.common.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** The files of one member in one generation. Ratis owns the subdirectory of its group. */
+record MemberDirectory(Path path, Member member, Lineage lineage) {
+  /** Every generation uses this Ratis group id; {@link VoterHost} separates their messages. */
+  static final UUID GROUP_ID = new UUID(0, 1);
+
+  private static final String IDENTITY_FILE = "identity";
+
+  private record Identity(Member member, Lineage lineage) {}
+
+  static MemberDirectory createDirectory(Path path, Member member, Lineage lineage)
+      throws IOException {
+    MemberDirectory directory = new MemberDirectory(path, member, lineage);
+    DurableFiles.createDirectories(directory.getSegmentDirectory());
+    DurableFiles.createDirectories(directory.getSnapshotDirectory());
+    CheckedFile.writeFile(path.resolve(IDENTITY_FILE), new Identity(member, lineage), new byte[0]);
+    return directory;
+  }
+
+  static MemberDirectory openDirectory(Path path) throws IOException {
+    Identity identity = CheckedFile.readFile(path.resolve(IDENTITY_FILE), Identity.class).header();
+    return new MemberDirectory(path, identity.member(), identity.lineage());
+  }
+
+  /** Deletes the identity first, so that a crash cannot leave a readable part of a log. */
+  static void deleteDirectory(Path path) throws IOException {
+    Files.deleteIfExists(path.resolve(IDENTITY_FILE));
+    DurableFiles.syncDirectory(path);
+    try (Stream<Path> files = Files.walk(path)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Returns the sorted entries of {@code directory}, or none if it does not exist. */
+  static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+
+  Path getGroupDirectory() {
+    return path.resolve(GROUP_ID.toString());
+  }
+
+  Path getSegmentDirectory() {
+    return getGroupDirectory().resolve("current");
+  }
+
+  Path getSnapshotDirectory() {
+    return getGroupDirectory().resolve("sm");
+  }
+
+  LogPosition createPosition(long term, long index) {
+    return new LogPosition(lineage.computeGeneration(), term, index);
+  }
+
+  /** Writes the state and the configuration at {@code position}, under the name Ratis expects. */
+  Path writeSnapshot(LogPosition position, Configuration configuration, byte[] state)
+      throws IOException {
+    Path file =
+        getSnapshotDirectory().resolve("snapshot." + position.term() + "_" + position.index());
+    CheckedFile.writeFile(file, configuration, state);
+    return file;
+  }
+}

@@ -1,0 +1,134 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.transport.RpcEndpoint;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's changes of membership. Each adds one voter, removes one, or replaces a stopped id at
+ * the same address, so the majorities of consecutive configurations intersect. Larger changes are
+ * unsafe in Ratis: a leader elected during joint consensus drops the old configuration at once.
+ */
+final class MembershipManager {
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipManager.class);
+
+  private final RpcEndpoint endpoint;
+  private final LogSettings settings;
+  private final Map<String, String> conflictsByAddress = new ConcurrentHashMap<>();
+
+  MembershipManager(RpcEndpoint endpoint, LogSettings settings) {
+    this.endpoint = endpoint;
+    this.settings = settings;
+  }
+
+  /** Describes a commit that a returning voter has and this generation lacks. */
+  Optional<String> findConflict() {
+    return conflictsByAddress.values().stream().findAny();
+  }
+
+  /** Adds before it removes, so that no intermediate configuration tolerates fewer losses. */
+  synchronized void changeVoters(RaftMember leader, List<String> addresses) {
+    List<String> current = leader.getConfiguration().listAddresses();
+    Map<String, Future<Member>> joins = new LinkedHashMap<>();
+    addresses.stream()
+        .filter(address -> !current.contains(address))
+        .forEach(address -> joins.put(address, requestJoin(leader, address)));
+    // The leader stops once it is removed, so it removes itself last.
+    Deque<String> removals =
+        current.stream()
+            .filter(address -> !addresses.contains(address))
+            .sorted(Comparator.comparing(endpoint.getAddress()::equals))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    joins.forEach(
+        (address, join) -> {
+          Futures.awaitResult(join);
+          addVoter(leader, address);
+          if (!removals.isEmpty()
+              && !removals.getFirst().equals(endpoint.getAddress())
+              && leader.getConfiguration().members().size() > addresses.size()) {
+            setMember(leader, removals.removeFirst(), null);
+          }
+        });
+    removals.forEach(address -> setMember(leader, address, null));
+  }
+
+  /** Gives a new id to each voter whose node responds but no longer runs its member. */
+  void replaceStoppedMembers(RaftMember leader) {
+    for (Member member : leader.getConfiguration().members()) {
+      if (leader.isStopped(member)) {
+        replaceMember(leader, member);
+      }
+    }
+  }
+
+  private synchronized void replaceMember(RaftMember leader, Member member) {
+    try {
+      if (leader.getConfiguration().members().contains(member)) {
+        addVoter(leader, member.address());
+      }
+    } catch (DeltaspanException failure) {
+      LOG.debug("could not replace {}: {}", member, failure.getMessage());
+    }
+  }
+
+  private void addVoter(RaftMember leader, String address) {
+    Member member = Futures.awaitResult(requestJoin(leader, address));
+    if (leader.getConfiguration().members().contains(member)) {
+      return;
+    }
+    try {
+      setMember(leader, address, member);
+    } catch (DeltaspanException failure) {
+      // The new member rejects a corrupt snapshot file, so the next attempt gets another.
+      Futures.awaitResult(leader.commitBarrier().thenCompose(_ -> leader.takeSnapshot()));
+      throw failure;
+    }
+  }
+
+  private CompletableFuture<Member> requestJoin(RaftMember leader, String address) {
+    Lineage lineage = leader.getDirectory().lineage();
+    return endpoint
+        .call(address, VoterMethods.JOIN, lineage, settings.getCallTimeout(0))
+        .whenComplete((_, failure) -> recordJoinResult(address, failure));
+  }
+
+  private void recordJoinResult(String address, @Nullable Throwable failure) {
+    if (failure == null) {
+      conflictsByAddress.remove(address);
+      return;
+    }
+    DeltaspanException cause = DeltaspanException.from(failure);
+    if (cause.getCode() == ErrorCode.DATA_LOST
+        && conflictsByAddress.put(address, cause.getMessage()) == null) {
+      LOG.error("refusing all requests: {}", cause.getMessage());
+    }
+  }
+
+  /** Commits a configuration with {@code member}, or with no member, at {@code address}. */
+  private static void setMember(RaftMember leader, String address, @Nullable Member member) {
+    List<Member> current = leader.getConfiguration().members();
+    List<Member> members =
+        Stream.concat(
+                current.stream().filter(other -> !other.address().equals(address)),
+                Stream.ofNullable(member))
+            .toList();
+    Futures.awaitResult(leader.setMembers(current, members));
+    LOG.info("committed the voters {}", Configuration.of(members).listAddresses());
+  }
+}

@@ -1,0 +1,68 @@
+package io.deltaspan.consensus;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The Ratis options that differ from their defaults. */
+final class RatisProperties {
+  private RatisProperties() {}
+
+  static RaftProperties createProperties(Path directory, LogSettings settings) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new EndpointRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+    setTimeouts(properties, settings);
+    setStorageLimits(properties, settings);
+    // Growing from one voter to two adds half of the new configuration.
+    LeaderElection.setMemberMajorityAdd(properties, true);
+    // EndpointRpc already serializes appends.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+    return properties;
+  }
+
+  private static void setTimeouts(RaftProperties properties, LogSettings settings) {
+    Duration timeout = settings.electionTimeout();
+    Rpc.setTimeoutMin(properties, convertDuration(timeout));
+    Rpc.setTimeoutMax(properties, convertDuration(timeout.multipliedBy(5).dividedBy(3)));
+    Rpc.setFirstElectionTimeoutMin(properties, convertDuration(timeout.dividedBy(10)));
+    Rpc.setFirstElectionTimeoutMax(properties, convertDuration(timeout.dividedBy(3)));
+    Rpc.setSleepTime(properties, convertDuration(settings.getPollInterval()));
+    LeaderElection.setLeaderStepDownWaitTime(properties, convertDuration(timeout.multipliedBy(3)));
+    // By default the server closes itself after a pause of 60 s.
+    RaftServerConfigKeys.setCloseThreshold(properties, convertDuration(Duration.ofDays(36_500)));
+    // Requests are never retried, so the cache would only retain responses.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ONE_SECOND);
+  }
+
+  private static void setStorageLimits(RaftProperties properties, LogSettings settings) {
+    Log.Appender.setBufferByteLimit(properties, RatisTypes.MAX_ENTRY_SIZE);
+    Log.setWriteBufferSize(
+        properties, SizeInBytes.valueOf(RatisTypes.MAX_ENTRY_SIZE.getSize() + Long.BYTES));
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(settings.segmentBytes()));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(settings.segmentBytes()));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(settings.segmentBytes() / 32));
+    Log.setSegmentCacheNumMax(properties, 2);
+    // A dead follower must not prevent purging; it receives a snapshot instead.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgeGap(properties, 1);
+    Snapshot.setAutoTriggerEnabled(properties, true);
+    Snapshot.setAutoTriggerThreshold(properties, settings.snapshotEntryCount());
+    Snapshot.setTriggerWhenStopEnabled(properties, false);
+    Snapshot.setRetentionFileNum(properties, 2);
+  }
+
+  private static TimeDuration convertDuration(Duration duration) {
+    return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

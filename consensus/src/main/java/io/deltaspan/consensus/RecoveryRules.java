@@ -1,0 +1,165 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.consensus.VoterReport.ServerStatus;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The decisions of voter recovery, as pure functions of survey reports.
+ *
+ * <p>Raft assumes that a disk never loses a vote or an entry. A disk that was restored from a
+ * backup or wiped breaks that, and a process cannot tell from its own disk. So a log is never
+ * reopened (the gate): a restarted node takes no part in Raft under its old id. If a leader exists,
+ * it replaces that id by a new one with an empty log, an ordinary membership change.
+ *
+ * <p>Without a leader, the nodes run one round of Paxos whose value is the initial state of a new
+ * Raft group and whose ballot is that group's generation. The node with the best log seals the
+ * voters (phase 1: each stops its server and durably promises the generation), surveys them again,
+ * and installs its own state on them (phase 2). The generation is chosen once it elects a leader.
+ *
+ * <p>Every commit is on a majority of a configuration. If at most two voters are absent or stale, a
+ * survey of five includes a current copy, and the best log contains every commit. Staleness cannot
+ * be observed, so each absent voter delays the recovery; a log that later proves a forgotten commit
+ * stops the cluster. See docs/voter-recovery.md and journal/voter-rejoin.md.
+ */
+final class RecoveryRules {
+  /** The result of a survey. */
+  sealed interface Decision {}
+
+  /** A leader exists, and adds this node if it is a voter. */
+  record FollowLeader() implements Decision {}
+
+  /** No recovery is safe with these reports. */
+  record Refuse(String reason) implements Decision {}
+
+  /**
+   * The holder of {@code source} may start a generation, after a delay that depends on the rest.
+   *
+   * @param absentCount the voters that did not respond
+   * @param complete whether five or more voters responded, each with a log of its member id
+   * @param quorumRunning whether enough Raft servers run to elect a leader without recovery
+   */
+  record Recover(LogSummary source, int absentCount, boolean complete, boolean quorumRunning)
+      implements Decision {}
+
+  private static final int FULL_VOTER_COUNT = 5;
+
+  /** Orders logs by their last entry; the lowest address wins a tie. */
+  private static final Comparator<LogSummary> LOG_ORDER =
+      Comparator.comparing(LogSummary::last)
+          .thenComparing(log -> log.member().address(), Comparator.reverseOrder());
+
+  private RecoveryRules() {}
+
+  static Decision decideRecovery(Collection<VoterReport> reports) {
+    if (streamServers(reports).anyMatch(ServerStatus::leaderActive)) {
+      return new FollowLeader();
+    }
+    LogSummary best = findBestLog(streamLogs(reports)).orElse(null);
+    if (best == null) {
+      return new Refuse("no node has a readable log");
+    }
+    Optional<String> conflict = findConflict(best.lineage(), streamLogs(reports));
+    if (conflict.isPresent()) {
+      return new Refuse(conflict.get());
+    }
+    Configuration configuration = best.configuration();
+    List<String> voters = configuration.listAddresses();
+    List<VoterReport> responses =
+        reports.stream().filter(report -> voters.contains(report.address())).toList();
+    List<String> holders =
+        responses.stream()
+            .filter(report -> hasMemberLog(report, configuration))
+            .map(VoterReport::address)
+            .toList();
+    if (2 * holders.size() <= voters.size()) {
+      return new Refuse(
+          "recovery needs the logs of %d of the voters %s, and found those of %s"
+              .formatted(voters.size() / 2 + 1, voters, holders));
+    }
+    List<Member> running =
+        streamServers(reports)
+            .filter(server -> server.lineage().equals(best.lineage()))
+            .map(ServerStatus::member)
+            .toList();
+    return new Recover(
+        best,
+        voters.size() - responses.size(),
+        holders.size() == voters.size() && voters.size() >= FULL_VOTER_COUNT,
+        configuration.hasQuorum(running));
+  }
+
+  /** Returns a generation above every promise and every log in {@code reports}. */
+  static long chooseGeneration(Collection<VoterReport> reports) {
+    return 1 + reports.stream().mapToLong(RecoveryRules::findHighestGeneration).max().orElse(0);
+  }
+
+  /** Each generation is promised once, so two coordinators cannot both obtain a majority. */
+  static boolean acceptsSeal(VoterReport local, long generation) {
+    return generation > findHighestGeneration(local);
+  }
+
+  /**
+   * Returns the reports of the nodes that have stayed sealed for {@code generation}. A sealed node
+   * may still restart or join a leader. Because this survey starts after the last seal, there was
+   * an instant at which all returned nodes were sealed, with exactly the logs that they report.
+   */
+  static List<VoterReport> selectSealed(Collection<VoterReport> reports, long generation) {
+    return reports.stream().filter(report -> isSealed(report, generation)).toList();
+  }
+
+  /** A node installs a generation only while it is sealed for that generation. */
+  static boolean isSealed(VoterReport report, long generation) {
+    return report.sealedGeneration() == generation;
+  }
+
+  /** Returns whether a committed configuration, no older than any local entry, omits the node. */
+  static boolean isRemoved(VoterReport local, ServerStatus remote) {
+    return remote.applied().isAfter(LogPosition.ORIGIN)
+        && remote
+            .appliedConfiguration()
+            .streamAllMembers()
+            .noneMatch(member -> member.address().equals(local.address()))
+        && local.logs().stream().noneMatch(log -> log.last().isAfter(remote.applied()))
+        && findConflict(remote.lineage(), local.logs().stream()).isEmpty();
+  }
+
+  /** Describes a committed entry of {@code logs} that {@code lineage} has forgotten. */
+  static Optional<String> findConflict(Lineage lineage, Stream<LogSummary> logs) {
+    return logs.filter(log -> lineage.omitsEntry(log.committed()))
+        .findFirst()
+        .map(
+            log ->
+                ("node %s has the committed entry %s, which generation %d lacks: more than two"
+                        + " voters were absent or stale in a recovery; see docs/voter-recovery.md")
+                    .formatted(
+                        log.member().address(), log.committed(), lineage.computeGeneration()));
+  }
+
+  static Optional<LogSummary> findBestLog(Stream<LogSummary> logs) {
+    return logs.max(LOG_ORDER);
+  }
+
+  static Stream<LogSummary> streamLogs(Collection<VoterReport> reports) {
+    return reports.stream().flatMap(report -> report.logs().stream());
+  }
+
+  static Stream<ServerStatus> streamServers(Collection<VoterReport> reports) {
+    return reports.stream().map(VoterReport::server).filter(Objects::nonNull);
+  }
+
+  private static boolean hasMemberLog(VoterReport report, Configuration configuration) {
+    return report.logs().stream()
+        .anyMatch(log -> configuration.streamAllMembers().anyMatch(log.member()::equals));
+  }
+
+  private static long findHighestGeneration(VoterReport report) {
+    return report.logs().stream()
+        .mapToLong(log -> log.last().generation())
+        .reduce(report.promisedGeneration(), Math::max);
+  }
+}

@@ -1,0 +1,182 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Presents a {@link ReplicatedState} to Ratis as its state machine. */
+final class StateAdapter extends BaseStateMachine {
+  /** The last applied entry, and the configuration at that entry. */
+  record Progress(LogPosition position, Configuration configuration) {}
+
+  private final MemberDirectory directory;
+  private final ReplicatedState state;
+  private final StorageSync storageSync;
+  private final LeadershipListener listener;
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private final Object stateLock = new Object();
+  private boolean detached;
+  private volatile Progress progress =
+      new Progress(LogPosition.ORIGIN, Configuration.of(List.of()));
+
+  StateAdapter(
+      MemberDirectory directory,
+      ReplicatedState state,
+      StorageSync storageSync,
+      LeadershipListener listener) {
+    this.directory = directory;
+    this.state = state;
+    this.storageSync = storageSync;
+    this.listener = listener;
+  }
+
+  Progress getProgress() {
+    return progress;
+  }
+
+  long getBytesSinceSnapshot() {
+    return bytesSinceSnapshot.get();
+  }
+
+  /** Ends all use of the state, which the next member or a recovery may then use. */
+  void detachState() {
+    synchronized (stateLock) {
+      detached = true;
+    }
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    SingleFileSnapshotInfo latest = storage.loadLatestSnapshot();
+    if (latest != null) {
+      CheckedFile<Configuration> snapshot =
+          CheckedFile.readFile(latest.getFile().getPath(), Configuration.class);
+      useState(
+          () -> {
+            state.restoreSnapshot(snapshot.body());
+            return snapshot.body();
+          });
+      recordProgress(latest.getTerm(), latest.getIndex(), snapshot.header());
+    }
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    try {
+      // The leader's own copy counts towards the majority that the response acknowledges.
+      storageSync.syncSegmentNames();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    byte[] response = useState(() -> RatisTypes.applyEntry(entry, state));
+    bytesSinceSnapshot.addAndGet(entry.getSerializedSize());
+    recordProgress(entry.getTerm(), entry.getIndex(), progress.configuration());
+    return CompletableFuture.completedFuture(
+        Message.valueOf(UnsafeByteOperations.unsafeWrap(response)));
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    recordProgress(term, index, progress.configuration());
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto proto) {
+    // Term 0 marks the leader's latest configuration, possibly uncommitted, sent with a snapshot.
+    if (term > 0) {
+      recordProgress(term, index, RatisTypes.toConfiguration(proto));
+    }
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    Progress applied = progress;
+    LogPosition position = applied.position();
+    Path file =
+        directory.writeSnapshot(position, applied.configuration(), useState(state::saveSnapshot));
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(
+            new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile())),
+            position.term(),
+            position.index()));
+    bytesSinceSnapshot.set(0);
+    return position.index();
+  }
+
+  /** Ratis calls this after the last chunk of a snapshot arrives. */
+  @Override
+  public void pause() {
+    try {
+      storageSync.syncReceivedSnapshots();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Ratis reads this only to assert that it may reload; the state is idle between its calls. */
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return LifeCycle.State.PAUSED;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    listener.startLeading(progress.position().term());
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    listener.stopLeading();
+  }
+
+  private void recordProgress(long term, long index, Configuration configuration) {
+    setLastAppliedTermIndex(TermIndex.valueOf(term, index));
+    progress = new Progress(directory.createPosition(term, index), configuration);
+  }
+
+  private byte[] useState(Supplier<byte[]> operation) {
+    synchronized (stateLock) {
+      if (detached) {
+        throw new IllegalStateException("member " + directory.member() + " has stopped");
+      }
+      return operation.get();
+    }
+  }
+}

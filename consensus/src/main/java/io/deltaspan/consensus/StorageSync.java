@@ -1,0 +1,44 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.common.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** Syncs the directories and files that Ratis creates or renames without syncing them. */
+final class StorageSync {
+  private final MemberDirectory directory;
+  private List<Path> syncedSegmentNames = List.of();
+
+  StorageSync(MemberDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Syncs the segment directory if its listing changed. It precedes every acknowledgement. */
+  synchronized void syncSegmentNames() throws IOException {
+    List<Path> names = MemberDirectory.listFiles(directory.getSegmentDirectory());
+    if (!names.equals(syncedSegmentNames)) {
+      DurableFiles.syncDirectory(directory.getSegmentDirectory());
+      syncedSegmentNames = names;
+    }
+  }
+
+  /** Syncs received snapshot files, before Ratis publishes them and purges the log. */
+  void syncReceivedSnapshots() throws IOException {
+    for (Path received : MemberDirectory.listFiles(directory.getGroupDirectory().resolve("tmp"))) {
+      for (Path file : MemberDirectory.listFiles(received)) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.force(true);
+        }
+      }
+      DurableFiles.syncDirectory(received);
+    }
+  }
+
+  /** Syncs the rename that publishes a received snapshot. */
+  void syncSnapshotNames() throws IOException {
+    DurableFiles.syncDirectory(directory.getGroupDirectory());
+  }
+}

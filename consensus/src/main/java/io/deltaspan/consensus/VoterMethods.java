@@ -1,0 +1,81 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.Json;
+import io.deltaspan.transport.RpcMethod;
+import io.deltaspan.transport.RpcMethod.Codec;
+import java.util.List;
+
+/** The remote calls between voters. */
+final class VoterMethods {
+  /** Asks a node to stop its server and to promise {@code generation}. */
+  record SealRequest(String clusterId, long generation) {}
+
+  /** The members of a new generation. */
+  record Generation(Lineage lineage, List<Member> members) {}
+
+  /** Asks a sealed node to start its member of {@code generation} from {@code state}. */
+  record InstallRequest(Generation generation, byte[] state) {
+    byte[] encode() {
+      return new ByteWriter()
+          .putByteArray(Json.encode(generation))
+          .putByteArray(state)
+          .toByteArray();
+    }
+
+    static InstallRequest decode(byte[] bytes) {
+      ByteReader input = new ByteReader(bytes);
+      return new InstallRequest(
+          Json.decode(input.getByteArray(), Generation.class), input.getByteArray());
+    }
+  }
+
+  /** One Raft request for the member {@code memberId} of {@code generation}. */
+  record RaftMessage(
+      String senderAddress, long generation, String memberId, int kind, byte[] payload) {
+    byte[] encode() {
+      return new ByteWriter(payload.length + 128)
+          .putString(senderAddress)
+          .putVarLong(generation)
+          .putString(memberId)
+          .putByte(kind)
+          .putByteArray(payload)
+          .toByteArray();
+    }
+
+    static RaftMessage decode(byte[] bytes) {
+      ByteReader input = new ByteReader(bytes);
+      return new RaftMessage(
+          input.getString(),
+          input.getVarLong(),
+          input.getString(),
+          input.getByte(),
+          input.getByteArray());
+    }
+  }
+
+  /** The request is the caller's address. */
+  static final RpcMethod<String, VoterReport> SURVEY =
+      RpcMethod.forJson("consensus.survey", String.class, VoterReport.class);
+
+  static final RpcMethod<SealRequest, Boolean> SEAL =
+      RpcMethod.forJson("consensus.seal", SealRequest.class, Boolean.class);
+
+  static final RpcMethod<InstallRequest, Boolean> INSTALL =
+      new RpcMethod<>(
+          "consensus.install",
+          new Codec<>(InstallRequest::encode, InstallRequest::decode),
+          Codec.forJson(Boolean.class));
+
+  /** Returns the member that the node runs in a generation, after starting one if necessary. */
+  static final RpcMethod<Lineage, Member> JOIN =
+      RpcMethod.forJson("consensus.join", Lineage.class, Member.class);
+
+  /** Fails with {@code NOT_FOUND} if the node does not run the addressed member. */
+  static final RpcMethod<RaftMessage, byte[]> RAFT =
+      new RpcMethod<>(
+          "consensus.raft", new Codec<>(RaftMessage::encode, RaftMessage::decode), Codec.BYTES);
+
+  private VoterMethods() {}
+}

@@ -1,0 +1,35 @@
+package io.deltaspan.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's response to a survey.
+ *
+ * @param logs the node's readable logs; there are several while it changes its member id
+ * @param promisedGeneration the highest generation for which the node was ever sealed
+ * @param sealedGeneration the generation for which it is still sealed in this process, or 0
+ * @param server the node's running Raft server
+ * @param contactAddresses nodes that recently treated this node as a voter
+ */
+record VoterReport(
+    String address,
+    List<LogSummary> logs,
+    long promisedGeneration,
+    long sealedGeneration,
+    @Nullable ServerStatus server,
+    List<String> contactAddresses) {
+  /**
+   * The status of a running Raft server.
+   *
+   * @param leaderActive whether it is a leader or was recently contacted by one
+   * @param applied the last committed entry that it applied, or {@link LogPosition#ORIGIN}
+   * @param appliedConfiguration the configuration at {@code applied}
+   */
+  record ServerStatus(
+      Member member,
+      Lineage lineage,
+      boolean leaderActive,
+      LogPosition applied,
+      Configuration appliedConfiguration) {}
+}

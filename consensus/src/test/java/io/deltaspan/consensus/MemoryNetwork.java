@@ -1,0 +1,113 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.RpcMethod;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** An in-memory network whose links can be cut in one direction. A cut link loses messages. */
+final class MemoryNetwork {
+  private record Link(String source, String destination) {}
+
+  private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
+  private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
+  private volatile BiConsumer<String, String> deliveryHook = (_, _) -> {};
+
+  RpcEndpoint openEndpoint(String address) {
+    Endpoint endpoint = new Endpoint(address);
+    endpoints.put(address, endpoint);
+    return endpoint;
+  }
+
+  void cutLink(String source, String destination) {
+    if (!source.equals(destination)) {
+      cutLinks.add(new Link(source, destination));
+    }
+  }
+
+  void healLinks() {
+    cutLinks.clear();
+  }
+
+  /** Calls {@code hook} with the destination and method name before a request; it may throw. */
+  void setDeliveryHook(BiConsumer<String, String> hook) {
+    deliveryHook = hook;
+  }
+
+  private final class Endpoint implements RpcEndpoint {
+    private final String address;
+    private final Map<String, Function<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
+    private volatile boolean closed;
+
+    Endpoint(String address) {
+      this.address = address;
+    }
+
+    @Override
+    public String getAddress() {
+      return address;
+    }
+
+    @Override
+    public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler) {
+      handlers.put(
+          method.name(),
+          method
+              .requestCodec()
+              .decoder()
+              .andThen(handler)
+              .andThen(method.responseCodec().encoder()));
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        String destination, RpcMethod<Q, R> method, Q request, Duration timeout) {
+      byte[] bytes = method.requestCodec().encoder().apply(request);
+      CompletableFuture<byte[]> response = new CompletableFuture<>();
+      if (!cutLinks.contains(new Link(address, destination))) {
+        Thread.startVirtualThread(
+            () -> deliverRequest(destination, method.name(), bytes, response));
+      }
+      return response
+          .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+          .thenApply(method.responseCodec().decoder());
+    }
+
+    private void deliverRequest(
+        String destination, String methodName, byte[] request, CompletableFuture<byte[]> response) {
+      try {
+        deliveryHook.accept(destination, methodName);
+        Endpoint target = endpoints.get(destination);
+        checkConnection(target, methodName);
+        byte[] result = target.handlers.get(methodName).apply(request);
+        checkConnection(target, methodName);
+        if (!cutLinks.contains(new Link(destination, address))) {
+          response.complete(result);
+        }
+      } catch (RuntimeException failure) {
+        if (!cutLinks.contains(new Link(destination, address))) {
+          response.completeExceptionally(DeltaspanException.from(failure));
+        }
+      }
+    }
+
+    private void checkConnection(Endpoint target, String methodName) {
+      if (closed || target == null || target.closed || !target.handlers.containsKey(methodName)) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "connection refused");
+      }
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+}

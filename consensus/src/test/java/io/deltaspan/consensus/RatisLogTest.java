@@ -1,0 +1,147 @@
+package io.deltaspan.consensus;
+
+import static io.deltaspan.consensus.TestCluster.getAddress;
+import static io.deltaspan.consensus.TestCluster.getAddresses;
+import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.consensus.TestCluster.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replication, fail-over and membership while a majority keeps running. */
+final class RatisLogTest {
+  private TestCluster cluster;
+
+  @BeforeEach
+  void formCluster(@TempDir Path root) {
+    cluster = new TestCluster(root, TestCluster.FAST_SETTINGS);
+    cluster.formCluster(7);
+    cluster.commitCommands(3);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void replicatesToVotersAndRejectsInvalidRequests() {
+    cluster.awaitEqualStates(0, 1, 2, 3, 4);
+    ReplicatedLog leader = cluster.awaitLeader().log();
+    assertThat(leader.getVoterAddresses()).isEqualTo(getAddresses(0, 1, 2, 3, 4));
+    ReplicatedLog worker = cluster.getNode(5).log();
+    assertThat(worker.getVoterAddresses()).isEmpty();
+    assertThat(cluster.getDirectory(5)).doesNotExist();
+    assertFailure(worker.submitCommand(new byte[8]), ErrorCode.UNAVAILABLE);
+    assertFailure(worker.changeVoters(getAddresses(5)), ErrorCode.UNAVAILABLE);
+    assertFailure(leader.changeVoters(getAddresses(1, 1)), ErrorCode.INVALID_INPUT);
+    assertFailure(
+        leader.submitCommand(new byte[LogSettings.MAX_COMMAND_BYTES + 1]), ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void replacesTwoLostMachinesTwice() {
+    int leader = cluster.awaitLeader().index();
+    cluster.killNodes(leader, (leader + 1) % 5);
+    cluster.commitCommands(100);
+    int[] voters = {(leader + 2) % 5, (leader + 3) % 5, (leader + 4) % 5, 5, 6};
+    cluster.changeVoters(voters);
+    cluster.awaitEqualStates(voters);
+    cluster.killNodes(voters[0], voters[1]);
+    cluster.commitCommands(3);
+    cluster.assertNoCommandLost();
+    assertThat(cluster.leaderTerms).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void removedLeaderAndFollowerStopAndDeleteTheirLogs() {
+    int leader = cluster.awaitLeader().index();
+    int follower = (leader + 1) % 5;
+    cluster.changeVoters((leader + 2) % 5, (leader + 3) % 5, (leader + 4) % 5, 5, 6);
+    for (int removed : new int[] {leader, follower}) {
+      waitUntil("the log is deleted", () -> cluster.surveyNode(removed).logs().isEmpty());
+      assertThat(cluster.surveyNode(removed).server()).isNull();
+    }
+    cluster.changeVoters(0, 1, 2, 3, 4);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void leaderThatReceivesNothingCannotConfirmAndStepsDown() {
+    Node leader = cluster.awaitLeader();
+    IntStream.range(0, 5)
+        .forEach(other -> cluster.network.cutLink(getAddress(other), getAddress(leader.index())));
+    assertFailure(leader.log().confirmLeadership(), ErrorCode.UNAVAILABLE);
+    waitUntil("the leader steps down", () -> !cluster.leadingNodes.contains(leader.index()));
+    cluster.commitCommands(3);
+    cluster.network.healLinks();
+    cluster.awaitEqualStates(0, 1, 2, 3, 4);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void votersRejoinWithIntactStaleEmptyAndCorruptDisks() throws IOException {
+    cluster.killNodes(1);
+    Path backup = cluster.backUpDisk(1);
+    cluster.startNodes(1);
+    cluster.awaitVoters(1);
+    cluster.commitCommands(50);
+    cluster.killNodes(1, 2);
+    cluster.restoreDisk(1, backup);
+    cluster.wipeDisk(2);
+    cluster.startNodes(1, 2);
+    cluster.awaitVoters(1, 2);
+    cluster.killNodes(3);
+    for (Path file : cluster.listFiles(3)) {
+      Files.write(file, new byte[] {1, 2, 3, 4, 5, 6, 7, 8, 9});
+    }
+    cluster.startNodes(3);
+    cluster.awaitVoters(3);
+    cluster.killNodes(0, 4);
+    cluster.commitCommands(3);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void largestCommandCommitsAndIsPurgedAfterSnapshot() {
+    cluster.changeVoters(0);
+    Futures.awaitResult(
+        cluster.submitCommand(cluster.awaitLeader(), LogSettings.MAX_COMMAND_BYTES));
+    cluster.commitCommands(100);
+    waitUntil(
+        "the log is purged", () -> measureFileBytes(cluster.getDirectory(0).toFile()) < 100_000);
+    cluster.changeVoters(0, 1, 2);
+    waitUntil(
+        "a large command commits",
+        () -> TestCluster.hasSucceeded(cluster.submitCommand(cluster.awaitLeader(), 4 << 20)));
+    cluster.awaitEqualStates(0, 1, 2);
+    cluster.assertNoCommandLost();
+  }
+
+  private static long measureFileBytes(java.io.File file) {
+    java.io.File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(RatisLogTest::measureFileBytes).sum();
+  }
+
+  static void assertFailure(Future<?> future, ErrorCode expectedCode) {
+    assertThatThrownBy(() -> Futures.awaitResult(future))
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+  }
+}

@@ -1,0 +1,310 @@
+package io.deltaspan.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.Futures;
+import io.deltaspan.transport.RpcEndpoint;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Nodes with real Ratis servers in one JVM. Their state is the list of applied command ids. */
+final class TestCluster implements AutoCloseable {
+  static final LogSettings FAST_SETTINGS =
+      new LogSettings(Duration.ofMillis(200), Duration.ofMillis(400), 64, 8192);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  /** Responds to a command with its index in the list. */
+  static final class CommandList implements ReplicatedState {
+    private long[] commandIds = new long[0];
+
+    synchronized List<Long> getCommandIds() {
+      return Arrays.stream(commandIds).boxed().toList();
+    }
+
+    @Override
+    public synchronized byte[] applyCommand(byte[] command) {
+      int index = commandIds.length;
+      commandIds = Arrays.copyOf(commandIds, index + 1);
+      commandIds[index] = ByteBuffer.wrap(command).getLong();
+      return ByteBuffer.allocate(Integer.BYTES).putInt(index).array();
+    }
+
+    @Override
+    public synchronized byte[] saveSnapshot() {
+      ByteBuffer buffer = ByteBuffer.allocate(commandIds.length * Long.BYTES);
+      buffer.asLongBuffer().put(commandIds);
+      return buffer.array();
+    }
+
+    @Override
+    public synchronized void restoreSnapshot(byte[] snapshot) {
+      commandIds = new long[snapshot.length / Long.BYTES];
+      ByteBuffer.wrap(snapshot).asLongBuffer().get(commandIds);
+    }
+  }
+
+  record Node(int index, RpcEndpoint endpoint, ReplicatedLog log, CommandList state) {}
+
+  final MemoryNetwork network = new MemoryNetwork();
+  final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
+  final Set<Integer> leadingNodes = ConcurrentHashMap.newKeySet();
+  private final Path root;
+  private final LogSettings settings;
+  private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+  private final Map<Long, Integer> acknowledgedIndexes = new ConcurrentHashMap<>();
+  private final AtomicLong nextCommandId = new AtomicLong();
+  private final RpcEndpoint observer = network.openEndpoint("observer:1");
+  private volatile List<String> seedAddresses = List.of();
+
+  TestCluster(Path root, LogSettings settings) {
+    this.root = root;
+    this.settings = settings;
+  }
+
+  static String getAddress(int index) {
+    return "node" + index + ":7000";
+  }
+
+  static List<String> getAddresses(int... indexes) {
+    return Arrays.stream(indexes).mapToObj(TestCluster::getAddress).toList();
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadline) {
+        throw new AssertionError("timeout while waiting until " + description);
+      }
+      LockSupport.parkNanos(5_000_000);
+    }
+  }
+
+  /** Starts {@code nodeCount} nodes, of which the first five become the voters. */
+  void formCluster(int nodeCount) {
+    RatisLog.formatCluster(getDirectory(0));
+    startNodes(IntStream.range(0, nodeCount).toArray());
+    changeVoters(0, 1, 2, 3, 4);
+  }
+
+  Path getDirectory(int index) {
+    return root.resolve("node" + index);
+  }
+
+  Node getNode(int index) {
+    return nodes.get(index);
+  }
+
+  int getAcknowledgedCount() {
+    return acknowledgedIndexes.size();
+  }
+
+  void setSeeds(int... indexes) {
+    seedAddresses = getAddresses(indexes);
+  }
+
+  void startNodes(int... indexes) {
+    for (int index : indexes) {
+      RpcEndpoint endpoint = network.openEndpoint(getAddress(index));
+      CommandList state = new CommandList();
+      ReplicatedLog.LeadershipListener listener =
+          new ReplicatedLog.LeadershipListener() {
+            @Override
+            public void startLeading(long term) {
+              leaderTerms.add(term);
+              leadingNodes.add(index);
+            }
+
+            @Override
+            public void stopLeading() {
+              leadingNodes.remove(index);
+            }
+          };
+      ReplicatedLog log =
+          RatisLog.start(
+              getDirectory(index), endpoint, () -> seedAddresses, state, listener, settings);
+      nodes.put(index, new Node(index, endpoint, log, state));
+    }
+  }
+
+  /** Disconnects all of the nodes at once, then stops them. */
+  void killNodes(int... indexes) {
+    List<Node> killed =
+        Arrays.stream(indexes).mapToObj(nodes::remove).filter(Objects::nonNull).toList();
+    killed.forEach(node -> node.endpoint().close());
+    killed.forEach(node -> node.log().close());
+  }
+
+  /** Cuts every link between {@code indexes} and the other nodes. */
+  void isolateNodes(int... indexes) {
+    List<String> isolated = getAddresses(indexes);
+    for (int other : nodes.keySet()) {
+      if (!isolated.contains(getAddress(other))) {
+        for (String address : isolated) {
+          network.cutLink(address, getAddress(other));
+          network.cutLink(getAddress(other), address);
+        }
+      }
+    }
+  }
+
+  /** Copies the disk of a stopped node, and returns the copy. */
+  Path backUpDisk(int index) throws IOException {
+    Path backup = Files.createTempDirectory(root, "backup");
+    copyTree(getDirectory(index), backup);
+    return backup;
+  }
+
+  void restoreDisk(int index, Path backup) throws IOException {
+    wipeDisk(index);
+    copyTree(backup, getDirectory(index));
+  }
+
+  void wipeDisk(int index) throws IOException {
+    if (Files.exists(getDirectory(index))) {
+      MemberDirectory.deleteDirectory(getDirectory(index));
+    }
+  }
+
+  List<Path> listFiles(int index) throws IOException {
+    try (Stream<Path> files = Files.walk(getDirectory(index))) {
+      return files.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
+  VoterReport surveyNode(int index) {
+    String address = getAddress(index);
+    return Futures.awaitResult(observer.call(address, VoterMethods.SURVEY, address, TIMEOUT));
+  }
+
+  Optional<Node> findLeader() {
+    return nodes.values().stream()
+        .filter(
+            node -> node.log().findLeaderAddress().equals(Optional.of(getAddress(node.index()))))
+        .filter(node -> hasSucceeded(node.log().confirmLeadership()))
+        .findAny();
+  }
+
+  Node awaitLeader() {
+    AtomicReference<Optional<Node>> leader = new AtomicReference<>();
+    waitUntil("a leader exists", () -> leader.updateAndGet(_ -> findLeader()).isPresent());
+    return leader.get().orElseThrow();
+  }
+
+  void changeVoters(int... indexes) {
+    waitUntil(
+        "the voters change",
+        () -> hasSucceeded(awaitLeader().log().changeVoters(getAddresses(indexes))));
+    awaitVoters(indexes);
+  }
+
+  /** Waits until each of the nodes has applied a stable configuration with its running member. */
+  void awaitVoters(int... indexes) {
+    for (int index : indexes) {
+      waitUntil(getAddress(index) + " is a voter", () -> isVoter(index));
+    }
+  }
+
+  boolean isVoter(int index) {
+    VoterReport report = surveyNode(index);
+    VoterReport.ServerStatus server = report.server();
+    return server != null
+        && server.leaderActive()
+        && report.logs().size() == 1
+        && server.applied().isAfter(LogPosition.ORIGIN)
+        && server.appliedConfiguration().previousMembers().isEmpty()
+        && server.appliedConfiguration().members().contains(server.member());
+  }
+
+  /** Submits a new command of {@code byteCount} bytes, and records its acknowledgement. */
+  CompletableFuture<Void> submitCommand(Node node, int byteCount) {
+    long commandId = nextCommandId.incrementAndGet();
+    return node.log()
+        .submitCommand(ByteBuffer.allocate(byteCount).putLong(commandId).array())
+        .thenAccept(index -> acknowledgedIndexes.put(commandId, ByteBuffer.wrap(index).getInt()));
+  }
+
+  void commitCommands(int commandCount) {
+    for (int count = 0; count < commandCount; count++) {
+      waitUntil("a command commits", () -> hasSucceeded(submitCommand(awaitLeader(), 64)));
+    }
+  }
+
+  /** Asserts that a leader has every acknowledged command, once and at its acknowledged index. */
+  void assertNoCommandLost() {
+    Map<Long, Integer> expected = Map.copyOf(acknowledgedIndexes);
+    AtomicReference<List<Long>> applied = new AtomicReference<>();
+    waitUntil(
+        "a leader is read",
+        () -> {
+          Node leader = awaitLeader();
+          applied.set(leader.state().getCommandIds());
+          return hasSucceeded(leader.log().confirmLeadership());
+        });
+    List<Long> commandIds = applied.get();
+    assertThat(new HashSet<>(commandIds)).hasSameSizeAs(commandIds);
+    expected.forEach(
+        (commandId, index) ->
+            assertThat(index < commandIds.size() ? commandIds.get(index) : null)
+                .as("the command at index %d", index)
+                .isEqualTo(commandId));
+  }
+
+  /** Waits until the nodes have the same state as the leader. */
+  void awaitEqualStates(int... indexes) {
+    for (int index : indexes) {
+      waitUntil(
+          getAddress(index) + " has the leader's state",
+          () ->
+              getNode(index).state().getCommandIds().equals(awaitLeader().state().getCommandIds()));
+    }
+  }
+
+  static boolean hasSucceeded(Future<?> future) {
+    try {
+      Futures.awaitResult(future);
+      return true;
+    } catch (DeltaspanException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    killNodes(nodes.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    if (!Files.exists(source)) {
+      return;
+    }
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, target.resolve(source.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.deltaspan.consensus;
+
+import static io.deltaspan.consensus.TestCluster.getAddress;
+import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recovery after a majority of the voters has stopped. */
+final class VoterRecoveryTest {
+  private static final int[] VOTERS = {0, 1, 2, 3, 4};
+
+  private TestCluster cluster;
+
+  @BeforeEach
+  void formCluster(@TempDir Path root) {
+    cluster = new TestCluster(root, TestCluster.FAST_SETTINGS);
+    cluster.formCluster(8);
+    cluster.commitCommands(3);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void threeRestartWhileTwoRunWithoutQuorum() {
+    cluster.killNodes(0, 1, 2);
+    cluster.startNodes(0, 1, 2);
+    assertRecovered();
+    assertThat(cluster.leaderTerms).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOnlyCurrentDiskWinsAfterPowerLoss(boolean wiped) throws IOException {
+    List<Path> backups = commitOnlyOnLastThreeVoters();
+    if (wiped) {
+      cluster.wipeDisk(2);
+      cluster.wipeDisk(3);
+    } else {
+      cluster.restoreDisk(2, backups.get(0));
+      cluster.restoreDisk(3, backups.get(1));
+    }
+    cluster.startNodes(4, 3, 2, 1, 0);
+    assertRecovered();
+  }
+
+  @Test
+  void recoversWithTwoAbsentVotersWhichRejoinLater() throws IOException {
+    commitOnlyOnLastThreeVoters();
+    cluster.startNodes(0, 1, 2);
+    cluster.commitCommands(3);
+    cluster.assertNoCommandLost();
+    cluster.startNodes(3, 4);
+    assertRecovered();
+  }
+
+  @Test
+  void threeWipedDisksAreAnErrorUntilOneIsRestored() throws IOException {
+    commitOnlyOnLastThreeVoters();
+    Path backup = cluster.backUpDisk(4);
+    for (int index = 2; index < 5; index++) {
+      cluster.wipeDisk(index);
+    }
+    cluster.setSeeds(0);
+    cluster.startNodes(0, 1);
+    RatisLog.formatCluster(cluster.getDirectory(2));
+    cluster.startNodes(2, 3, 4);
+    awaitFailure(0, "recovery needs the logs of 3 of the voters");
+    assertThat(cluster.findLeader()).isEmpty();
+    cluster.killNodes(4);
+    cluster.restoreDisk(4, backup);
+    cluster.startNodes(4);
+    assertRecovered();
+  }
+
+  @Test
+  void voterWithForgottenCommitStopsTheCluster() throws IOException {
+    cluster.restoreDisk(2, commitOnlyOnLastThreeVoters().getFirst());
+    cluster.startNodes(0, 1, 2);
+    int leader = cluster.awaitLeader().index();
+    List<Path> files = cluster.listFiles(4);
+    cluster.startNodes(4);
+    waitUntil("the cluster refuses requests", () -> cluster.findLeader().isEmpty());
+    awaitFailure(leader, "more than two voters were absent or stale");
+    assertThat(cluster.listFiles(4)).isEqualTo(files);
+  }
+
+  @Test
+  void formerVotersWithOldConfigurationDoNotFormCluster() throws IOException {
+    cluster.killNodes(2);
+    Path backup = cluster.backUpDisk(2);
+    cluster.startNodes(2);
+    cluster.awaitVoters(2);
+    cluster.killNodes(0, 1);
+    cluster.changeVoters(2, 3, 4, 5, 6);
+    cluster.commitCommands(10);
+    cluster.killNodes(2, 3, 4, 5, 6);
+    cluster.restoreDisk(2, backup);
+    cluster.startNodes(3, 4, 5, 6, 0, 1, 2);
+    cluster.awaitVoters(2, 3, 4, 5, 6);
+    waitUntil("node 0 deletes its log", () -> cluster.surveyNode(0).logs().isEmpty());
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void recoversFromGenerationInstalledOnOneWipedNode() throws IOException {
+    cluster.killNodes(VOTERS);
+    cluster.wipeDisk(4);
+    cluster.network.setDeliveryHook(
+        (address, methodName) -> {
+          if (methodName.equals(VoterMethods.INSTALL.name()) && !address.equals(getAddress(4))) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "injected failure");
+          }
+        });
+    cluster.startNodes(VOTERS);
+    waitUntil("node 4 installs a generation", () -> !cluster.surveyNode(4).logs().isEmpty());
+    cluster.killNodes(VOTERS);
+    cluster.network.setDeliveryHook((_, _) -> {});
+    cluster.startNodes(VOTERS);
+    assertRecovered();
+  }
+
+  @Test
+  void partialWriteAtTheEndOfEveryLogIsIgnored() throws IOException {
+    cluster.killNodes(VOTERS);
+    for (int index : VOTERS) {
+      for (Path file : cluster.listFiles(index)) {
+        if (file.getFileName().toString().startsWith("log_inprogress")) {
+          Files.write(file, new byte[] {40, 8, 1, 16}, StandardOpenOption.APPEND);
+        }
+      }
+    }
+    cluster.startNodes(VOTERS);
+    assertRecovered();
+  }
+
+  /** Stops all voters, and returns backups of disks 2 and 3 from before the last commits. */
+  private List<Path> commitOnlyOnLastThreeVoters() throws IOException {
+    cluster.killNodes(2, 3);
+    List<Path> backups = List.of(cluster.backUpDisk(2), cluster.backUpDisk(3));
+    cluster.startNodes(2, 3);
+    cluster.awaitVoters(VOTERS);
+    cluster.killNodes(0, 1);
+    cluster.commitCommands(20);
+    cluster.killNodes(2, 3, 4);
+    return backups;
+  }
+
+  private void awaitFailure(int index, String expectedText) {
+    waitUntil(
+        "a request fails with: " + expectedText,
+        () ->
+            cluster
+                .getNode(index)
+                .log()
+                .confirmLeadership()
+                .handle((_, failure) -> String.valueOf(failure).contains(expectedText))
+                .join());
+  }
+
+  private void assertRecovered() {
+    cluster.commitCommands(3);
+    cluster.awaitVoters(VOTERS);
+    cluster.awaitEqualStates(VOTERS);
+    cluster.assertNoCommandLost();
+  }
+}
