@@ -29,6 +29,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,7 @@ final class RaftMember {
     try (RaftStorage storage =
         RaftStorage.newBuilder()
             .setDirectory(directory.getGroupDirectory().toFile())
+            .setStorageFreeSpaceMin(SizeInBytes.ZERO)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build()) {
       storage.initialize();
