@@ -97,10 +97,10 @@ final class StepAttempt {
       commitStep(Duration.ofNanos(System.nanoTime() - startNanos));
       return Optional.empty();
     } catch (RuntimeException failure) {
-      // The job was cancelled, or the log or a holder is unavailable; only a defect fails the job.
+      // Most failures here mean that the job was cancelled, or the log or a holder is unavailable.
       DeltaspanException cause = DeltaspanException.from(failure);
-      ErrorCode code =
-          cause.getCode() == ErrorCode.INTERNAL ? ErrorCode.INTERNAL : ErrorCode.UNAVAILABLE;
+      boolean permanent = cause.getCode() == ErrorCode.INTERNAL || cause.getCode() == ErrorCode.TOO_LARGE;
+ErrorCode code = permanent ? cause.getCode() : ErrorCode.UNAVAILABLE;
       return Optional.of(new JobRecord.Failure(code, cause.getMessage()));
     } finally {
       services.fences().removeAttempt(artifactId);

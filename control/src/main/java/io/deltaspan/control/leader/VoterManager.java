@@ -52,13 +52,13 @@ final class VoterManager {
     }
   }
 
-  /** Never returns fewer voters than there are: an unfit one stays until it has a replacement. */
+  /** Returns at most {@code voterCount} voters. An unfit one stays until it has a replacement. */
   static List<String> selectVoters(List<String> voters, List<Member> members, int voterCount) {
     Set<String> machines = new HashSet<>();
     List<String> selected = new ArrayList<>();
     for (Member member : members) {
       NodeEntry node = member.entry();
-      if (voters.contains(node.getAddress())
+      if (selected.size() < voterCount && voters.contains(node.getAddress())
           && node.isActive()
           && !member.overdue()
           && machines.add(node.getMachine())) {
@@ -81,7 +81,7 @@ final class VoterManager {
         voters.stream()
             .filter(address -> !selected.contains(address))
             .sorted(Comparator.comparing(address -> !liveAddresses.contains(address)))
-            .limit(Math.max(0, voters.size() - selected.size()))
+            .limit(Math.max(0, Math.min(voters.size(), voterCount) - selected.size()))
             .toList();
     selected.addAll(unfitVoters);
     return selected;

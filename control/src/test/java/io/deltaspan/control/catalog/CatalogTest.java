@@ -1,0 +1,258 @@
+package io.deltaspan.control.catalog;
+
+import java.util.ArrayList;
+import java.math.BigDecimal;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.common.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.control.model.SnapshotRecord;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static io.deltaspan.control.TestRequests.assertFails;
+import static io.deltaspan.control.TestRequests.createIndexBuild;
+import static io.deltaspan.control.TestRequests.createLoad;
+import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.control.TestRequests.createRegistration;
+import org.junit.jupiter.api.BeforeEach;
+
+class CatalogTest {
+  private static final List<PartPlacement> PARTS = List.of(createPart(0, 1, 2, 3), createPart(1, 3, 4, 5));
+
+  private Catalog catalog = new Catalog(() -> {});
+  private long term = 1;
+  private long timeMillis = 1000;
+
+  @BeforeEach
+  void registerNodes() {
+    for (int index = 1; index <= 5; index++) {
+      registerNode("disk" + index, "machine" + index, "address" + index);
+    }
+  }
+
+  @Test
+  void givesAnEmptyDiskANewIdAndRestoresTheOldIdWithItsDisk() {
+    assertThat(registerNode("disk2", "machine2", "address2")).isEqualTo(2);
+    assertThat(registerNode("empty", "machine2", "address2")).isEqualTo(6);
+    assertThat(catalog.listNodes()).extracting(NodeEntry::id).containsExactly(1, 3, 4, 5, 6);
+    assertThat(registerNode("disk2", "machine2", "address2")).isEqualTo(2);
+    assertThat(catalog.listNodes()).extracting(NodeEntry::id).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void refusesADiskOfAnotherCluster() {
+    Command command = new Command.RegisterNode(createRegistration("disk9", "machine9", "address9"), "other", 2);
+    assertFails(ErrorCode.CONFLICT, "belongs to cluster other", () -> apply(command));
+  }
+
+  @Test
+  void bindsANameOnce() {
+    String jobId = submitJob(createLoad("roads", null));
+    assertFails(ErrorCode.CONFLICT, "being loaded", () -> submitJob(createLoad("roads", null)));
+    assertFails(ErrorCode.NOT_FOUND, "roads", () -> catalog.getSnapshot("roads"));
+    commitStep(jobId, startAttempt(jobId), PARTS, true);
+    assertFails(ErrorCode.CONFLICT, "already exists", () -> submitJob(createLoad("roads", null)));
+  }
+
+  @Test
+  void neverMakesASecondJobFromOneKeyWithinTheRetention() {
+    JobRequest request = createQuery("ana", loadSnapshot("roads", null), 1);
+    String jobId = submitJob(request);
+    assertThat(submitJob(request)).isEqualTo(jobId);
+    apply(new Command.CancelJob(jobId));
+    apply(new Command.DeleteJob("request", jobId));
+    timeMillis += IdempotencyTable.RETENTION.toMillis();
+    assertFails(ErrorCode.CONFLICT, "has been deleted", () -> submitJob(request));
+    timeMillis++;
+    assertThat(submitJob(request)).isNotEqualTo(jobId);
+  }
+
+  @Test
+  void refusesTheCommitOfAStaleOrCancelledAttempt() {
+    String jobId = submitJob(createLoad("roads", null));
+    long staleId = startAttempt(jobId);
+    long currentId = startAttempt(jobId);
+    assertFails(ErrorCode.CONFLICT, "aborted", () -> commitStep(jobId, staleId, PARTS, true));
+    assertThat(catalog.hasTombstone(staleId)).isTrue();
+    assertThat(catalog.hasTombstone(currentId)).isFalse();
+    assertThat(catalog.getJob(jobId).attemptCount()).isEqualTo(2);
+    apply(new Command.CancelJob(jobId));
+    assertFails(ErrorCode.CONFLICT, "aborted", () -> commitStep(jobId, currentId, PARTS, true));
+    assertThat(catalog.hasTombstone(currentId)).isTrue();
+    assertThat(catalog.listSnapshots()).isEmpty();
+  }
+
+  @Test
+  void refusesCommandsOfADeposedLeaderAndHasNoTombstoneForUnknownIds() {
+    String jobId = submitJob(createLoad("roads", null));
+    long firstId = startAttempt(jobId);
+    term = 2;
+    long secondId = startAttempt(jobId);
+    assertThat(secondId).isGreaterThan(firstId + 1);
+    assertThat(catalog.hasTombstone(firstId + 1)).isFalse();
+    term = 1;
+    assertFails(ErrorCode.UNAVAILABLE, "deposed", () -> startAttempt(jobId));
+  }
+
+  @Test
+  void refusesACommitWithoutCopiesOnThreeMachines() {
+    registerNode("disk6", "machine1", "address6");
+    String jobId = submitJob(createLoad("roads", null));
+    long artifactId = startAttempt(jobId);
+    assertFails(ErrorCode.UNAVAILABLE, "on 2 machines", () -> commitStep(jobId, artifactId, List.of(createPart(0, 1, 2, 6)), true));
+    registerNode("empty", "machine2", "address2");
+    assertFails(ErrorCode.UNAVAILABLE, "on 2 machines", () -> commitStep(jobId, artifactId, PARTS, true));
+  }
+
+  @Test
+  void keepsTerminalStates() {
+    String jobId = submitJob(createQuery("ana", loadSnapshot("roads", null), 1));
+    long artifactId = startAttempt(jobId);
+    commitStep(jobId, artifactId, PARTS, true);
+    apply(new Command.CancelJob(jobId));
+    apply(new Command.FailJob(jobId, new JobRecord.Failure(ErrorCode.INTERNAL, "late")));
+    assertFails(ErrorCode.CONFLICT, "has finished", () -> startAttempt(jobId));
+    assertThat(catalog.getJob(jobId).state()).isEqualTo(JobState.COMPLETE);
+    assertThat(catalog.findArtifact(artifactId)).isPresent();
+  }
+
+  @Test
+  void pinsASnapshotByJobsAndResultsButNotByItsIndexBuild() {
+    SnapshotRecord snapshot = loadSnapshot("roads", createIndexBuild());
+    long indexIntentId = startAttempt(snapshot.indexJobId());
+    String jobId = submitJob(createQuery("ana", snapshot, 1));
+    assertFails(ErrorCode.CONFLICT, jobId, () -> apply(new Command.DeleteSnapshot("first", "roads")));
+    assertFails(ErrorCode.CONFLICT, "cancel it first", () -> apply(new Command.DeleteJob("second", jobId)));
+    commitStep(jobId, startAttempt(jobId), PARTS, true);
+    assertFails(ErrorCode.CONFLICT, jobId, () -> apply(new Command.DeleteSnapshot("third", "roads")));
+    apply(new Command.DeleteJob("fourth", jobId));
+    apply(new Command.DeleteSnapshot("fifth", "roads"));
+    assertThat(catalog.getJob(snapshot.indexJobId()).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(catalog.hasTombstone(indexIntentId)).isTrue();
+    assertThat(catalog.listArtifacts()).isEmpty();
+    assertThat(catalog.countTombstones()).isEqualTo(3);
+  }
+
+  @Test
+  void keepsASnapshotWhenItsLoadJobIsDeleted() {
+    SnapshotRecord snapshot = loadSnapshot("roads", null);
+    apply(new Command.DeleteJob("request", "job-1"));
+    assertThat(catalog.findArtifact(snapshot.load().artifactId())).isPresent();
+  }
+
+  @Test
+  void repeatsTheOutcomeOfARetriedDeletion() {
+    assertFails(ErrorCode.NOT_FOUND, "roads", () -> apply(new Command.DeleteSnapshot("early", "roads")));
+    SnapshotRecord first = loadSnapshot("roads", null);
+    apply(new Command.DeleteSnapshot("request", "roads"));
+    apply(new Command.DeleteSnapshot("request", "roads"));
+    SnapshotRecord second = loadSnapshot("roads", null);
+    apply(new Command.DeleteSnapshot("request", "roads"));
+    assertFails(ErrorCode.NOT_FOUND, "roads", () -> apply(new Command.DeleteSnapshot("early", "roads")));
+    assertThat(catalog.getSnapshot("roads")).isEqualTo(second);
+    assertFails(ErrorCode.CONFLICT, "replaced", () -> submitJob(createQuery("ana", first, 1)));
+  }
+
+  @Test
+  void boundsTheQueuePerUserAndInTotal() {
+    SnapshotRecord snapshot = loadSnapshot("roads", null);
+    for (int index = 0; index < JobTable.MAX_UNFINISHED_JOBS; index++) {
+      if (index == JobTable.MAX_UNFINISHED_JOBS_PER_USER) {
+        assertFails(ErrorCode.BUSY, "user user0", () -> submitJob(createQuery("user0", snapshot, 1)));
+      }
+      submitJob(createQuery("user" + index / JobTable.MAX_UNFINISHED_JOBS_PER_USER, snapshot, 1));
+    }
+    assertFails(ErrorCode.BUSY, "the cluster has 256", () -> submitJob(createQuery("ana", snapshot, 1)));
+  }
+
+  @Test
+  void refusesADrainThatLeavesTooFewMachines() {
+    assertFails(ErrorCode.CONFLICT, "add a machine", () -> apply(new Command.StartDrain(1)));
+    loadSnapshot("roads", null);
+    registerNode("disk6", "machine6", "address6");
+    apply(new Command.StartDrain(1));
+    apply(new Command.FinishDrain(1));
+    assertThat(catalog.listNodes().getFirst().lifecycle()).isEqualTo(NodeEntry.Lifecycle.DRAINING);
+  }
+
+  @Test
+  void refusesAPlacementEncodedAgainstAnOlderBase() {
+    SnapshotRecord snapshot = loadSnapshot("roads", null);
+    String jobId = submitJob(createQuery("ana", snapshot, 1));
+    long artifactId = startAttempt(jobId);
+    Command stale = new Command.CommitStep(jobId, createStep(artifactId), true, PlacementCodec.encode(PARTS, PARTS), 0);
+    apply(new Command.MoveParts(List.of(new Command.Move(snapshot.load().artifactId(), 0, List.of(createPart(0, 1, 2, 4))))));
+    assertFails(ErrorCode.CONFLICT, "changed", () -> apply(stale));
+    commitStep(jobId, artifactId, PARTS, true);
+    assertThat(catalog.getArtifact(artifactId).parts()).usingRecursiveComparison().isEqualTo(PARTS);
+  }
+
+  @Test
+  void encodesPartsBesideTheirCellsInTwoBytesEach() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<PartPlacement> base = new ArrayList<>();
+    List<PartPlacement> parts = new ArrayList<>();
+    for (int index = 0; index < 8000; index++) {
+      int[] holders = random.ints(1, 1000).distinct().limit(3).toArray();
+      base.add(new PartPlacement(index, 1 << 20, holders));
+      parts.add(new PartPlacement(index, random.nextInt(30_000), index == 17 ? new int[] {1, 2, 3} : holders));
+    }
+    byte[] encoded = PlacementCodec.encode(parts, base);
+    assertThat(encoded.length).isLessThan(2 * parts.size());
+    assertThat(Json.encode(PlacementCodec.decode(encoded, base))).isEqualTo(Json.encode(parts));
+  }
+
+  /** Applies each command to a catalog that is restored from the snapshot of the previous one. */
+  private JsonNode apply(Command command) {
+    Catalog restored = new Catalog(() -> {});
+    restored.restoreSnapshot(catalog.saveSnapshot());
+    byte[] entry = Catalog.encodeCommand(term, timeMillis, command);
+    byte[] response = catalog.applyCommand(entry);
+    assertThat(restored.applyCommand(entry)).isEqualTo(response);
+    assertThat(restored.saveSnapshot()).isEqualTo(catalog.saveSnapshot());
+    catalog = restored;
+    return Catalog.decodeResponse(response);
+  }
+
+  private int registerNode(String diskId, String machine, String address) {
+    return apply(new Command.RegisterNode(createRegistration(diskId, machine, address), null, 2)).asInt();
+  }
+
+  private String submitJob(JobRequest request) {
+    return Json.fromTree(apply(new Command.SubmitJob(request)), JobRecord.class).jobId();
+  }
+
+  private long startAttempt(String jobId) {
+    return apply(new Command.StartAttempt(jobId)).asLong();
+  }
+
+  private void commitStep(String jobId, long artifactId, List<PartPlacement> parts, boolean lastStep) {
+    Optional<ArtifactEntry> base = catalog.findArtifact(catalog.getJob(jobId).request().snapshotArtifactId());
+    byte[] placement = PlacementCodec.encode(parts, base.map(ArtifactEntry::parts).orElse(List.of()));
+    apply(new Command.CommitStep(jobId, createStep(artifactId), lastStep, placement, base.map(ArtifactEntry::version).orElse(0L)));
+  }
+
+  private SnapshotRecord loadSnapshot(String name, @Nullable JobRequest followUp) {
+    String jobId = submitJob(createLoad(name, followUp));
+    commitStep(jobId, startAttempt(jobId), PARTS, true);
+    return catalog.getSnapshot(name);
+  }
+
+  private static CommittedStep createStep(long artifactId) {
+    return new CommittedStep(artifactId, 1, Json.toTree(Map.of("sum", new BigDecimal("0.10"))));
+  }
+
+  private static PartPlacement createPart(int partIndex, int... nodeIds) {
+    return new PartPlacement(partIndex, 10, nodeIds);
+  }
+}

@@ -1,0 +1,43 @@
+package io.deltaspan.control.leader;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class FailureDetectorTest {
+  private final FailureDetector detector = new FailureDetector(Duration.ofNanos(100), 0);
+
+  @Test
+  void needsTwoConsecutiveRefusals() {
+    assertThat(detector.isDecided()).isFalse();
+    detector.recordAnswer(0, 1);
+    assertThat(detector.recordRefusal(2)).isTrue();
+    detector.recordAnswer(2, 3);
+    assertThat(detector.recordRefusal(4)).isTrue();
+    assertThat(detector.isLive()).isTrue();
+    assertThat(detector.recordRefusal(5)).isFalse();
+    assertThat(detector.isLive()).isFalse();
+    assertThat(detector.getDownNanos(12)).isEqualTo(7);
+  }
+
+  @Test
+  void declaresDownOnlyAfterTheTimeout() {
+    detector.recordAnswer(0, 50);
+    detector.checkSilence(150);
+    assertThat(detector.isLive()).isTrue();
+    detector.checkSilence(151);
+    assertThat(detector.isLive()).isFalse();
+  }
+
+  @Test
+  void ignoresOccasionalSlowAnswers() {
+    for (int index = 0; index < 30; index++) {
+      detector.recordAnswer(0, index % 2 == 0 ? 90 : 1);
+    }
+    assertThat(detector.getSustainedRoundTripNanos()).isEqualTo(1);
+    for (int index = 0; index < 12; index++) {
+      detector.recordAnswer(0, 90);
+    }
+    assertThat(detector.getSustainedRoundTripNanos()).isEqualTo(90);
+  }
+}

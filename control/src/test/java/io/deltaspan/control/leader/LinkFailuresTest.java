@@ -1,0 +1,46 @@
+package io.deltaspan.control.leader;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class LinkFailuresTest {
+  private final LinkFailures failures = new LinkFailures(Duration.ofNanos(100));
+  private final List<Member> members = TestMembers.createUp(1, 2, 3, 4, 5, 12);
+
+  @Test
+  void excludesTheMachineOfTheAccusedPeerUntilTheReportExpires() {
+    failures.recordFailure(1, 2, 10);
+    assertThat(selectIds(110)).containsExactly(1, 3, 4, 5);
+    assertThat(selectIds(111)).hasSize(6);
+    failures.recordFailure(1, 2, 120);
+    assertThat(selectIds(320)).containsExactly(1, 3, 4, 5);
+    assertThat(selectIds(321)).hasSize(6);
+  }
+
+  @Test
+  void excludesAReporterThatAccusesSeveralPeers() {
+    failures.recordFailure(1, 2, 10);
+    failures.recordFailure(1, 3, 11);
+    assertThat(selectIds(20)).containsExactly(2, 3, 4, 5, 12);
+  }
+
+  @Test
+  void keepsEnoughMachinesAndPrefersNewReports() {
+    IntStream.rangeClosed(1, 4).forEach(id -> failures.recordFailure(id, id, 10 + id));
+    assertThat(selectIds(20)).containsExactly(1, 2, 5, 12);
+  }
+
+  @Test
+  void ignoresAReportAboutANodeThatHasBeenDownSince() {
+    failures.recordFailure(1, 2, 10);
+    members.set(1, new Member(members.get(1).entry(), true, false, false, 15, 0, 0));
+    assertThat(selectIds(20)).hasSize(6);
+  }
+
+  private List<Integer> selectIds(long nowNanos) {
+    return failures.excludeFailedLinks(members, 3, nowNanos).stream().map(Member::getId).toList();
+  }
+}
