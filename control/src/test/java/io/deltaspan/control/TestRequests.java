@@ -1,27 +1,41 @@
 package io.deltaspan.control;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.model.JobKind;
-import io.deltaspan.control.model.JobRequest;
-import io.deltaspan.common.Json;
-import io.deltaspan.control.catalog.NodeEntry;
-import org.jspecify.annotations.Nullable;
-import io.deltaspan.control.model.SnapshotRecord;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.SnapshotRecord;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Job requests and registrations for tests. */
 public final class TestRequests {
   private TestRequests() {}
 
-  public static NodeEntry.Registration createRegistration(String diskId, String machine, String address) {
-    return new NodeEntry.Registration(diskId, "process-" + diskId, machine, address, "http", 1, 1000, 0, "/data");
+  public static NodeEntry.Registration createRegistration(
+      String diskId, String machine, String address) {
+    return new NodeEntry.Registration(
+        diskId, "process-" + diskId, machine, address, "http", 1, 1000, 0, "/data");
   }
 
   public static JobRequest createLoad(String name, @Nullable JobRequest followUp) {
-    return new JobRequest(JobKind.LOAD, "ana", UUID.randomUUID().toString(), name, 0, null, followUp, false, 0, 0, Json.toTree(1));
+    return new JobRequest(
+        JobKind.LOAD,
+        "ana",
+        UUID.randomUUID().toString(),
+        name,
+        0,
+        null,
+        followUp,
+        false,
+        0,
+        0,
+        Json.toTree(1));
   }
 
   public static JobRequest createIndexBuild() {
@@ -33,15 +47,27 @@ public final class TestRequests {
     return createQuery(user, snapshot, stepCount, 0, 0);
   }
 
-  public static JobRequest createQuery(String user, SnapshotRecord snapshot, int stepCount, long memoryBytes, long diskBytes) {
+  public static JobRequest createQuery(
+      String user, SnapshotRecord snapshot, int stepCount, long memoryBytes, long diskBytes) {
     return new JobRequest(
-        JobKind.SSSP, user, UUID.randomUUID().toString(), snapshot.name(), snapshot.load().artifactId(), null, null, true,
-        memoryBytes, diskBytes, Json.toTree(stepCount));
+        JobKind.SSSP,
+        user,
+        UUID.randomUUID().toString(),
+        snapshot.name(),
+        snapshot.load().artifactId(),
+        null,
+        null,
+        true,
+        memoryBytes,
+        diskBytes,
+        Json.toTree(stepCount));
   }
 
   public static void assertFails(ErrorCode expectedCode, String expectedText, Runnable action) {
     assertThatThrownBy(action::run)
         .hasMessageContaining(expectedText)
-        .isInstanceOfSatisfying(DeltaspanException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
   }
 }

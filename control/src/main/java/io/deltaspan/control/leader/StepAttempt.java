@@ -99,8 +99,9 @@ final class StepAttempt {
     } catch (RuntimeException failure) {
       // Most failures here mean that the job was cancelled, or the log or a holder is unavailable.
       DeltaspanException cause = DeltaspanException.from(failure);
-      boolean permanent = cause.getCode() == ErrorCode.INTERNAL || cause.getCode() == ErrorCode.TOO_LARGE;
-ErrorCode code = permanent ? cause.getCode() : ErrorCode.UNAVAILABLE;
+      boolean permanent =
+          cause.getCode() == ErrorCode.INTERNAL || cause.getCode() == ErrorCode.TOO_LARGE;
+      ErrorCode code = permanent ? cause.getCode() : ErrorCode.UNAVAILABLE;
       return Optional.of(new JobRecord.Failure(code, cause.getMessage()));
     } finally {
       services.fences().removeAttempt(artifactId);

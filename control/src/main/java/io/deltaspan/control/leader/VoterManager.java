@@ -58,7 +58,8 @@ final class VoterManager {
     List<String> selected = new ArrayList<>();
     for (Member member : members) {
       NodeEntry node = member.entry();
-      if (selected.size() < voterCount && voters.contains(node.getAddress())
+      if (selected.size() < voterCount
+          && voters.contains(node.getAddress())
           && node.isActive()
           && !member.overdue()
           && machines.add(node.getMachine())) {

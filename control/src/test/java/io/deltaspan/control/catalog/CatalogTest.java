@@ -1,33 +1,34 @@
 package io.deltaspan.control.catalog;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import io.deltaspan.control.model.CommittedStep;
-import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.control.model.JobRequest;
-import io.deltaspan.control.model.JobState;
-import io.deltaspan.common.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.deltaspan.storage.PartPlacement;
-import io.deltaspan.control.model.SnapshotRecord;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static io.deltaspan.control.TestRequests.assertFails;
 import static io.deltaspan.control.TestRequests.createIndexBuild;
 import static io.deltaspan.control.TestRequests.createLoad;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static io.deltaspan.control.TestRequests.createRegistration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.storage.PartPlacement;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class CatalogTest {
-  private static final List<PartPlacement> PARTS = List.of(createPart(0, 1, 2, 3), createPart(1, 3, 4, 5));
+  private static final List<PartPlacement> PARTS =
+      List.of(createPart(0, 1, 2, 3), createPart(1, 3, 4, 5));
 
   private Catalog catalog = new Catalog(() -> {});
   private long term = 1;
@@ -51,7 +52,8 @@ class CatalogTest {
 
   @Test
   void refusesADiskOfAnotherCluster() {
-    Command command = new Command.RegisterNode(createRegistration("disk9", "machine9", "address9"), "other", 2);
+    Command command =
+        new Command.RegisterNode(createRegistration("disk9", "machine9", "address9"), "other", 2);
     assertFails(ErrorCode.CONFLICT, "belongs to cluster other", () -> apply(command));
   }
 
@@ -109,9 +111,13 @@ class CatalogTest {
     registerNode("disk6", "machine1", "address6");
     String jobId = submitJob(createLoad("roads", null));
     long artifactId = startAttempt(jobId);
-    assertFails(ErrorCode.UNAVAILABLE, "on 2 machines", () -> commitStep(jobId, artifactId, List.of(createPart(0, 1, 2, 6)), true));
+    assertFails(
+        ErrorCode.UNAVAILABLE,
+        "on 2 machines",
+        () -> commitStep(jobId, artifactId, List.of(createPart(0, 1, 2, 6)), true));
     registerNode("empty", "machine2", "address2");
-    assertFails(ErrorCode.UNAVAILABLE, "on 2 machines", () -> commitStep(jobId, artifactId, PARTS, true));
+    assertFails(
+        ErrorCode.UNAVAILABLE, "on 2 machines", () -> commitStep(jobId, artifactId, PARTS, true));
   }
 
   @Test
@@ -131,10 +137,13 @@ class CatalogTest {
     SnapshotRecord snapshot = loadSnapshot("roads", createIndexBuild());
     long indexIntentId = startAttempt(snapshot.indexJobId());
     String jobId = submitJob(createQuery("ana", snapshot, 1));
-    assertFails(ErrorCode.CONFLICT, jobId, () -> apply(new Command.DeleteSnapshot("first", "roads")));
-    assertFails(ErrorCode.CONFLICT, "cancel it first", () -> apply(new Command.DeleteJob("second", jobId)));
+    assertFails(
+        ErrorCode.CONFLICT, jobId, () -> apply(new Command.DeleteSnapshot("first", "roads")));
+    assertFails(
+        ErrorCode.CONFLICT, "cancel it first", () -> apply(new Command.DeleteJob("second", jobId)));
     commitStep(jobId, startAttempt(jobId), PARTS, true);
-    assertFails(ErrorCode.CONFLICT, jobId, () -> apply(new Command.DeleteSnapshot("third", "roads")));
+    assertFails(
+        ErrorCode.CONFLICT, jobId, () -> apply(new Command.DeleteSnapshot("third", "roads")));
     apply(new Command.DeleteJob("fourth", jobId));
     apply(new Command.DeleteSnapshot("fifth", "roads"));
     assertThat(catalog.getJob(snapshot.indexJobId()).state()).isEqualTo(JobState.CANCELLED);
@@ -152,13 +161,15 @@ class CatalogTest {
 
   @Test
   void repeatsTheOutcomeOfARetriedDeletion() {
-    assertFails(ErrorCode.NOT_FOUND, "roads", () -> apply(new Command.DeleteSnapshot("early", "roads")));
+    assertFails(
+        ErrorCode.NOT_FOUND, "roads", () -> apply(new Command.DeleteSnapshot("early", "roads")));
     SnapshotRecord first = loadSnapshot("roads", null);
     apply(new Command.DeleteSnapshot("request", "roads"));
     apply(new Command.DeleteSnapshot("request", "roads"));
     SnapshotRecord second = loadSnapshot("roads", null);
     apply(new Command.DeleteSnapshot("request", "roads"));
-    assertFails(ErrorCode.NOT_FOUND, "roads", () -> apply(new Command.DeleteSnapshot("early", "roads")));
+    assertFails(
+        ErrorCode.NOT_FOUND, "roads", () -> apply(new Command.DeleteSnapshot("early", "roads")));
     assertThat(catalog.getSnapshot("roads")).isEqualTo(second);
     assertFails(ErrorCode.CONFLICT, "replaced", () -> submitJob(createQuery("ana", first, 1)));
   }
@@ -168,11 +179,13 @@ class CatalogTest {
     SnapshotRecord snapshot = loadSnapshot("roads", null);
     for (int index = 0; index < JobTable.MAX_UNFINISHED_JOBS; index++) {
       if (index == JobTable.MAX_UNFINISHED_JOBS_PER_USER) {
-        assertFails(ErrorCode.BUSY, "user user0", () -> submitJob(createQuery("user0", snapshot, 1)));
+        assertFails(
+            ErrorCode.BUSY, "user user0", () -> submitJob(createQuery("user0", snapshot, 1)));
       }
       submitJob(createQuery("user" + index / JobTable.MAX_UNFINISHED_JOBS_PER_USER, snapshot, 1));
     }
-    assertFails(ErrorCode.BUSY, "the cluster has 256", () -> submitJob(createQuery("ana", snapshot, 1)));
+    assertFails(
+        ErrorCode.BUSY, "the cluster has 256", () -> submitJob(createQuery("ana", snapshot, 1)));
   }
 
   @Test
@@ -190,8 +203,14 @@ class CatalogTest {
     SnapshotRecord snapshot = loadSnapshot("roads", null);
     String jobId = submitJob(createQuery("ana", snapshot, 1));
     long artifactId = startAttempt(jobId);
-    Command stale = new Command.CommitStep(jobId, createStep(artifactId), true, PlacementCodec.encode(PARTS, PARTS), 0);
-    apply(new Command.MoveParts(List.of(new Command.Move(snapshot.load().artifactId(), 0, List.of(createPart(0, 1, 2, 4))))));
+    Command stale =
+        new Command.CommitStep(
+            jobId, createStep(artifactId), true, PlacementCodec.encode(PARTS, PARTS), 0);
+    apply(
+        new Command.MoveParts(
+            List.of(
+                new Command.Move(
+                    snapshot.load().artifactId(), 0, List.of(createPart(0, 1, 2, 4))))));
     assertFails(ErrorCode.CONFLICT, "changed", () -> apply(stale));
     commitStep(jobId, artifactId, PARTS, true);
     assertThat(catalog.getArtifact(artifactId).parts()).usingRecursiveComparison().isEqualTo(PARTS);
@@ -205,7 +224,9 @@ class CatalogTest {
     for (int index = 0; index < 8000; index++) {
       int[] holders = random.ints(1, 1000).distinct().limit(3).toArray();
       base.add(new PartPlacement(index, 1 << 20, holders));
-      parts.add(new PartPlacement(index, random.nextInt(30_000), index == 17 ? new int[] {1, 2, 3} : holders));
+      parts.add(
+          new PartPlacement(
+              index, random.nextInt(30_000), index == 17 ? new int[] {1, 2, 3} : holders));
     }
     byte[] encoded = PlacementCodec.encode(parts, base);
     assertThat(encoded.length).isLessThan(2 * parts.size());
@@ -225,7 +246,8 @@ class CatalogTest {
   }
 
   private int registerNode(String diskId, String machine, String address) {
-    return apply(new Command.RegisterNode(createRegistration(diskId, machine, address), null, 2)).asInt();
+    return apply(new Command.RegisterNode(createRegistration(diskId, machine, address), null, 2))
+        .asInt();
   }
 
   private String submitJob(JobRequest request) {
@@ -236,10 +258,19 @@ class CatalogTest {
     return apply(new Command.StartAttempt(jobId)).asLong();
   }
 
-  private void commitStep(String jobId, long artifactId, List<PartPlacement> parts, boolean lastStep) {
-    Optional<ArtifactEntry> base = catalog.findArtifact(catalog.getJob(jobId).request().snapshotArtifactId());
-    byte[] placement = PlacementCodec.encode(parts, base.map(ArtifactEntry::parts).orElse(List.of()));
-    apply(new Command.CommitStep(jobId, createStep(artifactId), lastStep, placement, base.map(ArtifactEntry::version).orElse(0L)));
+  private void commitStep(
+      String jobId, long artifactId, List<PartPlacement> parts, boolean lastStep) {
+    Optional<ArtifactEntry> base =
+        catalog.findArtifact(catalog.getJob(jobId).request().snapshotArtifactId());
+    byte[] placement =
+        PlacementCodec.encode(parts, base.map(ArtifactEntry::parts).orElse(List.of()));
+    apply(
+        new Command.CommitStep(
+            jobId,
+            createStep(artifactId),
+            lastStep,
+            placement,
+            base.map(ArtifactEntry::version).orElse(0L)));
   }
 
   private SnapshotRecord loadSnapshot(String name, @Nullable JobRequest followUp) {

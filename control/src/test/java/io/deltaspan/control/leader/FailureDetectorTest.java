@@ -1,8 +1,9 @@
 package io.deltaspan.control.leader;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class FailureDetectorTest {
   private final FailureDetector detector = new FailureDetector(Duration.ofNanos(100), 0);

@@ -1,10 +1,11 @@
 package io.deltaspan.control.leader;
 
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class LinkFailuresTest {
   private final LinkFailures failures = new LinkFailures(Duration.ofNanos(100));

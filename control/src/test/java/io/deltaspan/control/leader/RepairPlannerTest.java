@@ -1,15 +1,16 @@
 package io.deltaspan.control.leader;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartPlacement;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.deltaspan.storage.PartPlacement;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RepairPlannerTest {
   private static final BlobId CELL = new BlobId(1, 0);
@@ -31,7 +32,8 @@ class RepairPlannerTest {
 
   @Test
   void countsNoCopyBeforeItsNodeHasListedIt() {
-    ReplicaView view = new ReplicaView(createView(TestMembers.createUp(1, 2, 3)).members(), Map.of());
+    ReplicaView view =
+        new ReplicaView(createView(TestMembers.createUp(1, 2, 3)).members(), Map.of());
     assertThat(view.countUnderReplicated(artifacts, 3)).isEqualTo(2);
   }
 
@@ -51,7 +53,8 @@ class RepairPlannerTest {
   @Test
   void adoptsASurplusCopyWhenItIsTheLastOne() {
     surplus.put(5, Set.of(CELL));
-    List<RepairPlanner.Copy> copies = RepairPlanner.planCopies(createView(TestMembers.createUp(4, 5, 6)), artifacts, Set.of());
+    List<RepairPlanner.Copy> copies =
+        RepairPlanner.planCopies(createView(TestMembers.createUp(4, 5, 6)), artifacts, Set.of());
     assertThat(copies).extracting(copy -> copy.target().getId()).containsExactly(5, 4, 6);
     assertThat(copies).extracting(RepairPlanner.Copy::slot).containsExactlyInAnyOrder(0, 1, 2);
     assertThat(copies).extracting(RepairPlanner.Copy::getBlobId).containsOnly(CELL);
@@ -61,11 +64,15 @@ class RepairPlannerTest {
   void replacesALostDiskBeforeAHolderThatMayReturn() {
     List<Member> members = TestMembers.createUp(1, 4);
     members.add(TestMembers.createDown(2, true));
-    assertThat(RepairPlanner.planCopies(createView(members), artifacts, Set.of())).extracting(RepairPlanner.Copy::slot).containsExactly(2, 2);
+    assertThat(RepairPlanner.planCopies(createView(members), artifacts, Set.of()))
+        .extracting(RepairPlanner.Copy::slot)
+        .containsExactly(2, 2);
   }
 
   private List<Integer> planTargets(List<Member> members) {
-    return RepairPlanner.planCopies(createView(members), artifacts, Set.of()).stream().map(copy -> copy.target().getId()).toList();
+    return RepairPlanner.planCopies(createView(members), artifacts, Set.of()).stream()
+        .map(copy -> copy.target().getId())
+        .toList();
   }
 
   private ReplicaView createView(List<Member> members) {
@@ -75,7 +82,14 @@ class RepairPlannerTest {
       int id = member.getId();
       membersById.put(id, member);
       if (member.live()) {
-        inventories.put(id, new Inventories.Inventory(member.getDiskVersion(), 0, 0, missing.getOrDefault(id, Set.of()), surplus.getOrDefault(id, Set.of())));
+        inventories.put(
+            id,
+            new Inventories.Inventory(
+                member.getDiskVersion(),
+                0,
+                0,
+                missing.getOrDefault(id, Set.of()),
+                surplus.getOrDefault(id, Set.of())));
       }
     }
     return new ReplicaView(membersById, inventories);

@@ -1,19 +1,23 @@
 package io.deltaspan.control.leader;
-import io.deltaspan.control.TestRequests;
 
+import io.deltaspan.control.TestRequests;
+import io.deltaspan.control.catalog.NodeEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.Collectors;
 import java.util.List;
-import io.deltaspan.control.catalog.NodeEntry;
+import java.util.stream.Collectors;
 
-/** Members for tests. Node {@code n} is on machine {@code n % 10}, at address {@code address<n>}. */
+/**
+ * Members for tests. Node {@code n} is on machine {@code n % 10}, at address {@code address<n>}.
+ */
 final class TestMembers {
   private TestMembers() {}
 
   static Member createMember(int id, NodeEntry.Lifecycle lifecycle, boolean live, boolean overdue) {
-    NodeEntry.Registration registration = TestRequests.createRegistration("disk" + id, "machine" + id % 10, "address" + id);
-    return new Member(new NodeEntry(id, registration, lifecycle), live, overdue, false, 0, 1L << 30, 0);
+    NodeEntry.Registration registration =
+        TestRequests.createRegistration("disk" + id, "machine" + id % 10, "address" + id);
+    return new Member(
+        new NodeEntry(id, registration, lifecycle), live, overdue, false, 0, 1L << 30, 0);
   }
 
   static Member createDown(int id, boolean overdue) {
@@ -21,6 +25,8 @@ final class TestMembers {
   }
 
   static List<Member> createUp(int... ids) {
-    return Arrays.stream(ids).mapToObj(id -> createMember(id, NodeEntry.Lifecycle.ACTIVE, true, false)).collect(Collectors.toCollection(ArrayList::new));
+    return Arrays.stream(ids)
+        .mapToObj(id -> createMember(id, NodeEntry.Lifecycle.ACTIVE, true, false))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 }
