@@ -126,10 +126,6 @@ public final class ExchangeGroup implements AutoCloseable {
     }
   }
 
-  boolean hasMember(String address) {
-    return topology.getMembers().stream().anyMatch(member -> member.address().equals(address));
-  }
-
   boolean canComplete(long superstep) {
     return failure.get() == null && superstep < superstepLimit.get();
   }

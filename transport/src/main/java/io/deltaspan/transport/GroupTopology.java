@@ -51,10 +51,6 @@ final class GroupTopology {
     return siblings.stream().filter(tree -> localMember < tree.end()).findFirst().orElseThrow();
   }
 
-  List<GroupMember> getMembers() {
-    return members;
-  }
-
   int getLocalMember() {
     return localMember;
   }

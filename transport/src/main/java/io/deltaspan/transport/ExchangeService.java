@@ -1,0 +1,36 @@
+package io.deltaspan.transport;
+
+import java.util.HashSet;
+import java.util.List;
+
+/** Opens exchange groups over a node's endpoint. Several groups may run at once. */
+public final class ExchangeService {
+  private final NettyEndpoint endpoint;
+
+  public ExchangeService(NettyEndpoint endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  /**
+   * Joins the group {@code epoch}. Every member passes the same {@code members}, which name nodes
+   * by their advertised addresses; they need not do so at the same time. An epoch is used once.
+   */
+  public ExchangeGroup openGroup(long epoch, List<GroupMember> members) {
+    int workerCount = members.stream().mapToInt(GroupMember::threadCount).sum();
+    return openGroup(epoch, members, ExchangeTuning.forWorkerCount(Math.max(workerCount, 1)));
+  }
+
+  ExchangeGroup openGroup(long epoch, List<GroupMember> members, ExchangeTuning tuning) {
+    List<String> addresses = members.stream().map(GroupMember::address).toList();
+    int localMember = addresses.indexOf(endpoint.getAddress());
+    if (localMember < 0 || new HashSet<>(addresses).size() < addresses.size()) {
+      throw new IllegalArgumentException(
+          "members must be distinct and include " + endpoint.getAddress() + ": " + addresses);
+    }
+    ExchangeRouter router = endpoint.getExchangeRouter();
+    NetworkLink link = new NetworkLink(endpoint.getNetwork(), router, epoch, addresses);
+    ExchangeGroup group = new ExchangeGroup(members, localMember, tuning, link);
+    link.attachGroup(group);
+    return group;
+  }
+}

@@ -1,0 +1,161 @@
+package io.deltaspan.transport;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the handlers of remote calls and sends their responses. */
+final class RpcServer {
+  /** 256 MiB of content, and room for the caller's own header. */
+  static final int MAX_PAYLOAD_BYTES = 257 << 20;
+
+  /** Larger requests and responses travel over the bulk connection. */
+  static final int MAX_CONTROL_PAYLOAD_BYTES = 128 << 10;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
+  private static final int MAX_THREADS_PER_METHOD = 256;
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
+
+  private record CallKey(String callerAddress, long callId) {}
+
+  private record ReadyResponse(Message response, Future<?> expiration) {}
+
+  private final Executor executor;
+  private final Map<String, Service> services = new ConcurrentHashMap<>();
+  private final Map<CallKey, ReadyResponse> readyResponses = new ConcurrentHashMap<>();
+
+  RpcServer(Executor executor) {
+    this.executor = executor;
+  }
+
+  void registerHandler(String methodName, Function<byte[], byte[]> handler) {
+    services.put(methodName, new Service(handler, executor));
+  }
+
+  /** Passes the {@code RESPONSE} or {@code FAILURE} message to {@code responder}. */
+  void invokeHandler(long callId, String methodName, byte[] request, Consumer<Message> responder) {
+    Service service = services.get(methodName);
+    if (service == null) {
+      responder.accept(createUnavailable(callId, "method " + methodName + " is not registered"));
+      return;
+    }
+    service.submitTask(
+        () -> {
+          Message response;
+          try {
+            byte[] payload = checkPayloadSize(methodName, service.handler.apply(request));
+            response = new Message(Message.Type.RESPONSE, callId, payload);
+          } catch (RuntimeException | Error error) {
+            DeltaspanException failure = DeltaspanException.from(error);
+            if (failure.getCode() == ErrorCode.INTERNAL) {
+              LOGGER.warn("the handler of {} failed", methodName, error);
+            }
+            response = new Message(Message.Type.FAILURE, callId, FailureCodec.encode(failure));
+          }
+          responder.accept(response);
+        });
+  }
+
+  void handleRequest(Connection connection, Message request) {
+    ByteReader header = new ByteReader(request.header());
+    long callId = header.getLong();
+    boolean isBulk = request.length() > MAX_CONTROL_PAYLOAD_BYTES;
+    invokeHandler(
+        callId,
+        header.getString(),
+        request.payload(),
+        response -> {
+          if (isBulk || response.length() <= MAX_CONTROL_PAYLOAD_BYTES) {
+            connection.sendMessage(response);
+          } else {
+            offerResponse(connection, new CallKey(connection.peerAddress, callId), response);
+          }
+        });
+  }
+
+  private void offerResponse(Connection connection, CallKey key, Message response) {
+    Future<?> expiration =
+        connection.network.scheduleOnce(() -> readyResponses.remove(key), FETCH_TIMEOUT);
+    readyResponses.put(key, new ReadyResponse(response, expiration));
+    connection.sendMessage(new Message(Message.Type.RESPONSE_READY, key.callId(), Message.EMPTY));
+  }
+
+  void handleFetch(Connection connection, Message fetch) {
+    long callId = new ByteReader(fetch.header()).getLong();
+    ReadyResponse ready = readyResponses.remove(new CallKey(connection.peerAddress, callId));
+    if (ready == null) {
+      connection.sendMessage(createUnavailable(callId, "the response expired before its fetch"));
+    } else {
+      ready.expiration().cancel(false);
+      connection.sendMessage(ready.response());
+    }
+  }
+
+  static byte[] checkPayloadSize(String methodName, byte[] payload) {
+    if (payload.length > MAX_PAYLOAD_BYTES) {
+      throw new DeltaspanException(
+          ErrorCode.TOO_LARGE,
+          "a payload of %s has %d bytes; the limit is %d"
+              .formatted(methodName, payload.length, MAX_PAYLOAD_BYTES));
+    }
+    return payload;
+  }
+
+  private static Message createUnavailable(long callId, String reason) {
+    byte[] failure = FailureCodec.encode(new DeltaspanException(ErrorCode.UNAVAILABLE, reason));
+    return new Message(Message.Type.FAILURE, callId, failure);
+  }
+
+  /** A handler with its own thread limit, so that a slow method never delays another. */
+  private static final class Service {
+    final Function<byte[], byte[]> handler;
+    private final Executor executor;
+    private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
+    private int runningCount;
+
+    Service(Function<byte[], byte[]> handler, Executor executor) {
+      this.handler = handler;
+      this.executor = executor;
+    }
+
+    void submitTask(Runnable task) {
+      synchronized (this) {
+        if (runningCount == MAX_THREADS_PER_METHOD) {
+          waitingTasks.add(task);
+          return;
+        }
+        runningCount++;
+      }
+      executor.execute(
+          () -> {
+            try {
+              task.run();
+            } finally {
+              finishTask();
+            }
+          });
+    }
+
+    private void finishTask() {
+      Runnable next;
+      synchronized (this) {
+        runningCount--;
+        next = waitingTasks.poll();
+      }
+      if (next != null) {
+        submitTask(next);
+      }
+    }
+  }
+}
