@@ -91,7 +91,12 @@ final class ExchangeRouter {
     connection.sendMessage(
         encodeMessage(
             epoch,
-            new GroupMessage(Kind.CLOSED, 0, probe.destination(), probe.source(), Message.EMPTY)));
+            new GroupMessage(
+                Kind.CLOSED,
+                0,
+                /* source= */ probe.destination(),
+                /* destination= */ probe.source(),
+                Message.EMPTY)));
     connection.removeUser(user);
   }
 
