@@ -14,9 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -66,7 +65,7 @@ class NettyEndpointTest {
     try (TestCluster cluster = startCluster(tls)) {
       NettyEndpoint caller = cluster.getEndpoint(0);
       String address = cluster.getAddress(destination);
-      Map<CompletableFuture<byte[]>, Integer> lengths = new HashMap<>();
+      IdentityHashMap<CompletableFuture<byte[]>, Integer> lengths = new IdentityHashMap<>();
       for (int length : new int[] {0, 1, 500, 131_050, 131_072, 131_073, 20_000_000, 7}) {
         lengths.put(caller.call(address, ECHO, generateBytes(length), TIMEOUT), length);
         lengths.put(caller.call(address, GENERATE, length, TIMEOUT), length);
