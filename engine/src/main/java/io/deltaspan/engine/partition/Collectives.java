@@ -1,0 +1,129 @@
+package io.deltaspan.engine.partition;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.transport.Exchange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToLongFunction;
+
+/** The communication patterns of the load. Results do not depend on the order of arrival. */
+final class Collectives {
+  /** Appends request number {@code requestIndex} to {@code output}. */
+  @FunctionalInterface
+  interface RequestWriter {
+    void writeRequest(int requestIndex, ByteWriter output);
+  }
+
+  private static final int VALUES_PER_RECORD = 512;
+
+  private Collectives() {}
+
+  static long sumValue(Exchange exchange, long value) {
+    return exchange.allReduce(new long[] {value}, Exchange.Reducer.SUM)[0];
+  }
+
+  /** Returns the values of all workers, ascending. */
+  static long[] gatherSorted(Exchange exchange, long[] values) {
+    long[] gathered =
+        exchange.allReduce(
+            values,
+            (accumulator, operand) -> {
+              long[] merged = Arrays.copyOf(accumulator, accumulator.length + operand.length);
+              System.arraycopy(operand, 0, merged, accumulator.length, operand.length);
+              return merged;
+            });
+    Arrays.sort(gathered);
+    return gathered;
+  }
+
+  /** Runs one superstep and returns the received frames by ascending sender rank. */
+  static SortedMap<Integer, List<ByteReader>> collectFrames(
+      Exchange exchange, Consumer<Exchange.Outbox> producer) {
+    SortedMap<Integer, List<ByteReader>> frames = new TreeMap<>();
+    exchange.exchangeRecords(
+        producer,
+        (senderRank, records) ->
+            frames
+                .computeIfAbsent(senderRank, _ -> new ArrayList<>())
+                .add(new ByteReader(records.getBytes(records.getRemaining()))));
+    return frames;
+  }
+
+  /**
+   * Sends each request to its rank and returns the answers, in two supersteps. {@code responder}
+   * consumes one request per call, by ascending sender rank and then request index.
+   */
+  static long[] queryOwners(
+      Exchange exchange,
+      int requestCount,
+      IntUnaryOperator rankOfRequest,
+      RequestWriter writer,
+      ToLongFunction<ByteReader> responder) {
+    Grouping byRank = Grouping.groupIndexes(requestCount, exchange.getWorkerCount(), rankOfRequest);
+    SortedMap<Integer, List<ByteReader>> requests =
+        collectFrames(exchange, outbox -> sendRequests(outbox, exchange.getRank(), byRank, writer));
+    long[] answers = new long[requestCount];
+    int[] order = byRank.indexes();
+    int[] cursors = byRank.offsets();
+    exchange.exchangeRecords(
+        outbox -> requests.forEach((rank, frames) -> sendAnswers(outbox, rank, frames, responder)),
+        (senderRank, records) -> {
+          int cursor = cursors[senderRank];
+          while (records.hasRemaining()) {
+            answers[order[cursor++]] = records.getVarLong();
+          }
+          cursors[senderRank] = cursor;
+        });
+    return answers;
+  }
+
+  /** Returns {@code values.applyAsLong(index)} of the owner of each of the first handles. */
+  static long[] fetchValues(
+      Exchange exchange, long[] handles, int handleCount, IntToLongFunction values) {
+    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
+    return queryOwners(
+        exchange,
+        handleCount,
+        request -> codec.getOwner(handles[request]),
+        (request, output) -> output.putVarLong(codec.getIndex(handles[request])),
+        input -> values.applyAsLong(input.getVarInt()));
+  }
+
+  private static void sendRequests(
+      Exchange.Outbox outbox, int ownRank, Grouping byRank, RequestWriter writer) {
+    int workerCount = byRank.getGroupCount();
+    // Each worker starts with another destination, so that no receiver gets all senders at once.
+    for (int step = 0; step < workerCount; step++) {
+      int rank = (ownRank + step) % workerCount;
+      int end = byRank.offsets()[rank + 1];
+      for (int position = byRank.offsets()[rank]; position < end; ) {
+        ByteWriter output = outbox.beginRecord(rank);
+        for (int limit = Math.min(end, position + VALUES_PER_RECORD); position < limit; ) {
+          writer.writeRequest(byRank.indexes()[position++], output);
+        }
+      }
+    }
+  }
+
+  private static void sendAnswers(
+      Exchange.Outbox outbox,
+      int rank,
+      List<ByteReader> frames,
+      ToLongFunction<ByteReader> responder) {
+    for (ByteReader frame : frames) {
+      while (frame.hasRemaining()) {
+        ByteWriter output = outbox.beginRecord(rank);
+        for (int count = 0; count < VALUES_PER_RECORD && frame.hasRemaining(); count++) {
+          output.putVarLong(responder.applyAsLong(frame));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.deltaspan.engine.partition;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.Hashing;
+import io.deltaspan.transport.Exchange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One level of distributed coarsening, after Miller, Peng and Xu's low-diameter decomposition.
+ *
+ * <p>In each round a growing random share of the unlabeled vertices become seeds, and all clusters
+ * grow by one hop. That forms clusters of hundreds of vertices with one message per arc, in a
+ * number of rounds that is logarithmic in the cluster size on any graph. The worker of a seed owns
+ * its cluster.
+ *
+ * @param clusterOfVertex the handle, in {@code graph}, of each fine vertex's cluster
+ * @param graph the graph of the clusters
+ * @param loads the load of each cluster
+ */
+record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) {
+  private static final double FIRST_SEED_SHARE = 0.25;
+  private static final double SEED_GROWTH = 1.25;
+
+  /** Collective: contracts {@code fine} to clusters with a mean load near {@code clusterLoad}. */
+  static Contraction contractGraph(
+      Exchange exchange, DistributedGraph fine, int[] fineLoads, double clusterLoad) {
+    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
+    Grouping seedsByRound = scheduleSeeds(exchange.getRank(), fineLoads, clusterLoad);
+    RegionGrowth growth = new RegionGrowth(exchange, fine);
+    List<byte[]> contacts = new ArrayList<>();
+    int clusterCount = 0;
+    for (int round = 0; round < seedsByRound.getGroupCount(); round++) {
+      int[] offsets = seedsByRound.offsets();
+      for (int position = offsets[round]; position < offsets[round + 1]; position++) {
+        int vertex = seedsByRound.indexes()[position];
+        if (growth.getLabel(vertex) == RegionGrowth.UNLABELED) {
+          growth.addSeed(vertex, codec.pack(exchange.getRank(), clusterCount++));
+        }
+      }
+      ByteWriter output = new ByteWriter();
+      growth.growOneHop(
+          (first, second, weight) ->
+              DistributedGraph.writeArc(
+                  output.putVarLong(first), DistributedGraph.packArc(second, weight)));
+      contacts.add(output.toByteArray());
+    }
+    long[] clusters = new long[fineLoads.length];
+    Arrays.setAll(clusters, growth::getLabel);
+    int[] loads =
+        sumAtOwners(
+            exchange,
+            clusterCount,
+            sink -> {
+              for (int vertex = 0; vertex < clusters.length; vertex++) {
+                sink.addValue(clusters[vertex], fineLoads[vertex]);
+              }
+            });
+    int[] degrees =
+        sumAtOwners(
+            exchange,
+            clusterCount,
+            sink ->
+                readContacts(
+                    contacts,
+                    (first, second, _) -> {
+                      sink.addValue(first, 1);
+                      sink.addValue(second, 1);
+                    }));
+    return new Contraction(
+        clusters,
+        DistributedGraph.distributeEdges(exchange, degrees, sink -> readContacts(contacts, sink)),
+        loads);
+  }
+
+  @FunctionalInterface
+  private interface ValueSink {
+    void addValue(long handle, int value);
+  }
+
+  /** Groups the vertices by the round in which they become seeds unless a cluster arrives first. */
+  private static Grouping scheduleSeeds(int rank, int[] loads, double clusterLoad) {
+    double roundsPerLog = 1 / Math.log(SEED_GROWTH);
+    double firstShare = FIRST_SEED_SHARE / clusterLoad;
+    int lastRound = Math.max(0, (int) Math.ceil(-Math.log(firstShare) * roundsPerLog));
+    long salt = Hashing.mixBits(rank + (long) clusterLoad * Integer.MAX_VALUE);
+    return Grouping.groupIndexes(
+        loads.length,
+        lastRound + 1,
+        vertex -> {
+          double draw = (Hashing.mixBits(salt + vertex) >>> 11) * 0x1p-53;
+          double ratio = draw / (firstShare * Math.max(1, loads[vertex]));
+          return Math.clamp((long) Math.ceil(Math.log(ratio) * roundsPerLog), 0, lastRound);
+        });
+  }
+
+  private static void readContacts(List<byte[]> contacts, DistributedGraph.EdgeSink sink) {
+    for (byte[] block : contacts) {
+      for (ByteReader input = new ByteReader(block); input.hasRemaining(); ) {
+        long first = input.getVarLong();
+        long arc = DistributedGraph.readArc(input);
+        sink.addEdge(first, DistributedGraph.getTarget(arc), DistributedGraph.getWeight(arc));
+      }
+    }
+  }
+
+  /** Collective: returns the saturated sum of the values sent to each of this worker's clusters. */
+  private static int[] sumAtOwners(
+      Exchange exchange, int clusterCount, Consumer<ValueSink> producer) {
+    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
+    int[] sums = new int[clusterCount];
+    exchange.exchangeRecords(
+        outbox ->
+            producer.accept(
+                (handle, value) ->
+                    outbox
+                        .beginRecord(codec.getOwner(handle))
+                        .putVarLong(codec.getIndex(handle))
+                        .putVarLong(value)),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            int cluster = records.getVarInt();
+            sums[cluster] = (int) Math.min(CellPlan.MAX_LOAD, sums[cluster] + records.getVarLong());
+          }
+        });
+    return sums;
+  }
+}

@@ -1,0 +1,122 @@
+package io.deltaspan.engine.partition;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.transport.Exchange;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * One worker's share of an undirected graph without self-loops or parallel edges. The arcs of
+ * {@code vertex} are {@code arcs[offsets[vertex]]} to {@code arcs[offsets[vertex + 1] - 1]}. An arc
+ * packs the handle of its target and its weight, the number of input edges that it stands for.
+ */
+record DistributedGraph(int[] offsets, long[] arcs) {
+  /** Receives the edges of a graph under construction. */
+  @FunctionalInterface
+  interface EdgeSink {
+    void addEdge(long firstHandle, long secondHandle, int weight);
+  }
+
+  private static final int WEIGHT_BITS = 20;
+  private static final int MAX_WEIGHT = (1 << WEIGHT_BITS) - 1;
+
+  /**
+   * Collective: sends both arcs of each edge to their owners and merges parallel ones.
+   *
+   * @param maxDegrees an upper bound of the arcs that each vertex of this worker receives
+   */
+  static DistributedGraph distributeEdges(
+      Exchange exchange, int[] maxDegrees, Consumer<EdgeSink> producer) {
+    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
+    int[] offsets = new int[maxDegrees.length + 1];
+    System.arraycopy(maxDegrees, 0, offsets, 1, maxDegrees.length);
+    Grouping.accumulateCounts(offsets);
+    int[] cursors = Arrays.copyOf(offsets, maxDegrees.length);
+    long[] arcs = new long[offsets[maxDegrees.length]];
+    exchange.exchangeRecords(
+        outbox ->
+            producer.accept(
+                (first, second, weight) -> {
+                  sendArc(outbox, codec, first, packArc(second, weight));
+                  sendArc(outbox, codec, second, packArc(first, weight));
+                }),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            int vertex = records.getVarInt();
+            arcs[cursors[vertex]++] = readArc(records);
+          }
+        });
+    mergeParallelArcs(offsets, cursors, arcs);
+    return new DistributedGraph(offsets, arcs);
+  }
+
+  static long packArc(long target, int weight) {
+    return target << WEIGHT_BITS | Math.min(weight, MAX_WEIGHT);
+  }
+
+  static long getTarget(long arc) {
+    return arc >>> WEIGHT_BITS;
+  }
+
+  static int getWeight(long arc) {
+    return (int) arc & MAX_WEIGHT;
+  }
+
+  /** Writes an arc; the usual weight of 1 takes one bit. */
+  static void writeArc(ByteWriter output, long arc) {
+    int weight = getWeight(arc);
+    output.putVarLong(getTarget(arc) << 1 | (weight == 1 ? 0 : 1));
+    if (weight != 1) {
+      output.putVarLong(weight);
+    }
+  }
+
+  static long readArc(ByteReader input) {
+    long flaggedTarget = input.getVarLong();
+    return packArc(flaggedTarget >>> 1, (flaggedTarget & 1) == 0 ? 1 : input.getVarInt());
+  }
+
+  /** Sends the index of vertex {@code handle}, then {@code arc}, to the vertex's owner. */
+  static void sendArc(Exchange.Outbox outbox, HandleCodec codec, long handle, long arc) {
+    writeArc(outbox.beginRecord(codec.getOwner(handle)).putVarLong(codec.getIndex(handle)), arc);
+  }
+
+  int getVertexCount() {
+    return offsets.length - 1;
+  }
+
+  int getArcCount() {
+    return offsets[offsets.length - 1];
+  }
+
+  int getDegree(int vertex) {
+    return offsets[vertex + 1] - offsets[vertex];
+  }
+
+  /** Sends every neighbor of {@code vertex} an arc with the target {@code label}. */
+  void sendLabel(Exchange.Outbox outbox, HandleCodec codec, int vertex, long label) {
+    for (int arc = offsets[vertex]; arc < offsets[vertex + 1]; arc++) {
+      sendArc(outbox, codec, getTarget(arcs[arc]), packArc(label, getWeight(arcs[arc])));
+    }
+  }
+
+  private static void mergeParallelArcs(int[] offsets, int[] ends, long[] arcs) {
+    int arcCount = 0;
+    for (int vertex = 0; vertex < ends.length; vertex++) {
+      int start = offsets[vertex];
+      Arrays.sort(arcs, start, ends[vertex]);
+      offsets[vertex] = arcCount;
+      for (int arc = start; arc < ends[vertex]; arc++) {
+        long target = getTarget(arcs[arc]);
+        if (arc > start && target == getTarget(arcs[arcCount - 1])) {
+          arcs[arcCount - 1] =
+              packArc(target, getWeight(arcs[arcCount - 1]) + getWeight(arcs[arc]));
+        } else {
+          arcs[arcCount++] = arcs[arc];
+        }
+      }
+    }
+    offsets[ends.length] = arcCount;
+  }
+}

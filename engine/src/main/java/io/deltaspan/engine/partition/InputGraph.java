@@ -1,0 +1,48 @@
+package io.deltaspan.engine.partition;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.transport.Exchange;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The input after the dictionary pass.
+ *
+ * @param chunks this worker's edges; every worker has the same number of chunks
+ * @param vertexIds the user's id of each vertex that this worker owns
+ * @param degrees the number of edge ends at each of those vertices
+ */
+record InputGraph(
+    long vertexCount, long edgeCount, Deque<EdgeChunk> chunks, long[] vertexIds, long[] degrees) {
+
+  /** Enough chunks that the buffers of one are small beside the share. */
+  private static final int TARGET_CHUNK_COUNT = 32;
+
+  private static final int MIN_CHUNK_EDGES = 1 << 15;
+  private static final int MAX_CHUNK_EDGES = 1 << 20;
+
+  /** Collective: consumes and clears {@code batches}. */
+  static InputGraph readBatches(Exchange exchange, List<EdgeBatch> batches) {
+    BatchReader reader = new BatchReader(batches);
+    long[] share = {reader.getRemainingCount()};
+    long edgeCount = exchange.allReduce(share, Exchange.Reducer.SUM)[0];
+    if (edgeCount == 0) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the input contains no edges");
+    }
+    long largestShare = exchange.allReduce(share, Exchange.Reducer.MAX)[0];
+    int chunkEdgeCount =
+        Math.clamp(
+            Math.ceilDiv(largestShare, TARGET_CHUNK_COUNT), MIN_CHUNK_EDGES, MAX_CHUNK_EDGES);
+    VertexDictionary dictionary = new VertexDictionary(exchange);
+    Deque<EdgeChunk> chunks = new ArrayDeque<>();
+    for (long offset = 0; offset < largestShare; offset += chunkEdgeCount) {
+      chunks.add(dictionary.translateEdges(reader.readSlice(chunkEdgeCount)));
+    }
+    long[] vertexIds = dictionary.copyVertexIds();
+    long vertexCount = Collectives.sumValue(exchange, vertexIds.length);
+    return new InputGraph(vertexCount, edgeCount, chunks, vertexIds, dictionary.copyDegrees());
+  }
+}

@@ -1,0 +1,104 @@
+package io.deltaspan.engine.partition;
+
+import io.deltaspan.engine.Worker;
+import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.transport.Exchange;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The distributed load: from each worker's share of the input edges to stored cells.
+ *
+ * <ol>
+ *   <li>A hash-partitioned dictionary replaces ids by dense handles and counts degrees.
+ *   <li>Vertices of high degree become hubs.
+ *   <li>The {@link Partitioner} assigns the other vertices to cells, from the topology alone.
+ *   <li>Each edge, with its weight and id, crosses the network once, to the writer of its cell.
+ *   <li>The writers number the vertices, sort the edges and fill the directory.
+ * </ol>
+ *
+ * <p>The output depends on the workers' shares, but not on the order in which messages arrive.
+ */
+public final class SnapshotBuilder {
+  private record RoutedGraph(
+      long vertexCount, long edgeCount, HubTable hubs, int cellCount, List<CellDraft> drafts) {}
+
+  private SnapshotBuilder() {}
+
+  /**
+   * Collective: writes every part of the snapshot once, and returns the same layout on all workers.
+   *
+   * @param batches this worker's edges, possibly none; the list is cleared to free their memory
+   * @throws DeltaspanException with {@code INVALID_INPUT} if no worker has an edge
+   */
+  public static SnapshotLayout buildSnapshot(
+      Worker worker,
+      List<EdgeBatch> batches,
+      boolean directed,
+      WeightFormat weightFormat,
+      PartitionOptions options) {
+    Exchange exchange = worker.getExchange();
+    RoutedGraph graph = routeGraph(worker, batches, options);
+    int cellCount = graph.cellCount();
+    DirectoryBuilder directory = new DirectoryBuilder(worker, graph.vertexCount());
+    long[] vertexCounts = new long[cellCount];
+    long[] edgeCounts = new long[cellCount];
+    long boundaryCount = 0;
+    long cutCopyCount = 0;
+    for (int position = 0; position < graph.drafts().size(); position++) {
+      exchange.checkAborted();
+      worker.reportProgress("writing cells", 0.8 + 0.15 * position / graph.drafts().size());
+      CellDraft draft = graph.drafts().get(position);
+      Cell cell = draft.buildCell(graph.hubs());
+      CellLayout layout = cell.layout();
+      worker.writePart(layout.cellIndex(), cell.encode());
+      directory.addCell(cell);
+      vertexCounts[layout.cellIndex()] = layout.ownedCount();
+      edgeCounts[layout.cellIndex()] = cell.getEdgeCount();
+      boundaryCount += layout.boundaryCount();
+      cutCopyCount += draft.getCutEdgeCount();
+    }
+    worker.reportProgress("writing the vertex directory", 0.95);
+    directory.writeShards(cellCount);
+    return new SnapshotLayout(
+        directed,
+        weightFormat,
+        graph.vertexCount(),
+        graph.edgeCount(),
+        graph.hubs().getHubCount(),
+        Collectives.sumValue(exchange, boundaryCount),
+        Collectives.sumValue(exchange, cutCopyCount) / 2,
+        directory.getShardCount(),
+        sumCounts(exchange, vertexCounts),
+        sumCounts(exchange, edgeCounts));
+  }
+
+  private static RoutedGraph routeGraph(
+      Worker worker, List<EdgeBatch> batches, PartitionOptions options) {
+    Exchange exchange = worker.getExchange();
+    worker.reportProgress("numbering vertices", 0);
+    InputGraph input = InputGraph.readBatches(exchange, batches);
+    HubTable hubs = new HubTable(exchange, input, options.hubThreshold());
+    worker.reportProgress("finding cells", 0.2);
+    CellAssignment assignment = Partitioner.assignCells(exchange, input, hubs, options);
+    worker.reportProgress("moving edges", 0.65);
+    CellRouter router = new CellRouter(exchange, assignment.cellCount());
+    long[] references = router.routeVertices(input.vertexIds(), assignment.cellOfVertex(), hubs);
+    while (!input.chunks().isEmpty()) {
+      router.routeEdges(input.chunks().removeFirst(), references);
+    }
+    router.resolveGhosts();
+    return new RoutedGraph(
+        input.vertexCount(), input.edgeCount(), hubs, assignment.cellCount(), router.getDrafts());
+  }
+
+  private static int[] sumCounts(Exchange exchange, long[] counts) {
+    return Arrays.stream(exchange.allReduce(counts, Exchange.Reducer.SUM))
+        .mapToInt(Math::toIntExact)
+        .toArray();
+  }
+}
