@@ -38,7 +38,7 @@ final class HubTable {
     LongArrayList ownKeys = new LongArrayList();
     for (int vertex = 0; vertex < input.degrees().length; vertex++) {
       if (input.degrees()[vertex] > threshold) {
-        long descendingClass = CLASS_COUNT - classifyDegree(input.degrees()[vertex]);
+        long descendingClass = (long) CLASS_COUNT - classifyDegree(input.degrees()[vertex]);
         ownKeys.add(descendingClass << HANDLE_BITS | codec.pack(exchange.getRank(), vertex));
       }
     }
