@@ -86,7 +86,7 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
     double roundsPerLog = 1 / Math.log(SEED_GROWTH);
     double firstShare = FIRST_SEED_SHARE / clusterLoad;
     int lastRound = Math.max(0, (int) Math.ceil(-Math.log(firstShare) * roundsPerLog));
-    long salt = Hashing.mixBits(rank + (long) clusterLoad * Integer.MAX_VALUE);
+    long salt = Hashing.mixBits(rank + Double.doubleToLongBits(clusterLoad));
     return Grouping.groupIndexes(
         loads.length,
         lastRound + 1,
