@@ -7,11 +7,16 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>deltaspan-test-support</artifactId>
-  <description>Sequential oracles and random graphs for tests.</description>
+  <description>Sequential oracles, random graphs and an in-memory network for tests.</description>
   <dependencies>
     <dependency>
       <groupId>io.deltaspan</groupId>
       <artifactId>deltaspan-graph</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-transport</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

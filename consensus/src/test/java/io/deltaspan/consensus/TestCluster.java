@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Futures;
+import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.transport.RpcEndpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;

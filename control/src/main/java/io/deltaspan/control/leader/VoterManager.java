@@ -38,7 +38,10 @@ final class VoterManager {
     ClusterSettings settings = context.catalog().getSettings();
     List<String> voters = context.log().getVoterAddresses();
     List<Member> members = new ArrayList<>(membership.getMembers().values());
-    if (voters.isEmpty() || members.isEmpty()) {
+    // The first voter of a new cluster leads before it has registered, and must not be replaced.
+    String ownAddress = context.endpoint().getAddress();
+    if (voters.isEmpty()
+        || members.stream().noneMatch(member -> member.entry().getAddress().equals(ownAddress))) {
       return;
     }
     // A candidate that cannot catch up must not be chosen every time.

@@ -1,4 +1,7 @@
-package io.deltaspan.consensus;
+package io.deltaspan.testing;
+
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -14,31 +17,31 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** An in-memory network whose links can be cut in one direction. A cut link loses messages. */
-final class MemoryNetwork {
+public final class MemoryNetwork {
   private record Link(String source, String destination) {}
 
   private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
   private volatile BiConsumer<String, String> deliveryHook = (_, _) -> {};
 
-  RpcEndpoint openEndpoint(String address) {
+  public RpcEndpoint openEndpoint(String address) {
     Endpoint endpoint = new Endpoint(address);
     endpoints.put(address, endpoint);
     return endpoint;
   }
 
-  void cutLink(String source, String destination) {
+  public void cutLink(String source, String destination) {
     if (!source.equals(destination)) {
       cutLinks.add(new Link(source, destination));
     }
   }
 
-  void healLinks() {
+  public void healLinks() {
     cutLinks.clear();
   }
 
   /** Calls {@code hook} with the destination and method name before a request; it may throw. */
-  void setDeliveryHook(BiConsumer<String, String> hook) {
+  public void setDeliveryHook(BiConsumer<String, String> hook) {
     deliveryHook = hook;
   }
 
@@ -85,9 +88,8 @@ final class MemoryNetwork {
         String destination, String methodName, byte[] request, CompletableFuture<byte[]> response) {
       try {
         deliveryHook.accept(destination, methodName);
-        Endpoint target = endpoints.get(destination);
-        checkConnection(target, methodName);
-        byte[] result = target.handlers.get(methodName).apply(request);
+        Endpoint target = checkConnection(endpoints.get(destination), methodName);
+        byte[] result = Objects.requireNonNull(target.handlers.get(methodName)).apply(request);
         checkConnection(target, methodName);
         if (!cutLinks.contains(new Link(destination, address))) {
           response.complete(result);
@@ -99,10 +101,11 @@ final class MemoryNetwork {
       }
     }
 
-    private void checkConnection(Endpoint target, String methodName) {
+    private Endpoint checkConnection(@Nullable Endpoint target, String methodName) {
       if (closed || target == null || target.closed || !target.handlers.containsKey(methodName)) {
         throw new DeltaspanException(ErrorCode.UNAVAILABLE, "connection refused");
       }
+      return target;
     }
 
     @Override

@@ -1,0 +1,118 @@
+package io.deltaspan.control;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StepResult;
+import io.deltaspan.storage.ArtifactWriter;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.StorageNode;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Runs steps that read every input part and write {@link #PART_COUNT} parts. A job's spec is its
+ * number of steps.
+ */
+final class FakeStepDriver implements StepDriver {
+  /** Runs on each participant before it reads. It may throw, or block until it is aborted. */
+  interface Hook {
+    void interceptStep(StepAssignment assignment, int rank, BooleanSupplier isAborted);
+  }
+
+  static final int PART_COUNT = 7;
+
+  private final String address;
+  private final BlobClient blobClient;
+  private final Supplier<Hook> hook;
+
+  FakeStepDriver(String address, BlobClient blobClient, Supplier<Hook> hook) {
+    this.address = address;
+    this.blobClient = blobClient;
+    this.hook = hook;
+  }
+
+  static byte[] createContent(BlobId id) {
+    return id.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public RunningStep startStep(StepAssignment assignment) {
+    List<StorageNode> nodes = assignment.participants().stream().map(NodeRecord::node).toList();
+    int rank = nodes.stream().map(StorageNode::address).toList().indexOf(address);
+    ArtifactWriter writer =
+        new ArtifactWriter(
+            blobClient,
+            assignment.artifactId(),
+            part -> selectReplicas(nodes, part, assignment.replicaCount()),
+            1 << 20);
+    CompletableFuture<StepResult> result = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            hook.get().interceptStep(assignment, rank, result::isDone);
+            for (int part = rank; part < PART_COUNT; part += nodes.size()) {
+              readPart(assignment, part);
+              writer.writePart(part, createContent(new BlobId(assignment.artifactId(), part)));
+            }
+            int stepCount = assignment.job().steps().size() + 1;
+            boolean lastStep = stepCount == assignment.job().request().spec().asInt();
+            result.complete(
+                new StepResult(writer.awaitDurable(), Json.toTree(stepCount), lastStep));
+          } catch (RuntimeException failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return new RunningStep() {
+      @Override
+      public CompletableFuture<StepResult> getResult() {
+        return result;
+      }
+
+      @Override
+      public JobRecord.Progress getProgress() {
+        return new JobRecord.Progress("rank " + rank, 0.5);
+      }
+
+      @Override
+      public void abort() {
+        DeltaspanException cause = new DeltaspanException(ErrorCode.UNAVAILABLE, "aborted");
+        writer.abort(cause);
+        result.completeExceptionally(cause);
+      }
+    };
+  }
+
+  private void readPart(StepAssignment assignment, int part) {
+    for (ArtifactRecord artifact : assignment.artifacts()) {
+      BlobId id = new BlobId(artifact.artifactId(), part);
+      int[] holderIds = artifact.parts().get(part).nodeIds();
+      List<StorageNode> holders =
+          assignment.readableNodes().stream()
+              .filter(node -> Arrays.stream(holderIds).anyMatch(holderId -> holderId == node.id()))
+              .toList();
+      if (!Arrays.equals(
+          blobClient.readRange(id, 0, Integer.MAX_VALUE, holders), createContent(id))) {
+        throw new IllegalStateException(id + " has the wrong content");
+      }
+    }
+  }
+
+  /** Every test node is on a machine of its own. */
+  private static List<StorageNode> selectReplicas(
+      List<StorageNode> nodes, int part, int replicaCount) {
+    return IntStream.range(part, part + replicaCount)
+        .mapToObj(index -> nodes.get(index % nodes.size()))
+        .toList();
+  }
+}

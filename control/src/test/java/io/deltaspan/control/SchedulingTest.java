@@ -1,0 +1,184 @@
+package io.deltaspan.control;
+
+import static io.deltaspan.control.TestRequests.assertFails;
+import static io.deltaspan.control.TestRequests.createIndexBuild;
+import static io.deltaspan.control.TestRequests.createLoad;
+import static io.deltaspan.control.TestRequests.createQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StepAssignment;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Scheduling, admission and failing steps, on one cluster of three nodes that stay up. */
+class SchedulingTest {
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static ControlPlane control;
+  private static SnapshotRecord snapshot;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start(directory, 3, 1, TestCluster.TIMINGS);
+    control = cluster.getControlPlane();
+    snapshot = cluster.loadSnapshot("roads");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void removeHook() {
+    cluster.setHook((_, _, _) -> {});
+  }
+
+  @Test
+  void runsStepsInOrderAndReturnsTheSameJobForARetry() {
+    JobRequest request = createQuery("ana", snapshot, 3);
+    JobRecord job = cluster.runJob(request);
+    assertThat(job.state()).isEqualTo(JobState.COMPLETE);
+    assertThat(job.steps()).extracting(step -> step.output().asInt()).containsExactly(1, 2, 3);
+    assertThat(control.submitJob(request)).isEqualTo(job);
+  }
+
+  @Test
+  void alternatesBetweenUsersAndBetweenTheJobsOfOneUser() {
+    StepGate gate = holdSteps(_ -> true);
+    JobRecord first = control.submitJob(createQuery("ana", snapshot, 2));
+    gate.waitUntilHeld(3);
+    JobRecord second = control.submitJob(createQuery("ana", snapshot, 2));
+    JobRecord other = control.submitJob(createQuery("bo", snapshot, 2));
+    gate.openGate();
+    List.of(first, second, other).forEach(cluster::awaitJob);
+    assertThat(gate.getAssignments())
+        .extracting(assignment -> assignment.job().jobId())
+        .containsExactlyElementsOf(
+            Stream.of(first, other, second, other, first, second).map(JobRecord::jobId).toList());
+  }
+
+  @Test
+  void runsAQueryBesideABuildUnlessItNeedsTheIndexOrTheMemory() {
+    StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
+    JobRequest build =
+        new JobRequest(JobKind.INDEX, "ana", "", "", 0, null, null, false, 2000, 0, Json.toTree(1));
+    cluster.runJob(createLoad("rail", build));
+    gate.waitUntilHeld(3);
+    JobRecord indexed = control.submitJob(createQuery("ana", control.getSnapshot("rail"), 1));
+    assertThat(cluster.runJob(createQuery("ana", snapshot, 1, 1000, 0)).state())
+        .isEqualTo(JobState.COMPLETE);
+    JobRecord large = control.submitJob(createQuery("ana", snapshot, 1, 1001, 0));
+    assertThat(control.awaitJob(large.jobId(), Duration.ofMillis(300)).state())
+        .isEqualTo(JobState.QUEUED);
+    assertThat(control.getJob(indexed.jobId()).state()).isEqualTo(JobState.QUEUED);
+    gate.openGate();
+    assertThat(List.of(indexed, large))
+        .extracting(job -> cluster.awaitJob(job).state())
+        .containsOnly(JobState.COMPLETE);
+    assertThat(gate.getAssignments())
+        .filteredOn(assignment -> assignment.job().jobId().equals(indexed.jobId()))
+        .isNotEmpty()
+        .allMatch(assignment -> assignment.artifacts().size() == 2);
+  }
+
+  @Test
+  void abortsTheIndexBuildOfADeletedSnapshot() {
+    StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
+    cluster.runJob(createLoad("sea", createIndexBuild()));
+    gate.waitUntilHeld(3);
+    control.deleteSnapshot("sea");
+    gate.waitUntilHeld(0);
+    assertFails(ErrorCode.NOT_FOUND, "sea", () -> control.getSnapshot("sea"));
+  }
+
+  @Test
+  void reportsProgressAndReclaimsTheStepsOfACancelledJob() {
+    StepGate gate = holdSteps(assignment -> assignment.job().steps().size() == 1);
+    String jobId = control.submitJob(createQuery("ana", snapshot, 2)).jobId();
+    gate.waitUntilHeld(3);
+    TestCluster.waitUntil(
+        "progress arrives",
+        () -> new JobRecord.Progress("rank 0", 0.5).equals(control.getJob(jobId).progress()));
+    long artifactId = control.getJob(jobId).steps().getFirst().artifactId();
+    assertThat(hasBlobs(artifactId)).isTrue();
+    assertThat(control.cancelJob(jobId).state()).isEqualTo(JobState.CANCELLED);
+    gate.waitUntilHeld(0);
+    TestCluster.waitUntil("the blobs are deleted", () -> !hasBlobs(artifactId));
+  }
+
+  @Test
+  void failsWithTheRootCauseRatherThanItsEchoes() {
+    cluster.setHook(
+        (_, rank, _) -> {
+          throw new DeltaspanException(
+              rank == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_INPUT, "rank " + rank);
+        });
+    JobRecord job = cluster.runJob(createLoad("bad", null));
+    assertThat(job.failure().code()).isEqualTo(ErrorCode.INVALID_INPUT);
+    assertFails(ErrorCode.NOT_FOUND, "bad", () -> control.getSnapshot("bad"));
+  }
+
+  @Test
+  void boundsTheAttemptsAtOneStep() {
+    cluster.setHook(
+        (_, _, _) -> {
+          throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the planted failure");
+        });
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
+    assertThat(job.failure().message()).contains("100 attempts", "the planted failure");
+  }
+
+  @Test
+  void refusesWhatExceedsTheMemoryOrTheDisk() {
+    assertFails(
+        ErrorCode.INSUFFICIENT_CAPACITY,
+        "of memory",
+        () -> control.submitJob(createQuery("ana", snapshot, 1, 3001, 0)));
+    assertFails(
+        ErrorCode.INSUFFICIENT_CAPACITY,
+        "of disk",
+        () -> control.submitJob(createQuery("ana", snapshot, 1, 0, 1L << 55)));
+    holdSteps(_ -> true);
+    // Two copies of this size take two thirds of the three nodes' shared disk.
+    long diskBytes = cluster.getNode(0).store().getFreeBytes();
+    JobRecord job = control.submitJob(createQuery("ana", snapshot, 1, 0, diskBytes));
+    assertFails(
+        ErrorCode.BUSY,
+        "retry when",
+        () -> control.submitJob(createQuery("ana", snapshot, 1, 0, diskBytes)));
+    control.cancelJob(job.jobId());
+  }
+
+  private static StepGate holdSteps(Predicate<StepAssignment> selector) {
+    StepGate gate = new StepGate(selector);
+    cluster.setHook(gate);
+    return gate;
+  }
+
+  private static boolean hasBlobs(long artifactId) {
+    return IntStream.range(0, 3)
+        .anyMatch(
+            index ->
+                cluster.getNode(index).store().listBlobs().stream()
+                    .anyMatch(id -> id.artifactId() == artifactId));
+  }
+}

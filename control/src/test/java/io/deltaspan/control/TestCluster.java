@@ -1,0 +1,228 @@
+package io.deltaspan.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.BlobStore;
+import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.testing.MemoryNetwork;
+import io.deltaspan.transport.RpcEndpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Nodes in one JVM, each on its own machine, with real disks and a real log. */
+final class TestCluster implements AutoCloseable {
+  /** A running node. */
+  record Node(ControlNode control, RpcEndpoint endpoint, BlobStore store) {}
+
+  static final long NODE_MEMORY_BYTES = 1000;
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
+  static final ControlTimings TIMINGS =
+      new ControlTimings(
+          Duration.ofMillis(50),
+          Duration.ofSeconds(3),
+          Duration.ofMillis(500),
+          Duration.ofSeconds(60),
+          Duration.ofSeconds(60),
+          Duration.ofSeconds(60),
+          Duration.ofMillis(20),
+          Duration.ofSeconds(60),
+          Duration.ofSeconds(2));
+
+  final MemoryNetwork network = new MemoryNetwork();
+  private final Path directory;
+  private final int faultTolerance;
+  private final ControlTimings timings;
+  private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
+  private volatile FakeStepDriver.Hook hook = (_, _, _) -> {};
+
+  TestCluster(Path directory, int faultTolerance, ControlTimings timings) {
+    this.directory = directory;
+    this.faultTolerance = faultTolerance;
+    this.timings = timings;
+    ControlNode.formatCluster(getDirectory(0));
+  }
+
+  /** Starts {@code nodeCount} nodes and waits until all are up and writes are accepted. */
+  static TestCluster start(
+      Path directory, int nodeCount, int faultTolerance, ControlTimings timings) {
+    TestCluster cluster = new TestCluster(directory, faultTolerance, timings);
+    IntStream.range(0, nodeCount).forEach(cluster::startNode);
+    cluster.waitUntilHealthy();
+    return cluster;
+  }
+
+  static String getAddress(int index) {
+    return "node" + index + ":1";
+  }
+
+  static int getIndex(String address) {
+    return Integer.parseInt(address.replaceAll("node|:1", ""));
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos)
+          .as("timeout waiting until " + description)
+          .isNegative();
+      LockSupport.parkNanos(20_000_000);
+    }
+  }
+
+  void setHook(FakeStepDriver.Hook newHook) {
+    hook = newHook;
+  }
+
+  Path getDirectory(int index) {
+    return directory.resolve("node" + index);
+  }
+
+  Node getNode(int index) {
+    return nodes.get(index);
+  }
+
+  /** Returns the control plane of the running node with the highest index. */
+  ControlPlane getControlPlane() {
+    return getNode(Collections.max(nodes.keySet())).control().getControlPlane();
+  }
+
+  int getLeaderIndex() {
+    return getIndex(getControlPlane().getClusterView().leaderAddress());
+  }
+
+  void startNode(int index) {
+    RpcEndpoint endpoint = network.openEndpoint(getAddress(index));
+    BlobStore store = new BlobStore(getDirectory(index).resolve("blobs"));
+    BlobClient blobClient = new BlobClient(endpoint, store);
+    ControlNode.Settings settings =
+        new ControlNode.Settings(
+            getDirectory(index),
+            "machine" + index,
+            "http",
+            List.of(getAddress(0), getAddress(1), getAddress(2)),
+            1,
+            NODE_MEMORY_BYTES,
+            faultTolerance);
+    StepDriver driver = new FakeStepDriver(getAddress(index), blobClient, () -> hook);
+    nodes.put(
+        index,
+        new Node(
+            new ControlNode(settings, endpoint, store, blobClient, driver, timings),
+            endpoint,
+            store));
+  }
+
+  void killNode(int index) {
+    Node node = nodes.remove(index);
+    node.endpoint().close();
+    node.control().close();
+  }
+
+  /** Replaces the directory of a stopped node with an empty one. */
+  void wipeNode(int index) throws IOException {
+    Files.move(getDirectory(index), directory.resolve("wiped-" + UUID.randomUUID()));
+  }
+
+  void isolateNode(int index) {
+    for (int other : nodes.keySet()) {
+      network.cutLink(getAddress(index), getAddress(other));
+      network.cutLink(getAddress(other), getAddress(index));
+    }
+  }
+
+  /** Waits until exactly the running nodes serve, writes are accepted and all copies exist. */
+  void waitUntilHealthy() {
+    waitUntil(
+        "the cluster is healthy",
+        () -> {
+          ClusterView view = getControlPlane().getClusterView();
+          return view.writeRefusal() == null
+              && view.underReplicatedCount() == 0
+              && view.nodes().stream().filter(node -> node.state() != NodeRecord.State.DOWN).count()
+                  == nodes.size();
+        });
+  }
+
+  /**
+   * Waits until the running nodes hold exactly the copies that the catalog lists for the artifacts.
+   */
+  void waitUntilDisksMatch(List<Long> artifactIds) {
+    waitUntilHealthy();
+    waitUntil(
+        "the disks match the catalog",
+        () -> {
+          Set<List<Object>> expected = new HashSet<>();
+          for (ArtifactRecord artifact : getControlPlane().getArtifacts(artifactIds)) {
+            for (PartPlacement part : artifact.parts()) {
+              Arrays.stream(part.nodeIds())
+                  .forEach(
+                      nodeId ->
+                          expected.add(
+                              List.of(
+                                  nodeId, new BlobId(artifact.artifactId(), part.partIndex()))));
+            }
+          }
+          Set<List<Object>> actual = new HashSet<>();
+          nodes
+              .values()
+              .forEach(
+                  node ->
+                      node.store()
+                          .listBlobs()
+                          .forEach(
+                              blobId -> actual.add(List.of(node.control().getNodeId(), blobId))));
+          return actual.equals(expected)
+              && actual.size()
+                  == artifactIds.size() * FakeStepDriver.PART_COUNT * (faultTolerance + 1);
+        });
+  }
+
+  JobRecord awaitJob(JobRecord job) {
+    return getControlPlane().awaitJob(job.jobId(), TIMEOUT);
+  }
+
+  JobRecord runJob(JobRequest request) {
+    return awaitJob(getControlPlane().submitJob(request));
+  }
+
+  SnapshotRecord loadSnapshot(String name) {
+    assertThat(runJob(TestRequests.createLoad(name, null)).state()).isEqualTo(JobState.COMPLETE);
+    return getControlPlane().getSnapshot(name);
+  }
+
+  static List<Long> listArtifactIds(SnapshotRecord snapshot, JobRecord... jobs) {
+    return Stream.concat(
+            Stream.of(snapshot.load()), Arrays.stream(jobs).flatMap(job -> job.steps().stream()))
+        .map(CommittedStep::artifactId)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(nodes.keySet()).forEach(this::killNode);
+  }
+}
