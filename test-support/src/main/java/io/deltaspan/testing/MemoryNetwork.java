@@ -1,20 +1,19 @@
 package io.deltaspan.testing;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.RpcEndpoint;
 import io.deltaspan.transport.RpcMethod;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** An in-memory network whose links can be cut in one direction. A cut link loses messages. */
 public final class MemoryNetwork {
