@@ -86,7 +86,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     RaftServer target = Objects.requireNonNull(server);
     byte[] response =
         switch (message.kind()) {
-          case PROBE -> new byte[0];
+          case PROBE -> new byte[] {(byte) (appendLock.isLocked() ? 1 : 0)};
           case REQUEST_VOTE ->
               target
                   .requestVote(RequestVoteRequestProto.parseFrom(message.payload()))
@@ -153,7 +153,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     try {
       Future<byte[]> response =
           sendMessage(memberId, kind, payload, settings.getCallTimeout(payload.length));
-      byte[] reply = awaitResponse(memberId, response);
+      byte[] reply = awaitResponse(memberId, response, payload.length);
       stoppedMemberIds.remove(memberId);
       checkOpen();
       return reply;
@@ -173,16 +173,22 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
 
   /**
    * Ratis sends no heartbeat to a follower while an append to it is pending. Probes keep a slow
-   * disk from deposing the leader, and detect a cut link long before the append times out.
+   * disk from deposing the leader, and detect a cut link or a lost message before the timeout.
    */
-  private byte[] awaitResponse(String memberId, Future<byte[]> response)
+  private byte[] awaitResponse(String memberId, Future<byte[]> response, int requestBytes)
       throws IOException, InterruptedException, ExecutionException {
+    Duration transferTimeout = settings.getLeaderTimeout().plusSeconds(requestBytes >> 20);
+    long remainingIdleProbes = transferTimeout.dividedBy(settings.getPollInterval());
     while (true) {
       try {
         return response.get(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
         checkOpen();
-        sendMessage(memberId, PROBE, new byte[0], settings.getLeaderTimeout()).get();
+        boolean writing =
+            sendMessage(memberId, PROBE, new byte[0], settings.getLeaderTimeout()).get()[0] != 0;
+        if (!writing && --remainingIdleProbes == 0) {
+          throw new IOException("a message to or from member " + memberId + " was lost");
+        }
         FollowerInfo follower = followersById.get(memberId);
         if (follower != null) {
           follower.updateLastRpcResponseTime();

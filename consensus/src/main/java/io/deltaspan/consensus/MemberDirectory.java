@@ -22,8 +22,7 @@ record MemberDirectory(Path path, Member member, Lineage lineage) {
   static MemberDirectory createDirectory(Path path, Member member, Lineage lineage)
       throws IOException {
     MemberDirectory directory = new MemberDirectory(path, member, lineage);
-    DurableFiles.createDirectories(directory.getSegmentDirectory());
-    DurableFiles.createDirectories(directory.getSnapshotDirectory());
+    DurableFiles.createDirectories(directory.getGroupDirectory());
     CheckedFile.writeFile(path.resolve(IDENTITY_FILE), new Identity(member, lineage), new byte[0]);
     return directory;
   }

@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
@@ -60,7 +61,7 @@ final class RaftMember {
     StorageSync storageSync = new StorageSync(directory);
     rpc = new EndpointRpc(endpoint, directory.lineage().computeGeneration(), settings, storageSync);
     adapter = new StateAdapter(directory, state, storageSync, listener);
-    writeInitialTerm(directory);
+
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(directory.member().id()))
@@ -73,13 +74,17 @@ final class RaftMember {
     try {
       server.start();
       division = server.getDivision(RatisTypes.GROUP_ID);
+      if (!initialMembers.isEmpty() && adapter.getLatestSnapshot() == null) {
+        throw new IOException("the first snapshot is missing from " + directory.path());
+      }
     } catch (IOException | RuntimeException failure) {
       server.close();
       throw failure;
     }
   }
 
-  private static void writeInitialTerm(MemberDirectory directory) throws IOException {
+  /** Prepares a new directory for Ratis, which deletes the snapshots of an unformatted one. */
+  static void formatStorage(MemberDirectory directory) throws IOException {
     try (RaftStorage storage =
         RaftStorage.newBuilder()
             .setDirectory(directory.getGroupDirectory().toFile())
@@ -90,6 +95,7 @@ final class RaftMember {
       long term = directory.lineage().computeStart().term();
       storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
     }
+    DurableFiles.syncDirectory(directory.getGroupDirectory());
   }
 
   MemberDirectory getDirectory() {
@@ -147,7 +153,7 @@ final class RaftMember {
   Optional<LogSummary> summarizeLog() {
     LogPosition committed = getStatus().applied();
     LogPosition last = adapter.getProgress().position();
-    TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
+    TermIndex entry = findLastEntry();
     if (entry != null && entry.getIndex() > last.index()) {
       last = directory.createPosition(entry.getTerm(), entry.getIndex());
     }
@@ -157,6 +163,15 @@ final class RaftMember {
         : Optional.of(
             new LogSummary(
                 directory.member(), directory.lineage(), last, committed, configuration));
+  }
+
+  private @Nullable TermIndex findLastEntry() {
+    try {
+      return division.getRaftLog().getLastEntryTermIndex();
+    } catch (IllegalStateException _) {
+      // The server has just closed itself; VoterHost will read the log from its files.
+      return null;
+    }
   }
 
   CompletableFuture<byte[]> submitCommand(byte[] command) {

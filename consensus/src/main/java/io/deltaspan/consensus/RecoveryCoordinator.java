@@ -30,13 +30,17 @@ import org.slf4j.LoggerFactory;
 final class RecoveryCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
 
+  /** Refusals are normal while nodes start, so only one that repeats this often is logged. */
+  private static final int LOGGED_REFUSAL_COUNT = 20;
+
   private final VoterHost host;
   private final RpcEndpoint endpoint;
   private final Supplier<List<String>> seedAddresses;
   private final LogSettings settings;
   private Duration recoverableTime = Duration.ZERO;
   private long previousRoundNanos = System.nanoTime();
-  private volatile String refusalReason = "";
+  private String refusalReason = "";
+  private long refusalCount;
 
   RecoveryCoordinator(
       VoterHost host,
@@ -216,8 +220,9 @@ final class RecoveryCoordinator {
   }
 
   private void resetDelay(String reason) {
-    if (!reason.isEmpty() && !reason.equals(refusalReason)) {
-      LOG.warn("{} has no leader: {}", endpoint.getAddress(), reason);
+    refusalCount = reason.equals(refusalReason) ? refusalCount + 1 : 0;
+    if (!reason.isEmpty() && refusalCount == LOGGED_REFUSAL_COUNT) {
+      LOG.error("{} has no leader: {}", endpoint.getAddress(), reason);
     }
     refusalReason = reason;
     recoverableTime = Duration.ZERO;

@@ -169,8 +169,9 @@ final class VoterHost {
   /** Stops the server and deletes every log if {@code remote} proves that the node was removed. */
   synchronized void releaseIfRemoved(ServerStatus remote) throws IOException {
     VoterReport local = createReport();
-    if ((local.server() == null || !local.server().leaderActive())
-        && RecoveryRules.isRemoved(local, remote)) {
+    boolean isLeaderless =
+        local.server() == null ? !local.logs().isEmpty() : !local.server().leaderActive();
+    if (isLeaderless && RecoveryRules.isRemoved(local, remote)) {
       stopMember();
       if (RecoveryRules.isRemoved(createReport(), remote)) {
         LOG.info("{} is no longer a voter", endpoint.getAddress());

@@ -75,7 +75,9 @@ final class VoterStore {
   MemberDirectory createMember(Member member, Lineage lineage) throws IOException {
     promiseGeneration(lineage.computeGeneration());
     Path path = root.resolve(MEMBER_PREFIX + lineage.computeGeneration() + "-" + member.id());
-    return MemberDirectory.createDirectory(path, member, lineage);
+    MemberDirectory directory = MemberDirectory.createDirectory(path, member, lineage);
+    RaftMember.formatStorage(directory);
+    return directory;
   }
 
   /** Adds the log at {@code path}, whose server has stopped, if it is readable and not empty. */

@@ -7,8 +7,10 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.transport.RpcEndpoint;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
@@ -171,10 +173,14 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Copies the disk of a stopped node, and returns the copy. */
+  /** Copies the disk of a stopped or running node, and returns the copy. */
   Path backUpDisk(int index) throws IOException {
     Path backup = Files.createTempDirectory(root, "backup");
-    copyTree(getDirectory(index), backup);
+    try {
+      copyTree(getDirectory(index), backup);
+    } catch (NoSuchFileException | UncheckedIOException _) {
+      return backUpDisk(index); // The node renamed or deleted a file during the copy.
+    }
     return backup;
   }
 

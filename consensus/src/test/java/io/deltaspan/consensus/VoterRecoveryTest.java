@@ -151,10 +151,7 @@ final class VoterRecoveryTest {
 
   /** Stops all voters, and returns backups of disks 2 and 3 from before the last commits. */
   private List<Path> commitOnlyOnLastThreeVoters() throws IOException {
-    cluster.killNodes(2, 3);
     List<Path> backups = List.of(cluster.backUpDisk(2), cluster.backUpDisk(3));
-    cluster.startNodes(2, 3);
-    cluster.awaitVoters(VOTERS);
     cluster.killNodes(0, 1);
     cluster.commitCommands(20);
     cluster.killNodes(2, 3, 4);

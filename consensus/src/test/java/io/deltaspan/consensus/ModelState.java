@@ -1,0 +1,174 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.consensus.VoterMethods.Generation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A state of the model of five voters and a spare node. Nodes are numbered; a set of nodes is a bit
+ * mask. A state is copied before each step, and never changes afterwards.
+ */
+final class ModelState {
+  static final int NODE_COUNT = 6;
+
+  /** {@code entries} includes those that earlier generations passed on. */
+  record Log(LogSummary summary, long currentTerm, List<LogPosition> entries) {}
+
+  record Disk(List<Log> logs, long promisedGeneration) {
+    static final Disk EMPTY = new Disk(List.of(), 0);
+  }
+
+  /** The server runs the last log of the disk. Only a {@code LEADER} may change the members. */
+  enum Role {
+    STOPPED,
+    FOLLOWER,
+    LEADER
+  }
+
+  enum Damage {
+    NONE,
+    WIPED,
+    ROLLED_BACK
+  }
+
+  /** {@code backups} holds every earlier content of the disk. */
+  record Node(Disk disk, Role role, long sealedGeneration, Damage damage, Set<Disk> backups) {
+    Log getLog() {
+      return disk.logs().getLast();
+    }
+  }
+
+  /** A seal that one node has accepted while the others have yet to receive it. */
+  record PendingSeal(long generation, int index, VoterReport report) {}
+
+  /** A generation whose install requests may still be delivered. */
+  record PendingInstall(Generation generation, List<LogPosition> entries) {}
+
+  final Node[] nodes;
+  List<LogPosition> committedEntries = List.of();
+  int nextMemberId;
+
+  /** The members of the last committed configuration and of every later one. */
+  int voterMask = 0b11111;
+
+  PendingSeal pendingSeal;
+  PendingInstall pendingInstall;
+
+  /** The steps that led here, for error messages. */
+  String trace = "";
+
+  /** Creates five voters with equal logs, of which node 0 is the leader. */
+  ModelState() {
+    List<Member> members =
+        IntStream.range(0, 5).mapToObj(index -> new Member("first", getAddress(index))).toList();
+    LogPosition position = new LogPosition(1, 2, 2);
+    nodes = new Node[NODE_COUNT];
+    Arrays.fill(nodes, new Node(Disk.EMPTY, Role.STOPPED, 0, Damage.NONE, Set.of()));
+    for (int index = 0; index < members.size(); index++) {
+      LogSummary summary =
+          new LogSummary(
+              members.get(index),
+              Lineage.createCluster("model"),
+              position,
+              position,
+              Configuration.of(members));
+      Disk disk = new Disk(List.of(new Log(summary, 2, List.of())), 1);
+      nodes[index] =
+          new Node(disk, index == 0 ? Role.LEADER : Role.FOLLOWER, 0, Damage.NONE, Set.of());
+    }
+  }
+
+  private ModelState(ModelState source, String step) {
+    nodes = source.nodes.clone();
+    committedEntries = source.committedEntries;
+    nextMemberId = source.nextMemberId;
+    voterMask = source.voterMask;
+    pendingSeal = source.pendingSeal;
+    pendingInstall = source.pendingInstall;
+    trace = source.trace + "\n" + step;
+  }
+
+  static String getAddress(int index) {
+    return String.valueOf(index).intern();
+  }
+
+  static int[] listIndexes(int mask) {
+    return BitSet.valueOf(new long[] {mask}).stream().toArray();
+  }
+
+  static String formatMask(int mask) {
+    return Arrays.toString(listIndexes(mask));
+  }
+
+  static int computeMask(Stream<Member> members) {
+    return members
+        .mapToInt(member -> 1 << Integer.parseInt(member.address()))
+        .reduce(0, (left, right) -> left | right);
+  }
+
+  ModelState copyState(String step) {
+    return new ModelState(this, step);
+  }
+
+  int findDamaged(Damage damage) {
+    return IntStream.range(0, NODE_COUNT)
+        .map(index -> nodes[index].damage() == damage ? 1 << index : 0)
+        .sum();
+  }
+
+  /** Returns whether at most two voters are damaged or outside {@code respondingMask}. */
+  boolean isWithinTwoFailures(int respondingMask) {
+    return Integer.bitCount(voterMask & ~(respondingMask & findDamaged(Damage.NONE))) <= 2;
+  }
+
+  /** Reports no server, which is the case for every node after a seal or a power loss. */
+  VoterReport createReport(int index) {
+    Node node = nodes[index];
+    return new VoterReport(
+        getAddress(index),
+        node.disk().logs().stream().map(Log::summary).toList(),
+        node.disk().promisedGeneration(),
+        node.sealedGeneration(),
+        null,
+        List.of());
+  }
+
+  List<VoterReport> createReports(int mask) {
+    return Arrays.stream(listIndexes(mask)).mapToObj(this::createReport).toList();
+  }
+
+  void updateNode(int index, Disk disk, Role role, long sealedGeneration, Damage damage) {
+    Set<Disk> backups = new LinkedHashSet<>(nodes[index].backups());
+    backups.add(nodes[index].disk());
+    backups.remove(disk);
+    nodes[index] = new Node(disk, role, sealedGeneration, damage, backups);
+  }
+
+  /** Replaces the log of a running server. */
+  void updateLog(int index, Log log, Role role) {
+    Node node = nodes[index];
+    List<Log> logs = new ArrayList<>(node.disk().logs());
+    logs.set(logs.size() - 1, log);
+    updateNode(index, new Disk(logs, node.disk().promisedGeneration()), role, 0, node.damage());
+  }
+
+  /** Starts a server with a new log, beside the node's other logs. */
+  void startServer(int index, Log log, Damage damage) {
+    Disk disk = nodes[index].disk();
+    List<Log> logs = Stream.concat(disk.logs().stream(), Stream.of(log)).toList();
+    long promise = Math.max(disk.promisedGeneration(), log.summary().last().generation());
+    updateNode(index, new Disk(logs, promise), Role.FOLLOWER, 0, damage);
+  }
+
+  /** Returns a value that is equal for equal states, whatever their traces. */
+  List<Object> createKey() {
+    return Arrays.asList(
+        List.of(nodes), committedEntries, nextMemberId, voterMask, pendingSeal, pendingInstall);
+  }
+}

@@ -1,0 +1,246 @@
+package io.deltaspan.consensus;
+
+import static io.deltaspan.consensus.ModelState.NODE_COUNT;
+import static io.deltaspan.consensus.ModelState.formatMask;
+import static io.deltaspan.consensus.ModelState.listIndexes;
+
+import io.deltaspan.consensus.ModelState.Damage;
+import io.deltaspan.consensus.ModelState.Disk;
+import io.deltaspan.consensus.ModelState.Log;
+import io.deltaspan.consensus.ModelState.Node;
+import io.deltaspan.consensus.ModelState.PendingInstall;
+import io.deltaspan.consensus.ModelState.PendingSeal;
+import io.deltaspan.consensus.ModelState.Role;
+import io.deltaspan.consensus.RecoveryRules.Recover;
+import io.deltaspan.consensus.VoterMethods.Generation;
+import io.deltaspan.consensus.VoterReport.ServerStatus;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The faults and the recovery steps of the model. Every decision is that of {@link RecoveryRules},
+ * except for the one that {@code defect} removes.
+ *
+ * <p>The fault assumption: while any disk is rolled back, a recovery proceeds only with at most two
+ * voters absent, wiped or rolled back. Otherwise any number may be absent or wiped.
+ */
+record RecoveryModel(Defect defect) {
+  enum Defect {
+    NONE,
+    /** A restarted node reopens its log. */
+    NO_GATE,
+    /** The first log in the survey is the source. */
+    NO_BEST_LOG,
+    /** Any number of logs suffices. */
+    NO_MAJORITY,
+    /** A sealed server keeps running. */
+    NO_STOP,
+    /** A report from the time of the seal is trusted. */
+    NO_SECOND_SURVEY,
+    /** A promise is not stored. */
+    NO_PROMISE
+  }
+
+  /** A node restarts with its disk intact, empty, or as it was at any earlier time. */
+  void restartNode(ModelState state, Consumer<ModelState> successors) {
+    for (int index = 0; index < NODE_COUNT; index++) {
+      Node node = state.nodes[index];
+      Map<Disk, Damage> disks = new LinkedHashMap<>();
+      node.backups().forEach(backup -> disks.put(backup, Damage.ROLLED_BACK));
+      disks.put(Disk.EMPTY, Damage.WIPED);
+      disks.put(node.disk(), node.damage());
+      for (Map.Entry<Disk, Damage> disk : disks.entrySet()) {
+        ModelState next = state.copyState(index + " restarts with damage " + disk.getValue());
+        boolean reopens = defect == Defect.NO_GATE && !disk.getKey().logs().isEmpty();
+        next.updateNode(
+            index, disk.getKey(), reopens ? Role.FOLLOWER : Role.STOPPED, 0, disk.getValue());
+        successors.accept(next);
+      }
+    }
+  }
+
+  /** A node deletes its logs if the status of another node proves that it was removed. */
+  void releaseNode(ModelState state, Consumer<ModelState> successors) {
+    for (Node remote : state.nodes) {
+      LogSummary log = remote.role() == Role.STOPPED ? null : remote.getLog().summary();
+      for (int index = 0;
+          log != null && log.committed().equals(log.last()) && index < NODE_COUNT;
+          index++) {
+        ServerStatus status =
+            new ServerStatus(log.member(), log.lineage(), true, log.last(), log.configuration());
+        Node node = state.nodes[index];
+        if (!node.disk().logs().isEmpty()
+            && RecoveryRules.isRemoved(state.createReport(index), status)) {
+          ModelState next = state.copyState(index + " deletes its logs");
+          Disk disk = new Disk(List.of(), node.disk().promisedGeneration());
+          // A node that lags its own addition is left without a log, as after a wipe.
+          boolean isVoter = (state.voterMask & (1 << index)) != 0;
+          next.updateNode(index, disk, Role.STOPPED, 0, isVoter ? Damage.WIPED : Damage.NONE);
+          successors.accept(next);
+        }
+      }
+    }
+  }
+
+  /** The seal of a recovery reaches one node; {@link #recoverCluster} may continue it later. */
+  void sealOneNode(ModelState state, Consumer<ModelState> successors) {
+    for (int index = 0; index < NODE_COUNT; index++) {
+      long generation = RecoveryRules.chooseGeneration(state.createReports(1 << index));
+      ModelState next = state.copyState(index + " is sealed for " + generation);
+      sealNode(next, index, generation);
+      next.pendingSeal = new PendingSeal(generation, index, next.createReport(index));
+      successors.accept(next);
+    }
+  }
+
+  /** Seals any three or more nodes, then installs on none, on one, or on all of them. */
+  void recoverCluster(ModelState state, Consumer<ModelState> successors) {
+    for (int mask : listSurveys(state)) {
+      long generation = RecoveryRules.chooseGeneration(state.createReports(mask));
+      recoverWith(state, mask, generation, null, successors);
+      PendingSeal pending = state.pendingSeal;
+      if (pending != null && (mask & (1 << pending.index())) != 0) {
+        recoverWith(state, mask, pending.generation(), pending, successors);
+      }
+    }
+  }
+
+  /** A delayed install request arrives. */
+  void deliverInstall(ModelState state, Consumer<ModelState> successors) {
+    for (int index = 0; state.pendingInstall != null && index < NODE_COUNT; index++) {
+      installGeneration(state, 1 << index, successors);
+    }
+  }
+
+  /** Asserts that every survey after a power loss keeps all commits, and succeeds if it must. */
+  void checkSurveys(ModelState state) {
+    for (int mask : listSurveys(state)) {
+      Optional<Log> source = findSource(state, state.createReports(mask), mask);
+      if (source.isEmpty() && defect == Defect.NONE && state.isWithinTwoFailures(mask)) {
+        throw new AssertionError(
+            "recovery is refused by "
+                + formatMask(mask)
+                + ": "
+                + RecoveryRules.decideRecovery(state.createReports(mask))
+                + state.trace);
+      }
+    }
+  }
+
+  private void recoverWith(
+      ModelState state,
+      int mask,
+      long generation,
+      PendingSeal pending,
+      Consumer<ModelState> successors) {
+    ModelState next = state.copyState(formatMask(mask) + " are sealed for " + generation);
+    next.pendingSeal = pending == null ? state.pendingSeal : null;
+    List<VoterReport> reports = new ArrayList<>();
+    for (int index : listIndexes(mask)) {
+      if (pending != null && index == pending.index()) {
+        reports.add(
+            defect == Defect.NO_SECOND_SURVEY ? pending.report() : next.createReport(index));
+      } else if (sealNode(next, index, generation)) {
+        reports.add(next.createReport(index));
+      }
+    }
+    List<VoterReport> sealed = RecoveryRules.selectSealed(reports, generation);
+    int sealedMask =
+        sealed.stream().mapToInt(report -> 1 << Integer.parseInt(report.address())).sum();
+    if (isAssumed(next, sealedMask)) {
+      findSource(next, sealed, sealedMask)
+          .ifPresent(
+              source -> {
+                LogSummary log = source.summary();
+                Lineage lineage = log.lineage().addFork(generation, log.last());
+                next.pendingInstall =
+                    new PendingInstall(
+                        new Generation(lineage, log.configuration().members()), source.entries());
+                installGeneration(next, sealedMask, successors);
+                deliverInstall(next, successors);
+              });
+    }
+    successors.accept(next);
+  }
+
+  private Optional<Log> findSource(ModelState state, List<VoterReport> reports, int mask) {
+    Optional<LogSummary> summary =
+        defect == Defect.NO_MAJORITY
+            ? RecoveryRules.findBestLog(RecoveryRules.streamLogs(reports))
+            : RecoveryRules.decideRecovery(reports) instanceof Recover recovery
+                ? Optional.of(recovery.source())
+                : Optional.empty();
+    if (summary.isPresent() && defect == Defect.NO_BEST_LOG) {
+      summary = RecoveryRules.streamLogs(reports).findFirst();
+    }
+    Optional<Log> source = summary.flatMap(chosen -> findLog(state, chosen));
+    if (source.isPresent() && !source.get().entries().containsAll(state.committedEntries)) {
+      throw new AssertionError(
+          "a commit is lost: "
+              + formatMask(mask)
+              + " choose "
+              + summary.get().last()
+              + state.trace);
+    }
+    return source;
+  }
+
+  private static Optional<Log> findLog(ModelState state, LogSummary summary) {
+    return state.nodes[Integer.parseInt(summary.member().address())].disk().logs().stream()
+        .filter(log -> log.summary().equals(summary))
+        .findAny();
+  }
+
+  private boolean sealNode(ModelState state, int index, long generation) {
+    if (!RecoveryRules.acceptsSeal(state.createReport(index), generation)) {
+      return false;
+    }
+    Node node = state.nodes[index];
+    Disk disk =
+        defect == Defect.NO_PROMISE ? node.disk() : new Disk(node.disk().logs(), generation);
+    Role role = defect == Defect.NO_STOP ? node.role() : Role.STOPPED;
+    state.updateNode(index, disk, role, generation, node.damage());
+    return true;
+  }
+
+  private static void installGeneration(
+      ModelState state, int mask, Consumer<ModelState> successors) {
+    Lineage lineage = state.pendingInstall.generation().lineage();
+    Configuration configuration = Configuration.of(state.pendingInstall.generation().members());
+    LogPosition start = lineage.computeStart();
+    ModelState next = state.copyState(formatMask(mask) + " install " + start.generation());
+    for (int index : listIndexes(mask)) {
+      Optional<Member> member = configuration.findMember(ModelState.getAddress(index));
+      if (member.isPresent()
+          && RecoveryRules.isSealed(next.createReport(index), start.generation())) {
+        LogSummary summary =
+            new LogSummary(member.get(), lineage, start, LogPosition.ORIGIN, configuration);
+        next.startServer(
+            index, new Log(summary, start.term(), state.pendingInstall.entries()), Damage.NONE);
+        next.voterMask |= ModelState.computeMask(configuration.streamAllMembers());
+      }
+    }
+    if (!Arrays.equals(next.nodes, state.nodes)) {
+      successors.accept(next);
+    }
+  }
+
+  /** Lists the sets of two or more responding nodes; a node that was never used adds nothing. */
+  private static int[] listSurveys(ModelState state) {
+    int spareMask = state.nodes[5].disk().equals(Disk.EMPTY) ? ~state.voterMask & (1 << 5) : 0;
+    return IntStream.range(0, 1 << NODE_COUNT)
+        .filter(mask -> (mask & spareMask) == 0 && Integer.bitCount(mask) >= 2)
+        .filter(mask -> isAssumed(state, mask))
+        .toArray();
+  }
+
+  private static boolean isAssumed(ModelState state, int respondingMask) {
+    return state.findDamaged(Damage.ROLLED_BACK) == 0 || state.isWithinTwoFailures(respondingMask);
+  }
+}

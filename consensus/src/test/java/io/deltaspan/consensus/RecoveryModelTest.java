@@ -1,0 +1,125 @@
+package io.deltaspan.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.consensus.RecoveryModel.Defect;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Checks {@link RecoveryRules} in a model. A schedule is a string of step kinds, and the search
+ * visits every outcome of every subsequence of it. Random walks cover longer executions. {@code
+ * -Dmodel.schedule} and {@code -Dmodel.walkCount} select a larger search.
+ */
+final class RecoveryModelTest {
+  /** Append, elect, change members, restart, delete, seal one node, recover, install. */
+  private static final String STEP_KINDS = "AEMRDSCI";
+
+  static Stream<String> listSchedules() {
+    return Stream.of(System.getProperty("model.schedule", "ARR,MR,AC,CR").split(",", -1));
+  }
+
+  @ParameterizedTest
+  @org.junit.jupiter.params.provider.MethodSource("listSchedules")
+  void noScheduleLosesCommitOrRefusesRecovery(String schedule) {
+    int stateCount = exploreSchedule(new RecoveryModel(Defect.NONE), schedule);
+    System.out.printf("schedule %s: %d states%n", schedule, stateCount);
+    assertThat(stateCount).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_GATE, ARE",
+    "NO_BEST_LOG, A",
+    "NO_MAJORITY, A",
+    "NO_STOP, CA",
+    "NO_SECOND_SURVEY, SMEC",
+    "NO_PROMISE, CCCE"
+  })
+  void searchFindsTheLossWhenRuleIsRemoved(Defect defect, String schedule) {
+    assertThatThrownBy(() -> exploreSchedule(new RecoveryModel(defect), schedule))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageStartingWith("a commit is lost");
+  }
+
+  @Test
+  void noRandomWalkLosesCommitOrRefusesRecovery() {
+    RecoveryModel model = new RecoveryModel(Defect.NONE);
+    LongAdder commitCount = new LongAdder();
+    IntStream.range(0, Integer.getInteger("model.walkCount", 300))
+        .parallel()
+        .forEach(seed -> commitCount.add(walkRandomly(model, new SplittableRandom(seed))));
+    System.out.printf("random walks: %d commits%n", commitCount.sum());
+    assertThat(commitCount.sum()).isGreaterThan(300);
+  }
+
+  private static int walkRandomly(RecoveryModel model, SplittableRandom random) {
+    ModelState state = new ModelState();
+    for (int step = 0; step < 60; step++) {
+      List<ModelState> successors = new ArrayList<>();
+      takeStep(
+          model, STEP_KINDS.charAt(random.nextInt(STEP_KINDS.length())), state, successors::add);
+      if (!successors.isEmpty()) {
+        state = successors.get(random.nextInt(successors.size()));
+        model.checkSurveys(state);
+      }
+    }
+    return state.committedEntries.size();
+  }
+
+  private static int exploreSchedule(RecoveryModel model, String schedule) {
+    Map<List<Object>, Integer> remainingStepCounts = new HashMap<>();
+    exploreState(model, new ModelState(), schedule, remainingStepCounts);
+    return remainingStepCounts.size();
+  }
+
+  /** Searches depth first, and revisits a state only with more of the schedule remaining. */
+  private static void exploreState(
+      RecoveryModel model,
+      ModelState state,
+      String schedule,
+      Map<List<Object>, Integer> remainingStepCounts) {
+    List<Object> key = state.createKey();
+    Integer explored = remainingStepCounts.get(key);
+    if (explored == null) {
+      model.checkSurveys(state);
+    } else if (explored >= schedule.length()) {
+      return;
+    }
+    remainingStepCounts.put(key, schedule.length());
+    for (int index = 0; index < schedule.length(); index++) {
+      String remaining = schedule.substring(index + 1);
+      takeStep(
+          model,
+          schedule.charAt(index),
+          state,
+          next -> exploreState(model, next, remaining, remainingStepCounts));
+    }
+  }
+
+  private static void takeStep(
+      RecoveryModel model, int kind, ModelState state, Consumer<ModelState> successors) {
+    switch (kind) {
+      case 'A' -> RaftModel.appendCommand(state, successors);
+      case 'E' -> RaftModel.electLeader(state, successors);
+      case 'M' -> RaftModel.changeMembers(state, successors);
+      case 'R' -> model.restartNode(state, successors);
+      case 'D' -> model.releaseNode(state, successors);
+      case 'S' -> model.sealOneNode(state, successors);
+      case 'C' -> model.recoverCluster(state, successors);
+      case 'I' -> model.deliverInstall(state, successors);
+      default -> throw new IllegalArgumentException("unknown step kind " + (char) kind);
+    }
+  }
+}
