@@ -122,6 +122,14 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public List<String> getRejoiningAddresses() {
+    return findMember().stream()
+        .flatMap(leader -> leader.getConfiguration().members().stream().filter(leader::isStopped))
+        .map(Member::address)
+        .toList();
+  }
+
+  @Override
   public CompletableFuture<Void> changeVoters(List<String> addresses) {
     List<String> voters = List.copyOf(addresses);
     if (voters.isEmpty() || Set.copyOf(voters).size() < voters.size()) {

@@ -28,6 +28,11 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns the voters' addresses as this voter last saw them; empty on other nodes. */
   List<String> getVoterAddresses();
 
+  /**
+   * Leader only: returns the voters that have restarted and cannot vote until they have caught up.
+   */
+  List<String> getRejoiningAddresses();
+
   /** Leader only: makes the nodes at {@code addresses} the voters, once new ones have caught up. */
   CompletableFuture<Void> changeVoters(List<String> addresses);
 

@@ -162,6 +162,7 @@ final class TestCluster implements AutoCloseable {
           ClusterView view = getControlPlane().getClusterView();
           return view.writeRefusal() == null
               && view.underReplicatedCount() == 0
+              && view.voterAddresses().size() == 2 * faultTolerance + 1
               && view.nodes().stream().filter(node -> node.state() != NodeRecord.State.DOWN).count()
                   == nodes.size();
         });

@@ -22,7 +22,7 @@ final class FailureCodec {
     ErrorCode code = ErrorCode.valueOf(input.getString());
     String message = input.getString();
     return input.hasRemaining()
-        ? new PeerUnreachableException(input.getString(), message)
+        ? new PeerUnreachableException(input.getString(), message, /* relayed= */ true)
         : new DeltaspanException(code, message);
   }
 }

@@ -50,7 +50,9 @@ public final class StepHost {
         LOG.error("attempt {} failed", artifactId, cause);
       }
       String peerAddress =
-          cause instanceof PeerUnreachableException peer ? peer.getPeerAddress() : null;
+          cause instanceof PeerUnreachableException peer && !peer.isRelayed()
+              ? peer.getPeerAddress()
+              : null;
       return new StepOutcome(null, JobRecord.Failure.fromThrowable(cause), peerAddress);
     } finally {
       runningSteps.remove(artifactId);

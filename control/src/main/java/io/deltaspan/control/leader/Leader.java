@@ -13,6 +13,8 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -119,13 +121,15 @@ final class Leader implements AutoCloseable {
     context.confirmLeadership();
     ReplicaView view = inventories.awaitView(REPORT_TIMEOUT);
     ClusterSettings settings = catalog.getSettings();
+    List<String> voterAddresses = new ArrayList<>(context.log().getVoterAddresses());
+    voterAddresses.removeAll(context.log().getRejoiningAddresses());
     return readCatalog(
         () ->
             new ClusterView(
                 view.members().values().stream()
                     .map(member -> member.entry().toRecord(member.live()))
                     .toList(),
-                context.log().getVoterAddresses(),
+                voterAddresses,
                 context.endpoint().getAddress(),
                 settings.countReplicas(),
                 view.countUnderReplicated(catalog.listArtifacts(), settings.countReplicas()),

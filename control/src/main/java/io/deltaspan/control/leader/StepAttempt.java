@@ -140,9 +140,8 @@ final class StepAttempt {
   }
 
   private void recordOutcome(int participantIndex, StepOutcome outcome) {
-    // Later failures may be echoes of the first, which accuse innocent peers.
     String peerAddress = outcome.unreachableAddress();
-    if (peerAddress != null && firstFailure.get() == null) {
+    if (peerAddress != null) {
       int reporterId = plan.participants().get(participantIndex).getId();
       plan.readableNodes().stream()
           .filter(member -> member.entry().getAddress().equals(peerAddress))

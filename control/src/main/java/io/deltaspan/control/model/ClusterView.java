@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's view of the cluster.
  *
+ * @param voterAddresses the voters, without those that have restarted and not yet caught up
  * @param underReplicatedCount parts with fewer copies on live machines than {@code replicaCount}
  * @param writeRefusal why loads and jobs are refused now, or null when they are accepted
  */
