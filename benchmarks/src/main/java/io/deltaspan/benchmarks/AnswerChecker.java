@@ -1,0 +1,178 @@
+package io.deltaspan.benchmarks;
+
+
+
+import java.util.ArrayList;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.api.Distance;
+import io.deltaspan.common.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.deltaspan.api.Job;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import io.deltaspan.client.ProgressListener;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SequentialKruskal;
+import java.util.SplittableRandom;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.api.VerifyRequest;
+import io.deltaspan.graph.WeightFormat;
+
+/**
+ * Checks every timed job, outside the timed part: against the sequential oracles and the expected
+ * values, against every earlier run, and by certificate on the cluster.
+ */
+final class AnswerChecker {
+  private static final int POINT_SAMPLE_COUNT = 1000;
+
+  @Option(
+      names = "--oracle-sources",
+      paramLabel = "N",
+      description = "Depots checked by sequential Dijkstra (default: 8). 0 also skips Kruskal.")
+  int oracleSourceCount = 8;
+
+  @Option(
+      names = "--verify-sources",
+      paramLabel = "N",
+      description = "Depots of each run checked by certificate (default: 16). 0 also skips the tree.")
+  int verifiedSourceCount = 16;
+
+  @Option(names = "--expected-distance-sum", paramLabel = "SUM", description = "Of the first depot.")
+  @Nullable String expectedDistanceSum;
+
+  @Option(names = "--expected-forest-weight", paramLabel = "WEIGHT", description = "Of the tree.")
+  @Nullable String expectedForestWeight;
+
+  private final Map<String, Job.SourceSummary> summariesBySource = new ConcurrentHashMap<>();
+  private final List<Distance> pointSamples = Collections.synchronizedList(new ArrayList<>());
+  private Job.@Nullable Summary forestSummary;
+  private String firstDepot = "";
+  private SplittableRandom random = new SplittableRandom(0);
+
+  /** Runs the oracles. The first depot, which every job includes, is always in the sample. */
+  void computeExpectations(Workload workload, List<String> depots, boolean includesForest)
+      throws IOException {
+    random = new SplittableRandom(workload.seed);
+    firstDepot = depots.getFirst();
+    if (oracleSourceCount == 0) {
+      return;
+    }
+    TestGraph graph = workload.readGraph();
+    CompletableFuture<Job.@Nullable Summary> forest =
+        CompletableFuture.supplyAsync(() -> includesForest ? summarizeForest(graph) : null);
+    SequentialDijkstra dijkstra = new SequentialDijkstra(graph);
+    List<String> sample = drawSample(depots.subList(1, depots.size()), oracleSourceCount - 1);
+    sample.add(firstDepot);
+    sample.parallelStream()
+        .forEach(source -> recordDistances(dijkstra, source, workload.seed, sample.size()));
+    forestSummary = forest.join();
+  }
+
+  private static Job.Summary summarizeForest(TestGraph graph) {
+    SequentialKruskal.Forest forest = SequentialKruskal.computeForest(graph);
+    String weight = forest.totalWeight().toPlainString();
+    return new Job.Summary(null, (long) forest.edgeIds().length, weight, forest.componentCount(), null, null);
+  }
+
+  private void recordDistances(SequentialDijkstra dijkstra, String source, long seed, int sourceCount) {
+    long[] distances = dijkstra.computeDistances(Long.parseLong(source));
+    long[] reached = LongStream.of(distances).filter(value -> value != WeightFormat.UNREACHABLE).toArray();
+    BigInteger sum = LongStream.of(reached).mapToObj(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
+    String maximum = Long.toString(LongStream.of(reached).max().orElseThrow());
+    summariesBySource.put(source, new Job.SourceSummary(source, reached.length, maximum, sum.toString()));
+    SplittableRandom vertices = new SplittableRandom(seed + source.hashCode());
+    for (int vertex : vertices.ints(Math.ceilDiv(POINT_SAMPLE_COUNT, sourceCount), 0, distances.length).toArray()) {
+      String distance = distances[vertex] == WeightFormat.UNREACHABLE ? null : Long.toString(distances[vertex]);
+      pointSamples.add(new Distance(source, Long.toString(dijkstra.getVertexIds()[vertex]), distance));
+    }
+  }
+
+  private <T> List<T> drawSample(List<T> population, int count) {
+    List<T> shuffled = new ArrayList<>(population);
+    Collections.shuffle(shuffled, random);
+    return new ArrayList<>(shuffled.subList(0, Math.min(count, shuffled.size())));
+  }
+
+  /** Returns distances computed by the oracle, in random order. */
+  List<Distance> listPointSamples() {
+    return drawSample(pointSamples, pointSamples.size());
+  }
+
+  void checkDistances(DeltaspanClient client, Job job, List<String> sources) {
+    List<Job.SourceSummary> summaries = Objects.requireNonNull(getSummary(job).sources());
+    requireEqual("sources", sources, summaries.stream().map(Job.SourceSummary::source).toList());
+    for (Job.SourceSummary summary : summaries) {
+      requireEqual("summary", summariesBySource.computeIfAbsent(summary.source(), _ -> summary), summary);
+      if (expectedDistanceSum != null && summary.source().equals(firstDepot)) {
+        requireEqual("distance_sum", expectedDistanceSum, summary.distanceSum());
+      }
+    }
+    verifyCertificate(client, job, drawSample(sources, verifiedSourceCount));
+  }
+
+  void checkForest(DeltaspanClient client, Job job) {
+    forestSummary = Objects.requireNonNullElse(forestSummary, getSummary(job));
+    requireEqual("forest", forestSummary, getSummary(job));
+    if (expectedForestWeight != null) {
+      requireEqual("total_weight", expectedForestWeight, getSummary(job).totalWeight());
+    }
+    verifyCertificate(client, job, null);
+  }
+
+  /** Compares an export's row count, and its sum if it has integers, with the checked summaries. */
+  long checkExport(Path file, List<String> sources) throws IOException {
+    List<Job.SourceSummary> summaries = sources.stream().map(summariesBySource::get).toList();
+    long rowCount = 0;
+    BigDecimal sum = BigDecimal.ZERO;
+    try (java.io.BufferedReader lines = Files.newBufferedReader(file)) {
+      requireEqual("header", "source,vertex,distance", lines.readLine());
+      for (String line; (line = lines.readLine()) != null; rowCount++) {
+        sum = sum.add(new BigDecimal(line.substring(line.lastIndexOf(',') + 1)));
+      }
+    }
+    requireEqual("exported rows", summaries.stream().mapToLong(Job.SourceSummary::reachedCount).sum(), rowCount);
+    if (sum.scale() == 0) {
+      BigDecimal expectedSum =
+          summaries.stream().map(summary -> new BigDecimal(summary.distanceSum())).reduce(BigDecimal.ZERO, BigDecimal::add);
+      requireEqual("exported distance sum", expectedSum.toPlainString(), sum.toPlainString());
+    }
+    return rowCount;
+  }
+
+  private void verifyCertificate(DeltaspanClient client, Job job, @Nullable List<String> sources) {
+    if (verifiedSourceCount > 0) {
+      Job submitted = client.submitVerify(new VerifyRequest(job.jobId(), sources));
+      Job.Summary verdict = getSummary(client.awaitCompletion(submitted, ProgressListener.NONE));
+      requireEqual("certificate " + verdict.violations(), true, verdict.valid());
+      client.deleteJob(submitted.jobId());
+    }
+  }
+
+  private static Job.Summary getSummary(Job job) {
+    return Objects.requireNonNull(job.summary());
+  }
+
+  static void requireEqual(String name, @Nullable Object expected, @Nullable Object actual) {
+    if (!Objects.equals(expected, actual)) {
+      throw new DeltaspanException(
+          ErrorCode.INTERNAL, "wrong answer: " + name + " is " + actual + ", expected " + expected);
+    }
+  }
+
+  String describeChecks() {
+    return "Every run was checked: %d depots by Dijkstra, the tree %s Kruskal, %d depots a run by certificate, all against the earlier runs."
+        .formatted(oracleSourceCount, oracleSourceCount > 0 ? "by" : "without", verifiedSourceCount);
+  }
+}

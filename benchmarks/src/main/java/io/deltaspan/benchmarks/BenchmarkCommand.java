@@ -1,0 +1,190 @@
+package io.deltaspan.benchmarks;
+
+
+
+import java.util.concurrent.Callable;
+import io.deltaspan.cli.launcher.ClusterOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.deltaspan.common.Json;
+import java.util.List;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.client.LocalFiles;
+import io.deltaspan.cli.launcher.LocalNode;
+import java.util.Locale;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import java.util.Set;
+import io.deltaspan.api.Snapshot;
+import picocli.CommandLine.Spec;
+import java.nio.file.StandardCopyOption;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+
+import java.util.EnumSet;
+
+/** The {@code bin/benchmark} command. */
+@Command(
+    name = "benchmark",
+    description = "Start a cluster, load a workload, time jobs, check their answers and print the counters.",
+    sortOptions = false,
+    footer = {
+      "%nExamples:",
+      "  bin/benchmark --scale 22 --seed 7 --nodes 8",
+      "  bin/benchmark --edges edges.wel --sources-file sources.txt --jobs depots,mst \\",
+      "    --gapbs gapbs/sssp --gapbs-graph edges.wsg"
+    })
+public final class BenchmarkCommand implements Callable<Integer> {
+  private static final String GAPBS_TIME = "GAPBS s/source";
+  private static final String PBBS_TIME = "PBBS s";
+
+  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+  boolean help;
+
+  @Mixin Workload workload;
+
+  @Option(
+      names = "--jobs",
+      split = ",",
+      paramLabel = "JOB",
+      defaultValue = "depots,one-source,mst",
+      description =
+          "Any of depots, reads, export, one-source, no-index, mst, kill-worker, kill-leader (default: ${DEFAULT-VALUE}).")
+  List<Scenario> requestedScenarios;
+
+  @Option(names = "--repeats", paramLabel = "R", description = "Runs of each job (default: 3).")
+  int repeatCount = 3;
+
+  @Option(names = "--sources", paramLabel = "N", description = "Sources of the depot run (default: 500).")
+  int sourceCount = 500;
+
+  @Option(names = "--no-index-sources", paramLabel = "N", description = "Sources of no-index (default: 16).")
+  int noIndexSourceCount = 16;
+
+  @Option(names = "--delta", paramLabel = "D", description = "The bucket width (default: automatic).")
+  @Nullable String delta;
+
+  @Option(names = "--work-dir", paramLabel = "DIR", description = "Where the cluster's temporary directory goes.")
+  Path workDirectory = LocalFiles.getTemporaryDirectory();
+
+  @Option(names = "--log-dir", paramLabel = "DIR", description = "Keep the nodes' logs in this directory.")
+  @Nullable Path logDirectory;
+
+  @Mixin ClusterOptions clusterOptions;
+  @Mixin AnswerChecker checker;
+  @Mixin Peers peers;
+  @Spec CommandLine.Model.CommandSpec commandSpec;
+
+  private final Measurements measurements = new Measurements();
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new BenchmarkCommand())
+        .registerConverter(Scenario.class, Scenario::parse)
+        .setExecutionExceptionHandler(
+            (failure, commandLine, parseResult) -> {
+              if (!(failure instanceof DeltaspanException coded)) {
+                throw failure;
+              }
+              commandLine.getErr().println("error: " + coded.getMessage());
+              return coded.getCode().getExitCode();
+            });
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Set<Scenario> scenarios = selectScenarios();
+    List<String> depots = workload.listDepots(sourceCount);
+    System.err.println("computing the expected answers");
+    checker.computeExpectations(workload, depots, scenarios.contains(Scenario.MST));
+    // Returns the oracles' copy of the graph to the host before the nodes need the memory.
+    System.gc();
+    try (TemporaryCluster temporary = new TemporaryCluster(workDirectory, clusterOptions)) {
+      LocalCluster cluster = temporary.getCluster();
+      try {
+        ScenarioRunner runner = new ScenarioRunner(cluster, checker, measurements);
+        Snapshot snapshot = runner.timeLoad(workload);
+        for (int repeatIndex = 0; repeatIndex < repeatCount; repeatIndex++) {
+          for (Scenario scenario : scenarios) {
+            runner.timeScenario(scenario, selectSources(scenario, depots), delta);
+          }
+          runner.deleteResults();
+          peers.timeGapbs(depots, repeatIndex).ifPresent(time -> measurements.addValue(GAPBS_TIME, time));
+          peers.timePbbs().ifPresent(time -> measurements.addValue(PBBS_TIME, time));
+        }
+        printReport(cluster, snapshot, scenarios, depots);
+      } finally {
+        copyLogs(cluster);
+      }
+    }
+    return CommandLine.ExitCode.OK;
+  }
+
+  private Set<Scenario> selectScenarios() {
+    peers.validateOptions();
+    if (Math.min(repeatCount, Math.min(sourceCount, noIndexSourceCount)) < 1) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "--repeats, --sources and --no-index-sources must be at least 1");
+    }
+    Set<Scenario> scenarios = EnumSet.copyOf(requestedScenarios);
+    if (scenarios.contains(Scenario.READS) && checker.oracleSourceCount == 0) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the job 'reads' needs --oracle-sources above 0");
+    }
+    if (scenarios.stream().anyMatch(Scenario::requiresDepotRun)) {
+      scenarios.add(Scenario.DEPOTS);
+    }
+    return scenarios;
+  }
+
+  private List<String> selectSources(Scenario scenario, List<String> depots) {
+    return switch (scenario) {
+      case ONE_SOURCE -> depots.subList(0, 1);
+      case NO_INDEX -> depots.subList(0, Math.min(noIndexSourceCount, depots.size()));
+      default -> depots;
+    };
+  }
+
+  private void copyLogs(LocalCluster cluster) throws IOException {
+    if (logDirectory != null) {
+      Files.createDirectories(logDirectory);
+      for (LocalNode node : cluster.getNodes()) {
+        Path copy = logDirectory.resolve(node.getLogFile().getFileName());
+        Files.copy(node.getLogFile(), copy, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+
+  private void printReport(LocalCluster cluster, Snapshot snapshot, Set<Scenario> scenarios, List<String> depots) {
+    java.io.PrintWriter output = commandSpec.commandLine().getOut();
+    output.printf(
+        Locale.ROOT,
+        "%s; %d depots%n%s%n%d processors; %s%n%n%s%n%n%s%n%n",
+        workload.getDescription(),
+        depots.size(),
+        Json.toTree(snapshot),
+        Runtime.getRuntime().availableProcessors(),
+        cluster.describeNodes(),
+        measurements.formatValues(),
+        measurements.formatCounters());
+    for (Scenario scenario : scenarios) {
+      String name = scenario.getLabel() + " s";
+      String peerName = scenario == Scenario.MST ? PBBS_TIME : GAPBS_TIME;
+      if (measurements.contains(name) && measurements.contains(peerName)) {
+        int runCount = scenario == Scenario.MST ? 1 : selectSources(scenario, depots).size();
+        double speedup = runCount * measurements.getMedian(peerName) / measurements.getMedian(name);
+        output.printf(
+            Locale.ROOT, "speedup of %s: %.2f (%d x %s / %s)%n", scenario.getLabel(), speedup, runCount, peerName, name);
+      }
+    }
+    output.println(checker.describeChecks());
+    output.flush();
+  }
+}

@@ -1,0 +1,82 @@
+package io.deltaspan.benchmarks;
+
+
+
+import java.util.Arrays;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.deltaspan.client.LocalFiles;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+
+import java.util.OptionalDouble;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Runs other systems' binaries, and reads the times that they report, which exclude loading. */
+final class Peers {
+  private static final Pattern GAPBS_TIME = Pattern.compile("Average Time:\\s+([0-9.]+)");
+  private static final Pattern PBBS_TIME = Pattern.compile("(?:Parlay|PBBS) time:\\s+([0-9.]+)");
+
+  @Option(names = "--gapbs", paramLabel = "PATH", description = "The sssp binary of GAPBS.")
+  @Nullable Path gapbsBinary;
+
+  @Option(names = "--gapbs-graph", paramLabel = "FILE", description = "The same graph as a .wsg file.")
+  @Nullable Path gapbsGraph;
+
+  @Option(names = "--gapbs-delta", paramLabel = "D", description = "Its bucket width (default: 200).")
+  int gapbsDelta = 200;
+
+  @Option(names = "--gapbs-sources", paramLabel = "N", description = "Depots timed per repeat (default: 3).")
+  int gapbsSourceCount = 3;
+
+  @Option(names = "--pbbs", paramLabel = "PATH", description = "A minimum spanning forest binary of PBBS.")
+  @Nullable Path pbbsBinary;
+
+  @Option(names = "--pbbs-graph", paramLabel = "FILE", description = "The same graph as a WeightedEdgeArray.")
+  @Nullable Path pbbsGraph;
+
+  void validateOptions() {
+    if ((gapbsBinary == null) != (gapbsGraph == null) || (pbbsBinary == null) != (pbbsGraph == null)) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "pass --gapbs with --gapbs-graph, and --pbbs with --pbbs-graph");
+    }
+  }
+
+  /** Returns the mean seconds per source, over depots that differ between repeats. */
+  OptionalDouble timeGapbs(List<String> depots, int repeatIndex) {
+    return IntStream.range(0, gapbsBinary == null ? 0 : gapbsSourceCount)
+        .mapToObj(index -> depots.get((repeatIndex * gapbsSourceCount + index) % depots.size()))
+        .mapToDouble(
+            source ->
+                runPeer(GAPBS_TIME, gapbsBinary, "-f", gapbsGraph, "-r", source, "-n", 1, "-d", gapbsDelta))
+        .average();
+  }
+
+  OptionalDouble timePbbs() {
+    return pbbsBinary == null
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(runPeer(PBBS_TIME, pbbsBinary, "-r", 1, pbbsGraph));
+  }
+
+  private static double runPeer(Pattern timePattern, @Nullable Object... arguments) {
+    List<String> command = Arrays.stream(arguments).map(String::valueOf).toList();
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      Matcher time = timePattern.matcher(output);
+      if (Futures.awaitResult(process.onExit()).exitValue() != 0 || !time.find()) {
+        throw new IOException("it failed or printed no time:\n" + output);
+      }
+      return Double.parseDouble(time.group(1));
+    } catch (IOException failure) {
+      throw LocalFiles.describeFailure("cannot run " + command, failure);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.deltaspan.benchmarks;
+
+
+
+import java.util.Locale;
+
+/** What a benchmark can time, in the order in which a repeat runs them. */
+enum Scenario {
+  DEPOTS,
+  READS,
+  EXPORT,
+  ONE_SOURCE,
+  NO_INDEX,
+  MST,
+  KILL_WORKER,
+  KILL_LEADER;
+
+  static Scenario parse(String label) {
+    return valueOf(label.toUpperCase(Locale.ROOT).replace('-', '_'));
+  }
+
+  String getLabel() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Whether the scenario reads the result, or needs the time, of the depot run. */
+  boolean requiresDepotRun() {
+    return this == READS || this == EXPORT || this == KILL_WORKER || this == KILL_LEADER;
+  }
+}

@@ -1,0 +1,82 @@
+package io.deltaspan.cli;
+
+
+import io.deltaspan.formats.VertexListReader;
+
+import java.util.ArrayList;
+import picocli.CommandLine;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.deltaspan.api.Job;
+import java.util.List;
+import io.deltaspan.client.LocalFiles;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import io.deltaspan.api.Snapshot;
+import picocli.CommandLine.Spec;
+
+/** What every command shares: the global options, and the handling of jobs and vertex lists. */
+abstract class BaseCommand {
+  @Spec CommandLine.Model.CommandSpec commandSpec;
+
+  final Main getMain() {
+    return (Main) commandSpec.root().userObject();
+  }
+
+  final Console getConsole() {
+    return getMain().getConsole();
+  }
+
+  final DeltaspanClient createClient() {
+    return getMain().createClient();
+  }
+
+  final void printJob(Job job) {
+    getConsole().printResult(job, TextFormats.formatJob(job));
+  }
+
+  final Job awaitCompletion(DeltaspanClient client, Job job) {
+    return client.awaitCompletion(job, getConsole().createProgressListener("job " + job.jobId()));
+  }
+
+  /** Prints the complete job or, with {@code noWait}, the id of the accepted one. */
+  final void reportSubmission(DeltaspanClient client, Job job, boolean noWait) {
+    if (noWait) {
+      getConsole().printResult(job, job.jobId());
+    } else {
+      printJob(awaitCompletion(client, job));
+    }
+  }
+
+  final void reportSnapshot(DeltaspanClient client, String name, boolean waitForIndex) {
+    Snapshot snapshot =
+        waitForIndex
+            ? client.awaitIndex(name, getConsole().createProgressListener("index"))
+            : client.getSnapshot(name);
+    snapshot.notes().forEach(note -> getConsole().printNote("note: " + note));
+    if (waitForIndex && snapshot.indexState().equals("failed")) {
+      getConsole().printNote("note: the index build failed; jobs run without the index");
+    }
+    getConsole().printResult(snapshot, TextFormats.tabulateFields(snapshot).toString());
+  }
+
+  /** Returns {@code ids} followed by those in {@code file}, or null if neither is given. */
+  static @Nullable List<String> collectVertexIds(@Nullable List<String> ids, @Nullable Path file) {
+    if (file == null) {
+      return ids;
+    }
+    List<String> allIds = new ArrayList<>(Objects.requireNonNullElse(ids, List.of()));
+    allIds.addAll(VertexListReader.readIds(file));
+    return allIds;
+  }
+
+  static void requireUsage(boolean condition, String message) {
+    if (!condition) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.deltaspan.cli;
+
+
+
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.cli.launcher.ClusterBootstrap;
+import io.deltaspan.cli.launcher.ClusterOptions;
+import io.deltaspan.api.ClusterStatus;
+import picocli.CommandLine.Command;
+import io.deltaspan.client.DeltaspanClient;
+import java.util.List;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.LocalNode;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+
+@Command(
+    description = "Start, stop, initialize and inspect clusters.",
+    synopsisSubcommandLabel = "COMMAND")
+final class ClusterCommand extends BaseCommand {
+  /** The directory of a local cluster. */
+  static final class DirectoryOption {
+    @Option(names = "--data-dir", paramLabel = "DIR", description = "The cluster's directory (default: ~/.deltaspan).")
+    Path path = Main.getDefaultDataDirectory();
+  }
+
+  @Command(
+      name = "start",
+      description = "Start node processes on this host, or those of an existing DIR that are not running.",
+      sortOptions = false,
+      footer = {
+        "%nExample:",
+        "  deltaspan cluster start --data-dir /tmp/cluster --nodes 8 --memory-per-node 2g",
+        "  export DELTASPAN_CONFIG=/tmp/cluster/client.json"
+      })
+  void startCluster(@Mixin DirectoryOption directory, @Mixin ClusterOptions options) {
+    LocalCluster cluster = LocalCluster.configure(directory.path, options);
+    getConsole().printNote(cluster.describeNodes());
+    printStatus(cluster.start().createClient());
+    getConsole().printNote("ready; clients use --config " + cluster.getClientConfigFile());
+  }
+
+  @Command(name = "stop", description = "Stop the nodes that 'cluster start' started. Their data stays.")
+  void stopCluster(@Mixin DirectoryOption directory) {
+    LocalCluster cluster = LocalCluster.open(directory.path);
+    long runningCount = cluster.getNodes().stream().filter(LocalNode::isRunning).count();
+    cluster.stop();
+    getConsole().printResult(Map.of("stopped_count", runningCount), "stopped " + runningCount + " nodes");
+  }
+
+  @Command(name = "status", description = "Show the nodes and the health of the replicas.")
+  void showStatus(
+      @Option(names = "--data-dir", paramLabel = "DIR", description = "Short for --config DIR/client.json.")
+          @Nullable Path directory) {
+    printStatus(
+        directory == null
+            ? createClient()
+            : new DeltaspanClient(ClientConfig.read(directory.resolve(ClientConfig.FILE_NAME))));
+  }
+
+  @Command(
+      name = "drain",
+      description = "Move a node's data and duties to the others. It may be shut down once 'cluster status' shows it as drained.")
+  void drainNode(@Parameters(paramLabel = "NODE", description = "The id in 'cluster status'.") int nodeId) {
+    DeltaspanClient client = createClient();
+    client.drainNode(nodeId);
+    printStatus(client);
+  }
+
+  @Command(
+      name = "init",
+      description = "Format the first node of a cluster of separate machines. Run it exactly once.",
+      footer = {
+        "%nExample:",
+        "  deltaspan cluster init --data-dir /var/lib/deltaspan --join a:7400,b:7400,c:7400",
+        "Then copy credentials.json to the other machines, and run 'deltaspan node' on all."
+      })
+  void initializeCluster(
+      @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "The first node's data directory.")
+          Path directory,
+      @Option(
+              names = "--join",
+              split = ",",
+              paramLabel = "HOST:PORT",
+              description = "Node addresses for client.json, as passed to 'node --join' (default: this host's name and port 7400).")
+          @Nullable List<String> nodeAddresses,
+      @Option(names = "--no-tls", description = "The nodes will run with --no-tls.") boolean noTls) {
+    List<HostAndPort> addresses =
+        nodeAddresses == null
+            ? List.of(new HostAndPort(HostAndPort.getLocalHostName(), HostAndPort.DEFAULT_PORT))
+            : nodeAddresses.stream().map(HostAndPort::parse).toList();
+    boolean tls = !noTls && (nodeAddresses == null || !addresses.getFirst().isLoopback());
+    Path credentialsFile = directory.resolve(ClusterBootstrap.CREDENTIALS_FILE_NAME);
+    Path clientFile = directory.resolve(ClientConfig.FILE_NAME);
+    ClusterBootstrap.formatCluster(credentialsFile, directory);
+    List<String> httpAddresses = addresses.stream().map(HostAndPort::formatHttpAddress).toList();
+    ClusterBootstrap.createClientConfig(credentialsFile, httpAddresses, tls).write(clientFile);
+    getConsole()
+        .printResult(
+            Map.of("credentials", credentialsFile.toString(), "client_config", clientFile.toString()),
+            "wrote " + credentialsFile + " for the nodes and " + clientFile + " for the clients");
+  }
+
+  private void printStatus(DeltaspanClient client) {
+    ClusterStatus status = client.getClusterStatus();
+    getConsole().printResult(status, TextFormats.formatCluster(status));
+  }
+}

@@ -1,0 +1,57 @@
+package io.deltaspan.cli;
+
+
+
+import java.util.concurrent.atomic.AtomicLong;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.IOException;
+import io.deltaspan.common.Json;
+import java.util.Locale;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import io.deltaspan.client.ProgressListener;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+
+/** Where a command writes: results to standard output, everything else to standard error. */
+record Console(OutputStream output, PrintStream error, boolean json) {
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Prints {@code document} as JSON under {@code --json}, and {@code text} otherwise. */
+  void printResult(Object document, String text) {
+    try {
+      String content =
+          json ? Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(document) : text;
+      output.write((content + "\n").getBytes(StandardCharsets.UTF_8));
+      output.flush();
+    } catch (IOException failure) {
+      throw describeOutputFailure(failure);
+    }
+  }
+
+  static DeltaspanException describeOutputFailure(IOException failure) {
+    return new DeltaspanException(
+        ErrorCode.INTERNAL, "cannot write to standard output: " + failure.getMessage(), failure);
+  }
+
+  void printNote(String message) {
+    error.println(message);
+  }
+
+  /** Returns a listener that prints a line every few seconds, and so nothing for quick work. */
+  ProgressListener createProgressListener(String label) {
+    long startNanos = System.nanoTime();
+    AtomicLong printedNanos = new AtomicLong(startNanos);
+    return (phase, fraction) -> {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - printedNanos.get() >= PROGRESS_INTERVAL_NANOS) {
+        printedNanos.set(nowNanos);
+        error.printf(
+            Locale.ROOT,
+            "%s: %s, %.0f%% (%.0f s)%n",
+            label, phase, 100 * fraction, (nowNanos - startNanos) / 1e9);
+      }
+    };
+  }
+}

@@ -1,0 +1,92 @@
+package io.deltaspan.cli;
+
+
+import io.deltaspan.formats.generate.GraphGenerator;
+import io.deltaspan.client.LocalFiles;
+
+import java.util.concurrent.Callable;
+import io.deltaspan.cli.launcher.ClusterOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.Job;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import io.deltaspan.api.MstRequest;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.SsspRequest;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import io.deltaspan.api.VerifyRequest;
+
+@Command(
+    description = "Start a temporary cluster, run and verify both jobs on a generated graph, and stop.")
+final class DemoCommand extends BaseCommand implements Callable<Integer> {
+  private static final String SNAPSHOT = "demo";
+  private static final String MODEL = "transport";
+  private static final long SEED = 1;
+  private static final int SHOWN_SOURCE_COUNT = 5;
+
+  @Option(names = "--scale", paramLabel = "S", description = "About 2^S vertices (default: 16).")
+  int scale = 16;
+
+  @Override
+  public Integer call() {
+    List<String> depots = GenerateCommand.drawDepots(GraphGenerator.create(MODEL, scale, SEED));
+    Console console = getConsole();
+    console.printNote("Starting a cluster");
+    try (TemporaryCluster temporary = new TemporaryCluster(LocalFiles.getTemporaryDirectory(), new ClusterOptions())) {
+      console.printNote(temporary.getCluster().describeNodes());
+      DeltaspanClient client = temporary.getCluster().createClient();
+      console.printNote("Generating and loading a transport graph");
+      awaitCompletion(client, client.submitGenerate(new GenerateRequest(SNAPSHOT, MODEL, scale, SEED)));
+      Snapshot snapshot = client.awaitIndex(SNAPSHOT, console.createProgressListener("index"));
+      console.printNote("Computing all distances from " + depots.size() + " depots");
+      Job sssp = awaitCompletion(client, client.submitSssp(new SsspRequest(SNAPSHOT, depots, null, false)));
+      console.printNote("Computing the minimum spanning tree");
+      Job mst = awaitCompletion(client, client.submitMst(new MstRequest(SNAPSHOT)));
+      console.printNote("Verifying both results");
+      boolean valid = verifyJob(client, sssp) && verifyJob(client, mst);
+      console.printResult(
+          Map.of("snapshot", snapshot, "sssp", sssp, "mst", mst, "valid", valid),
+          formatReport(snapshot, sssp, mst, valid));
+      return valid ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+    }
+  }
+
+  private boolean verifyJob(DeltaspanClient client, Job job) {
+    return VerifyCommand.isValid(
+        awaitCompletion(client, client.submitVerify(new VerifyRequest(job.jobId(), null))));
+  }
+
+  private static String formatReport(Snapshot snapshot, Job sssp, Job mst, boolean valid) {
+    List<Job.SourceSummary> sources =
+        Objects.requireNonNull(Objects.requireNonNull(sssp.summary()).sources());
+    return String.format(
+        Locale.ROOT,
+        """
+
+        Graph: %,d vertices, %,d edges
+
+        Shortest paths from %d depots took %.2f s. The first %d:
+        %s
+
+        The minimum spanning tree took %.2f s:
+        %s
+
+        %s""",
+        snapshot.vertexCount(),
+        snapshot.edgeCount(),
+        sources.size(),
+        sssp.metrics().elapsedSeconds(),
+        SHOWN_SOURCE_COUNT,
+        TextFormats.formatSources(sources.subList(0, SHOWN_SOURCE_COUNT)),
+        mst.metrics().elapsedSeconds(),
+        TextFormats.tabulateFields(Objects.requireNonNull(mst.summary())),
+        valid ? "Both results are verified." : "VERIFICATION FAILED.");
+  }
+}

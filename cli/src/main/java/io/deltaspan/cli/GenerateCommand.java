@@ -1,0 +1,72 @@
+package io.deltaspan.cli;
+
+
+import java.nio.file.Files;
+import io.deltaspan.formats.generate.GraphGenerator;
+
+import picocli.CommandLine.Command;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.api.GenerateRequest;
+import java.util.List;
+import io.deltaspan.client.LocalFiles;
+import java.util.stream.LongStream;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+
+@Command(
+    description = "Generate an undirected test graph, on the nodes or as a local edge list.",
+    sortOptions = false,
+    footer = {
+      "%nExamples:",
+      "  deltaspan generate transport --scale 22 --name t22 --sources-output depots.txt",
+      "  deltaspan generate kronecker --scale 18 --seed 7 --output edges.txt"
+    })
+final class GenerateCommand extends BaseCommand implements Runnable {
+  static final int DEPOT_COUNT = 500;
+
+  @Parameters(paramLabel = "MODEL", description = "transport or kronecker.")
+  String model;
+
+  @Option(names = "--scale", required = true, paramLabel = "S", description = "About 2^S vertices.")
+  int scale;
+
+  @Option(names = "--seed", paramLabel = "N", description = "The random seed (default: 1).")
+  long seed = 1;
+
+  @Option(names = "--name", paramLabel = "NAME", description = "Load the graph as this snapshot.")
+  @Nullable String name;
+
+  @Option(names = "--output", paramLabel = "FILE", description = "Write the graph to this file.")
+  @Nullable Path outputFile;
+
+  @Option(names = "--sources-output", paramLabel = "FILE", description = "Write 500 depots to this file.")
+  @Nullable Path sourcesFile;
+
+  @Option(names = "--wait-for-index", description = "Also wait until the index is built.")
+  boolean waitForIndex;
+
+  @Override
+  public void run() {
+    requireUsage((name == null) != (outputFile == null), "pass either --name or --output");
+    GraphGenerator generator = GraphGenerator.create(model, scale, seed);
+    if (sourcesFile != null) {
+      LocalFiles.writeAtomically(sourcesFile, file -> Files.write(file, drawDepots(generator)));
+    }
+    if (outputFile != null) {
+      LocalFiles.writeAtomically(outputFile, generator::writeEdgeList);
+      getConsole().printResult(Map.of("output", outputFile.toString()), "wrote " + outputFile);
+    } else if (name != null) {
+      DeltaspanClient client = createClient();
+      awaitCompletion(client, client.submitGenerate(new GenerateRequest(name, model, scale, seed)));
+      reportSnapshot(client, name, waitForIndex);
+    }
+  }
+
+  static List<String> drawDepots(GraphGenerator generator) {
+    return LongStream.of(generator.drawDepots(DEPOT_COUNT)).mapToObj(Long::toString).toList();
+  }
+}

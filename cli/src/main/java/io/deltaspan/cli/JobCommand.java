@@ -1,0 +1,44 @@
+package io.deltaspan.cli;
+
+
+
+import picocli.CommandLine.Command;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.api.Job;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "List, show, wait for, cancel and delete jobs.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = {"%nExample:", "  deltaspan job wait \"$(deltaspan mst roads --no-wait)\" --json"})
+final class JobCommand extends BaseCommand {
+  @Command(name = "list", description = "List all jobs.")
+  void listJobs() {
+    List<Job> jobs = createClient().listJobs();
+    getConsole().printResult(jobs, TextFormats.formatJobs(jobs));
+  }
+
+  @Command(name = "show", description = "Show a job's state, counters and summary.")
+  void showJob(@Parameters(paramLabel = "JOB") String jobId) {
+    printJob(createClient().getJob(jobId));
+  }
+
+  @Command(name = "wait", description = "Wait for a job. Fails unless the job completes.")
+  void waitForJob(@Parameters(paramLabel = "JOB") String jobId) {
+    DeltaspanClient client = createClient();
+    printJob(awaitCompletion(client, client.getJob(jobId)));
+  }
+
+  @Command(name = "cancel", description = "Cancel a job that has not finished.")
+  void cancelJob(@Parameters(paramLabel = "JOB") String jobId) {
+    printJob(createClient().cancelJob(jobId));
+  }
+
+  @Command(name = "delete", description = "Delete a finished job and its result.")
+  void deleteJob(@Parameters(paramLabel = "JOB") String jobId) {
+    createClient().deleteJob(jobId);
+    getConsole().printResult(Map.of("deleted", jobId), "deleted job " + jobId);
+  }
+}

@@ -1,0 +1,76 @@
+package io.deltaspan.cli;
+
+
+
+import picocli.CommandLine.Command;
+import io.deltaspan.client.DeltaspanClient;
+import java.util.List;
+import io.deltaspan.client.LoadOptions;
+import io.deltaspan.api.LoadRequest;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+
+@Command(
+    description = "Load edge lists as a new snapshot. Returns once the snapshot is durable.",
+    sortOptions = false,
+    footer = {
+      "%nExamples:",
+      "  deltaspan load roads.csv --name roads --undirected",
+      "  deltaspan load parts/ --name lanes --directed --columns from,to,minutes",
+      "  zstdcat edges.zst | deltaspan load - --name rail --directed"
+    })
+final class LoadCommand extends BaseCommand implements Runnable {
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "An edge list, plain or gzip; a directory of parts; or - for standard input.")
+  List<Path> files;
+
+  @Option(names = "--name", required = true, paramLabel = "NAME", description = "A name not yet in use.")
+  String name;
+
+  @Option(names = "--directed", description = "Each row is a one-way edge.")
+  boolean directed;
+
+  @Option(names = "--undirected", description = "Each row is a two-way edge.")
+  boolean undirected;
+
+  @Option(
+      names = "--columns",
+      split = ",",
+      paramLabel = "COLUMN",
+      description = "The columns, by name or in order, such as edge_id,source,target,weight.")
+  @Nullable List<String> columns;
+
+  @Option(names = "--weight-type", paramLabel = "TYPE", description = "auto (default) or float64.")
+  @Nullable String weightType;
+
+  @Option(names = "--weight-decimals", paramLabel = "N", description = "Round weights to N decimals.")
+  @Nullable Integer weightDecimals;
+
+  @Option(
+      names = "--server-side",
+      description = "The nodes read FILE from their import directories; nothing is uploaded.")
+  boolean serverSide;
+
+  @Option(names = "--wait-for-index", description = "Also wait until the index is built.")
+  boolean waitForIndex;
+
+  @Override
+  public void run() {
+    requireUsage(!(directed && undirected), "pass only one of --directed and --undirected");
+    Boolean direction = directed || undirected ? directed : null;
+    LoadOptions options = new LoadOptions(name, direction, columns, weightType, weightDecimals);
+    DeltaspanClient client = createClient();
+    if (serverSide) {
+      List<LoadRequest.InputFile> inputs =
+          files.stream().map(file -> new LoadRequest.InputFile(file.toString(), null)).toList();
+      awaitCompletion(client, client.submitLoad(options.createRequest(inputs)));
+    } else {
+      client.loadFiles(files, options, getConsole().createProgressListener("load"));
+    }
+    reportSnapshot(client, name, waitForIndex);
+  }
+}

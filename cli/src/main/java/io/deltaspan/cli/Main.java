@@ -1,0 +1,162 @@
+package io.deltaspan.cli;
+
+
+
+import io.deltaspan.client.ClientConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.api.ErrorResponse;
+import java.nio.file.Files;
+import io.deltaspan.client.JobFailedException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.io.PrintStream;
+import picocli.CommandLine.ScopeType;
+import java.nio.charset.StandardCharsets;
+
+/** The {@code deltaspan} command: global options, dispatch and exit codes. */
+@Command(
+    name = "deltaspan",
+    description = "Exact shortest paths and minimum spanning trees on a cluster.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = {
+      "%nExample:",
+      "  deltaspan cluster start",
+      "  deltaspan load roads.csv --name roads --undirected",
+      "  deltaspan sssp roads --sources-file depots.txt",
+      "  deltaspan export JOB --output distances.csv",
+      "%nExit codes: 0 success; 1 failed job or internal error; 2 bad usage or input;",
+      "3 busy; 4 cluster unreachable."
+    })
+public final class Main {
+  private static final Map<String, Class<?>> COMMANDS = listCommands();
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      scope = ScopeType.INHERIT,
+      description = "The cluster's client.json (default: $DELTASPAN_CONFIG, or the one in ~/.deltaspan).")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--json",
+      scope = ScopeType.INHERIT,
+      description = "Write one JSON document to standard output.")
+  boolean json;
+
+  private final OutputStream standardOutput;
+  private final PrintStream standardError;
+
+  private Main(OutputStream standardOutput, PrintStream standardError) {
+    this.standardOutput = standardOutput;
+    this.standardError = standardError;
+  }
+
+  private static Map<String, Class<?>> listCommands() {
+    Map<String, Class<?>> commands = new LinkedHashMap<>();
+    commands.put("demo", DemoCommand.class);
+    commands.put("cluster", ClusterCommand.class);
+    commands.put("node", NodeCommand.class);
+    commands.put("load", LoadCommand.class);
+    commands.put("generate", GenerateCommand.class);
+    commands.put("sssp", SsspCommand.class);
+    commands.put("mst", MstCommand.class);
+    commands.put("job", JobCommand.class);
+    commands.put("snapshot", SnapshotCommand.class);
+    commands.put("export", ExportCommand.class);
+    commands.put("distance", DistanceCommand.class);
+    commands.put("verify", VerifyCommand.class);
+    return commands;
+  }
+
+  public static void main(String[] arguments) {
+    OutputStream standardOutput = new java.io.FileOutputStream(java.io.FileDescriptor.out);
+    System.exit(runCommand(standardOutput, System.err, arguments));
+  }
+
+  /** Runs one command line and returns its exit code. */
+  public static int runCommand(
+      OutputStream standardOutput, PrintStream standardError, String... arguments) {
+    Main main = new Main(standardOutput, standardError);
+    CommandLine commandLine = new CommandLine(main);
+    // Building a command's model is slow, so the others are skipped when the command is evident.
+    String selected = arguments.length > 0 && COMMANDS.containsKey(arguments[0]) ? arguments[0] : null;
+    COMMANDS.forEach(
+        (name, type) -> {
+          if (selected == null || selected.equals(name)) {
+            commandLine.addSubcommand(name, type);
+          }
+        });
+    return commandLine
+        .setExpandAtFiles(false)
+        .setOut(new java.io.PrintWriter(standardOutput, true, StandardCharsets.UTF_8))
+        .setErr(new java.io.PrintWriter(standardError, true, StandardCharsets.UTF_8))
+        .setParameterExceptionHandler((failure, ignored) -> main.reportUsageError(failure))
+        .setExecutionExceptionHandler((failure, command, result) -> main.reportFailure(failure))
+        .execute(arguments);
+  }
+
+  static Path getDefaultDataDirectory() {
+    String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+    return Path.of(home, ".deltaspan");
+  }
+
+  DeltaspanClient createClient() {
+    String variable = System.getenv().getOrDefault("DELTASPAN_CONFIG", "");
+    Path file = configFile != null ? configFile : variable.isEmpty() ? null : Path.of(variable);
+    if (file == null) {
+      file = getDefaultDataDirectory().resolve(ClientConfig.FILE_NAME);
+      if (!Files.exists(file)) {
+        throw new DeltaspanException(
+            ErrorCode.UNAVAILABLE,
+            file + " does not exist: run 'deltaspan cluster start', or name a cluster's client.json with --config or DELTASPAN_CONFIG");
+      }
+    }
+    return new DeltaspanClient(ClientConfig.read(file));
+  }
+
+  Console getConsole() {
+    return new Console(standardOutput, standardError, json);
+  }
+
+  private int reportUsageError(CommandLine.ParameterException failure) {
+    String command = failure.getCommandLine().getCommandSpec().qualifiedName();
+    String message = String.valueOf(failure.getMessage()).replaceFirst("^Error: ", "");
+    int exitCode = reportFailure(new DeltaspanException(ErrorCode.INVALID_INPUT, message));
+    standardError.println("Run '" + command + " --help' for usage.");
+    return exitCode;
+  }
+
+  private int reportFailure(Exception thrown) {
+    DeltaspanException failure = DeltaspanException.from(thrown);
+    standardError.println("error: " + failure.getMessage());
+    if (!(thrown instanceof DeltaspanException)) {
+      thrown.printStackTrace(standardError);
+    }
+    int exitCode = failure.getCode().getExitCode();
+    Object document = new ErrorResponse(failure.getCode(), failure.getMessage());
+    if (failure instanceof JobFailedException failedJob) {
+      document = failedJob.getJob();
+      // "Busy" and "unreachable" describe a request; an accepted job has failed, or had bad input.
+      exitCode = exitCode == CommandLine.ExitCode.USAGE ? exitCode : CommandLine.ExitCode.SOFTWARE;
+    }
+    if (json) {
+      getConsole().printResult(document, "");
+    }
+    return exitCode;
+  }
+}

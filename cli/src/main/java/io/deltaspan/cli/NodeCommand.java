@@ -1,0 +1,122 @@
+package io.deltaspan.cli;
+
+
+import io.deltaspan.server.NodeServer;
+
+import java.util.ArrayList;
+import io.deltaspan.cli.launcher.ByteSizeConverter;
+import java.util.concurrent.Callable;
+import io.deltaspan.cli.launcher.ClusterBootstrap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine;
+import java.nio.file.Files;
+import java.util.List;
+import io.deltaspan.server.NodeConfig;
+import io.deltaspan.cli.launcher.NodeResources;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+
+@Command(
+    description = "Run one node in the foreground. One node of a new cluster needs 'cluster init' first.",
+    sortOptions = false,
+    footer = {
+      "%nExample:",
+      "  deltaspan node --data-dir /var/lib/deltaspan --listen b:7400 --join a:7400,c:7400"
+    })
+final class NodeCommand extends BaseCommand implements Callable<Integer> {
+  @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "This node's storage.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Address for other nodes; HTTP uses PORT + 1 (default: 127.0.0.1:7400).")
+  String listenAddress = "127.0.0.1:" + HostAndPort.DEFAULT_PORT;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Address at which others reach this node (default: --listen, with the host name for 0.0.0.0).")
+  @Nullable String advertisedAddress;
+
+  @Option(names = "--machine", paramLabel = "LABEL", description = "The failure domain (default: the host name).")
+  @Nullable String machine;
+
+  @Option(names = "--join", split = ",", paramLabel = "HOST:PORT", description = "Addresses of other nodes.")
+  List<String> joinAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "FILE",
+      description = "A copy of the file that 'cluster init' wrote (default: DIR/credentials.json).")
+  @Nullable Path credentialsFile;
+
+  @Option(names = "--threads", paramLabel = "T", description = "Workers (default: all processors).")
+  @Nullable Integer threadCount;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "The heap, such as 24g (default: 70%% of the host's memory).")
+  @Nullable Long heapBytes;
+
+  @Option(names = "--import-dir", paramLabel = "DIR", description = "A directory that 'load --server-side' may read. Repeatable.")
+  List<Path> importDirectories = new ArrayList<>();
+
+  @Option(
+      names = "--fault-tolerance",
+      paramLabel = "F",
+      description = "Machines that may be lost, 0 to 2 (default: 2). Fixed when the cluster first forms.")
+  int faultTolerance = 2;
+
+  @Option(names = "--tls", negatable = true, description = "Use TLS (default: unless listening on loopback).")
+  @Nullable Boolean tls;
+
+  /** bin/deltaspan asks for the options with which to start the node's JVM. */
+  @Option(names = "--print-java-options", hidden = true)
+  boolean printJavaOptions;
+
+  @Override
+  public Integer call() throws Exception {
+    NodeResources resources = NodeResources.divideHost(1).override(heapBytes, threadCount);
+    NodeConfig config = createConfig(resources);
+    if (printJavaOptions) {
+      getConsole().printResult(List.of(), String.join(" ", resources.listJavaOptions()));
+    } else {
+      NodeServer.start(config).awaitTermination();
+    }
+    return CommandLine.ExitCode.OK;
+  }
+
+  private NodeConfig createConfig(NodeResources resources) {
+    HostAndPort listen = HostAndPort.parse(listenAddress);
+    HostAndPort advertised =
+        advertisedAddress != null
+            ? HostAndPort.parse(advertisedAddress)
+            : listen.isWildcard() ? new HostAndPort(HostAndPort.getLocalHostName(), listen.port()) : listen;
+    Path credentials =
+        Objects.requireNonNullElse(
+            credentialsFile, dataDirectory.resolve(ClusterBootstrap.CREDENTIALS_FILE_NAME));
+    requireUsage(
+        Files.exists(credentials),
+        credentials + " does not exist: copy it from the node on which 'deltaspan cluster init' ran, or pass --credentials");
+    requireUsage(
+        faultTolerance >= 0 && faultTolerance <= 2,
+        "--fault-tolerance must be 0, 1 or 2, but is " + faultTolerance);
+    return new NodeConfig(
+        dataDirectory.toAbsolutePath(),
+        listen.toString(),
+        advertised.toString(),
+        machine != null ? machine : HostAndPort.getLocalHostName(),
+        joinAddresses.stream().map(address -> HostAndPort.parse(address).toString()).toList(),
+        credentials,
+        resources.threadCount(),
+        resources.getBudgetBytes(),
+        faultTolerance,
+        tls != null ? tls : !listen.isLoopback(),
+        importDirectories.stream().map(Path::toAbsolutePath).toList());
+  }
+}

@@ -1,0 +1,32 @@
+package io.deltaspan.cli;
+
+
+
+import picocli.CommandLine.Command;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Parameters;
+import io.deltaspan.api.Snapshot;
+
+@Command(
+    description = "List, show and delete snapshots.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = {"%nExample:", "  deltaspan snapshot show roads --json"})
+final class SnapshotCommand extends BaseCommand {
+  @Command(name = "list", description = "List all snapshots.")
+  void listSnapshots() {
+    List<Snapshot> snapshots = createClient().listSnapshots();
+    getConsole().printResult(snapshots, TextFormats.formatSnapshots(snapshots));
+  }
+
+  @Command(name = "show", description = "Show a snapshot's size, weight type and index state.")
+  void showSnapshot(@Parameters(paramLabel = "NAME") String name) {
+    reportSnapshot(createClient(), name, false);
+  }
+
+  @Command(name = "delete", description = "Delete a snapshot that no job or result uses.")
+  void deleteSnapshot(@Parameters(paramLabel = "NAME") String name) {
+    createClient().deleteSnapshot(name);
+    getConsole().printResult(Map.of("deleted", name), "deleted snapshot " + name);
+  }
+}

@@ -1,0 +1,52 @@
+package io.deltaspan.cli;
+
+
+
+import picocli.CommandLine.Command;
+import io.deltaspan.client.DeltaspanClient;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import io.deltaspan.api.SsspRequest;
+
+@Command(
+    description = "Compute the distances from each source to every vertex.",
+    sortOptions = false,
+    footer = {
+      "%nExamples:",
+      "  deltaspan sssp roads --source 17 --source 42",
+      "  deltaspan sssp roads --sources-file depots.txt --no-wait --json"
+    })
+final class SsspCommand extends BaseCommand implements Runnable {
+  @Parameters(paramLabel = "SNAPSHOT", description = "The graph's name.")
+  String snapshot;
+
+  @Option(names = "--source", paramLabel = "ID", description = "A source vertex. Repeatable.")
+  @Nullable List<String> sources;
+
+  @Option(names = "--sources-file", paramLabel = "FILE", description = "One source per line.")
+  @Nullable Path sourcesFile;
+
+  @Option(
+      names = "--delta",
+      paramLabel = "D",
+      description = "The bucket width (default: automatic). Affects only the time.")
+  @Nullable String delta;
+
+  @Option(names = "--no-index", description = "Search the full graph. Affects only the time.")
+  boolean noIndex;
+
+  @Option(names = "--no-wait", description = "Print the job's id as soon as it is accepted.")
+  boolean noWait;
+
+  @Override
+  public void run() {
+    List<String> ids = Objects.requireNonNullElse(collectVertexIds(sources, sourcesFile), List.of());
+    requireUsage(!ids.isEmpty(), "name at least one source with --source or --sources-file");
+    DeltaspanClient client = createClient();
+    reportSubmission(client, client.submitSssp(new SsspRequest(snapshot, ids, delta, noIndex)), noWait);
+  }
+}

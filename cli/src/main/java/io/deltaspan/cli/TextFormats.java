@@ -1,0 +1,94 @@
+package io.deltaspan.cli;
+
+
+
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.Job;
+import io.deltaspan.common.Json;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import io.deltaspan.api.Snapshot;
+import java.util.stream.Stream;
+
+/** The output of the commands without {@code --json}. */
+final class TextFormats {
+  private TextFormats() {}
+
+  /** Lists the scalar fields of a record under their JSON names. */
+  static TextTable tabulateFields(Object... values) {
+    TextTable table = new TextTable();
+    for (Object value : values) {
+      Json.toTree(value).forEachEntry(
+          (name, field) -> {
+            if (field.isFloatingPointNumber()) {
+              table.addRow(name, String.format(Locale.ROOT, "%.3f", field.asDouble()));
+            } else if (field.isValueNode()) {
+              table.addRow(name, field.asText());
+            }
+          });
+    }
+    return table;
+  }
+
+  static String formatJob(Job job) {
+    Object[] sections =
+        Stream.of(job, job.progress(), job.error(), job.metrics(), job.summary())
+            .filter(Objects::nonNull)
+            .toArray();
+    TextTable fields = tabulateFields(sections);
+    Job.Summary summary = job.summary();
+    if (summary != null && summary.violations() != null) {
+      summary.violations().forEach(violation -> fields.addRow("violation", violation));
+    }
+    if (summary == null || summary.sources() == null) {
+      return fields.toString();
+    }
+    return fields + "\n\n" + formatSources(summary.sources());
+  }
+
+  static String formatSources(List<Job.SourceSummary> sources) {
+    TextTable table =
+        new TextTable().addRow("source", "reached_count", "max_distance", "distance_sum");
+    for (Job.SourceSummary source : sources) {
+      table.addRow(
+          source.source(), source.reachedCount(), source.maxDistance(), source.distanceSum());
+    }
+    return table.toString();
+  }
+
+  static String formatJobs(List<Job> jobs) {
+    TextTable table = new TextTable().addRow("job_id", "kind", "state", "snapshot", "submitted_at");
+    for (Job job : jobs) {
+      table.addRow(job.jobId(), job.kind(), job.state(), job.snapshot(), job.submittedAt());
+    }
+    return table.toString();
+  }
+
+  static String formatSnapshots(List<Snapshot> snapshots) {
+    TextTable table =
+        new TextTable()
+            .addRow("snapshot", "vertex_count", "edge_count", "directed", "index_state", "created_at");
+    for (Snapshot snapshot : snapshots) {
+      table.addRow(
+          snapshot.snapshot(),
+          snapshot.vertexCount(),
+          snapshot.edgeCount(),
+          snapshot.directed(),
+          snapshot.indexState(),
+          snapshot.createdAt());
+    }
+    return table.toString();
+  }
+
+  static String formatCluster(ClusterStatus status) {
+    TextTable table =
+        new TextTable().addRow("id", "machine", "state", "role", "address", "pid", "data_directory");
+    for (ClusterStatus.Node node : status.nodes()) {
+      String role = node.leader() ? "leader" : node.voter() ? "voter" : "worker";
+      table.addRow(
+          node.id(), node.machine(), node.state(), role, node.address(), node.pid(), node.dataDirectory());
+    }
+    return table + "\n\n" + tabulateFields(status);
+  }
+}

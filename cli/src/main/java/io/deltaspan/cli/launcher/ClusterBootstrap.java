@@ -1,0 +1,43 @@
+package io.deltaspan.cli.launcher;
+
+
+import io.deltaspan.server.NodeServer;
+
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import io.deltaspan.client.LocalFiles;
+import java.nio.file.Path;
+
+/** Creates a new cluster: its credentials, its first voter and its client configuration. */
+public final class ClusterBootstrap {
+  public static final String CREDENTIALS_FILE_NAME = "credentials.json";
+
+  private ClusterBootstrap() {}
+
+  /** Writes new credentials and formats {@code firstNodeDirectory}; exactly once per cluster. */
+  public static void formatCluster(Path credentialsFile, Path firstNodeDirectory) {
+    if (Files.exists(credentialsFile)) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT, credentialsFile + " exists: the cluster is already initialized");
+    }
+    try {
+      DurableFiles.createDirectories(firstNodeDirectory);
+      NodeServer.formatCluster(firstNodeDirectory);
+      ClusterCredentials.generate().write(credentialsFile);
+    } catch (IOException failure) {
+      throw LocalFiles.describeFailure("cannot initialize " + firstNodeDirectory, failure);
+    }
+  }
+
+  public static ClientConfig createClientConfig(
+      Path credentialsFile, List<String> httpAddresses, boolean tls) {
+    ClusterCredentials credentials = ClusterCredentials.read(credentialsFile);
+    return new ClientConfig(
+        httpAddresses, credentials.clientToken(), tls ? credentials.certificatePem() : null);
+  }
+}

@@ -1,0 +1,124 @@
+package io.deltaspan.cli.launcher;
+
+
+
+import java.util.ArrayList;
+import java.util.Collections;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The content of a local cluster's {@code cluster.json}.
+ *
+ * @param machines the simulated machine of each node
+ * @param basePort node i listens on {@code basePort + 2i}, and serves HTTP on the next port
+ */
+record ClusterSettings(
+    int formatVersion,
+    List<String> machines,
+    int basePort,
+    NodeResources resources,
+    int faultTolerance,
+    boolean tls,
+    List<String> importDirectories) {
+
+  static final int FORMAT_VERSION = 1;
+  private static final int DEFAULT_NODE_COUNT = 5;
+  private static final int MAX_NODE_COUNT = 4096;
+  private static final int MAX_FAULT_TOLERANCE = 2;
+
+  static ClusterSettings create(ClusterOptions options) {
+    int nodeCount = Objects.requireNonNullElse(options.nodeCount, DEFAULT_NODE_COUNT);
+    List<String> machines = assignMachines(List.of(), nodeCount, options.machineCount);
+    int faultTolerance = Objects.requireNonNullElse(options.faultTolerance, MAX_FAULT_TOLERANCE);
+    requireOption(
+        faultTolerance >= 0 && faultTolerance <= MAX_FAULT_TOLERANCE,
+        "--fault-tolerance must be 0, 1 or 2, but is " + faultTolerance);
+    int machineCount = Set.copyOf(machines).size();
+    requireOption(
+        machineCount > 2 * faultTolerance,
+        "surviving the loss of %d machines needs %d machines, but there are %d; add machines or accept less with --fault-tolerance %d"
+            .formatted(faultTolerance, 2 * faultTolerance + 1, machineCount, (machineCount - 1) / 2));
+    return new ClusterSettings(
+            FORMAT_VERSION,
+            machines,
+            options.basePort != null ? options.basePort : LoopbackPorts.findFreeRange(2 * nodeCount),
+            NodeResources.divideHost(nodeCount),
+            faultTolerance,
+            Boolean.TRUE.equals(options.tls),
+            List.of())
+        .update(options);
+  }
+
+  /** Applies the options that an existing cluster can change, and refuses the others. */
+  ClusterSettings update(ClusterOptions options) {
+    requireUnchanged("--base-port", options.basePort, basePort);
+    requireUnchanged("--fault-tolerance", options.faultTolerance, faultTolerance);
+    requireUnchanged("--tls", options.tls, tls);
+    int nodeCount = Objects.requireNonNullElse(options.nodeCount, machines.size());
+    requireOption(
+        nodeCount >= machines.size(),
+        "--nodes is %d, but the cluster has %d; remove nodes with 'cluster drain'"
+            .formatted(nodeCount, machines.size()));
+    requireOption(
+        basePort > 0 && basePort <= 65536 - 2 * nodeCount,
+        "--base-port %d leaves no room for %d ports".formatted(basePort, 2 * nodeCount));
+    Integer machineCount = options.machineCount;
+    if (machineCount == null && Set.copyOf(machines).size() < machines.size()) {
+      machineCount = Set.copyOf(machines).size();
+    }
+    return new ClusterSettings(
+        FORMAT_VERSION,
+        assignMachines(machines, nodeCount, machineCount),
+        basePort,
+        resources.override(options.heapBytes, options.threadCount),
+        faultTolerance,
+        tls,
+        options.importDirectories == null
+            ? importDirectories
+            : options.importDirectories.stream()
+                .map(directory -> directory.toAbsolutePath().toString())
+                .toList());
+  }
+
+  /** Keeps the machines of existing nodes, and gives each new node the least occupied one. */
+  private static List<String> assignMachines(
+      List<String> existing, int nodeCount, @Nullable Integer requestedMachineCount) {
+    requireOption(
+        nodeCount >= 1 && nodeCount <= MAX_NODE_COUNT,
+        "--nodes must be between 1 and %d, but is %d".formatted(MAX_NODE_COUNT, nodeCount));
+    int machineCount = Objects.requireNonNullElse(requestedMachineCount, nodeCount);
+    requireOption(
+        machineCount >= 1 && machineCount <= nodeCount,
+        "--machines must be between 1 and --nodes (%d), but is %d"
+            .formatted(nodeCount, machineCount));
+    Map<String, Integer> nodeCounts = new LinkedHashMap<>();
+    for (int index = 0; index < machineCount; index++) {
+      nodeCounts.put("machine-" + index, Collections.frequency(existing, "machine-" + index));
+    }
+    List<String> machines = new ArrayList<>(existing);
+    while (machines.size() < nodeCount) {
+      machines.add(Collections.min(nodeCounts.entrySet(), Map.Entry.comparingByValue()).getKey());
+      nodeCounts.merge(machines.getLast(), 1, Integer::sum);
+    }
+    return machines;
+  }
+
+  private static void requireUnchanged(String option, @Nullable Object requested, Object stored) {
+    requireOption(
+        requested == null || requested.equals(stored),
+        option + " cannot change: the cluster was created with " + stored);
+  }
+
+  private static void requireOption(boolean condition, String message) {
+    if (!condition) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+    }
+  }
+}

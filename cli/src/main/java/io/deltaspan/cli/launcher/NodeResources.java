@@ -1,0 +1,111 @@
+package io.deltaspan.cli.launcher;
+
+
+
+import java.util.ArrayList;
+import java.util.Collections;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** The heap and worker threads of one node, and the JVM options that suit them. */
+public record NodeResources(long heapBytes, int threadCount) {
+  /** Options appended to the computed ones, which they override. */
+  public static final String OPTIONS_VARIABLE = "DELTASPAN_NODE_JAVA_OPTIONS";
+
+  private static final long MIN_HEAP_BYTES = 64L << 20;
+  private static final long SMALL_HEAP_BYTES = 512L << 20;
+
+  /** What a JVM needs beside its heap, at the least. */
+  private static final long NON_HEAP_BYTES = 64L << 20;
+
+  private static final double HOST_MEMORY_FRACTION = 0.7;
+  private static final double BUDGET_FRACTION = 0.8;
+  private static final Path HUGE_PAGE_MODES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
+
+  public NodeResources {
+    if (heapBytes < MIN_HEAP_BYTES || threadCount < 1) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "a node needs at least 64m of memory and 1 thread, but has %d bytes and %d threads"
+              .formatted(heapBytes, threadCount));
+    }
+  }
+
+  /** Divides this host's memory and processors among {@code nodeCount} nodes. */
+  public static NodeResources divideHost(int nodeCount) {
+    long hostBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long heapBytes = (long) (HOST_MEMORY_FRACTION * hostBytes / nodeCount) - NON_HEAP_BYTES;
+    return new NodeResources(
+        Math.max(MIN_HEAP_BYTES, heapBytes),
+        Math.max(1, Runtime.getRuntime().availableProcessors() / nodeCount));
+  }
+
+  /** Replaces the components for which a value is given. */
+  public NodeResources override(@Nullable Long newHeapBytes, @Nullable Integer newThreadCount) {
+    return new NodeResources(
+        Objects.requireNonNullElse(newHeapBytes, heapBytes),
+        Objects.requireNonNullElse(newThreadCount, threadCount));
+  }
+
+  /** Returns the part of the heap for jobs and caches; the rest is headroom for the collector. */
+  public long getBudgetBytes() {
+    return (long) (BUDGET_FRACTION * heapBytes);
+  }
+
+  public List<String> listJavaOptions() {
+    List<String> overrides =
+        Stream.of(System.getenv().getOrDefault(OPTIONS_VARIABLE, "").split("\\s+"))
+            .filter(option -> !option.isEmpty())
+            .toList();
+    boolean isSmall = threadCount == 1 && heapBytes <= SMALL_HEAP_BYTES;
+    List<String> options = new ArrayList<>();
+    Collections.addAll(
+        options,
+        "-Xmx" + (heapBytes >> 20) + "m",
+        "--add-modules=jdk.incubator.vector",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-XX:+UseCompactObjectHeaders");
+    // The JVM refuses two collectors, so this one cannot be overridden by a later option.
+    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add(isSmall ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+    }
+    if (isSmall) {
+      Collections.addAll(
+          options,
+          "-Xms8m",
+          "-Xss512k",
+          "-XX:ActiveProcessorCount=1",
+          "-XX:CICompilerCount=2",
+          "-XX:-UsePerfData",
+          "-XX:ReservedCodeCacheSize=48m");
+    } else {
+      options.add("-XX:ParallelGCThreads=" + threadCount);
+      options.add("-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 4));
+      if (hasTransparentHugePages()) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
+    }
+    options.addAll(overrides);
+    return options;
+  }
+
+  private static boolean hasTransparentHugePages() {
+    try {
+      return !Files.readString(HUGE_PAGE_MODES).contains("[never]");
+    } catch (IOException unsupported) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.deltaspan.cli.launcher;
+
+
+
+import java.util.function.BooleanSupplier;
+import io.deltaspan.common.DeltaspanException;
+import java.time.Duration;
+
+/** Waits for conditions that have no notification. */
+public final class Polling {
+  private static final Duration INTERVAL = Duration.ofMillis(50);
+
+  private Polling() {}
+
+  /** Returns whether {@code condition} became true within {@code timeout}. */
+  public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        return false;
+      }
+      try {
+        Thread.sleep(INTERVAL);
+      } catch (InterruptedException interruption) {
+        Thread.currentThread().interrupt();
+        throw DeltaspanException.from(interruption);
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,83 @@
+package io.deltaspan.client;
+
+
+
+import java.util.ArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import io.deltaspan.common.Futures;
+import java.util.List;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+
+/** Cuts input files into chunks of whole lines, and spreads them evenly over the nodes. */
+final class ChunkUploader {
+  private static final int MIN_CHUNK_BYTES = 128 << 10;
+  private static final int MAX_CHUNK_BYTES = 16 << 20;
+
+  /** Enough chunks for every worker of a node to parse several. */
+  private static final int CHUNKS_PER_NODE = 32;
+
+  private static final int CONNECTION_COUNT = 16;
+
+  private final FailoverTransport transport;
+
+  ChunkUploader(FailoverTransport transport) {
+    this.transport = transport;
+  }
+
+  List<LoadRequest.InputFile> uploadFiles(
+      List<InputText> inputs, List<String> nodeAddresses, ProgressListener listener) {
+    long totalBytes = inputs.stream().mapToLong(InputText::getSizeBytes).sum();
+    long chunkCount = (long) CHUNKS_PER_NODE * Math.max(1, nodeAddresses.size());
+    int chunkBytes = Math.clamp(totalBytes / chunkCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    ExecutorService executor =
+        Executors.newFixedThreadPool(CONNECTION_COUNT, Thread.ofPlatform().daemon().factory());
+    try {
+      List<List<Future<UploadedChunk>>> uploadsByFile = new ArrayList<>();
+      int chunkIndex = 0;
+      for (InputText input : inputs) {
+        List<Future<UploadedChunk>> uploads = new ArrayList<>();
+        for (long start = 0; start < input.getSizeBytes(); ) {
+          long end = input.findChunkEnd(start, chunkBytes);
+          HttpCall<UploadedChunk> call = createUploadCall(input, start, end);
+          int rotation = chunkIndex++;
+          uploads.add(executor.submit(() -> transport.send(call, nodeAddresses, rotation)));
+          start = end;
+        }
+        uploadsByFile.add(uploads);
+      }
+      List<LoadRequest.InputFile> files = new ArrayList<>();
+      long uploadedBytes = 0;
+      for (int fileIndex = 0; fileIndex < inputs.size(); fileIndex++) {
+        List<UploadedChunk> chunks = new ArrayList<>();
+        for (Future<UploadedChunk> upload : uploadsByFile.get(fileIndex)) {
+          chunks.add(Futures.awaitResult(upload));
+          uploadedBytes += chunks.getLast().sizeBytes();
+          listener.reportProgress("upload", (double) uploadedBytes / totalBytes);
+        }
+        files.add(new LoadRequest.InputFile(inputs.get(fileIndex).getName(), chunks));
+      }
+      return files;
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private static HttpCall<UploadedChunk> createUploadCall(InputText input, long start, long end) {
+    HttpCall.Body body =
+        new HttpCall.Body(
+            "application/octet-stream",
+            end - start,
+            true,
+            output -> input.copyRange(start, end, output));
+    return new HttpCall<>(
+        "POST",
+        "/v1/uploads",
+        body,
+        null,
+        HttpCall.DATA_TIMEOUT,
+        HttpCall.ResponseReader.decodeJson(UploadedChunk.class));
+  }
+}

@@ -1,0 +1,51 @@
+package io.deltaspan.client;
+
+
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.deltaspan.common.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+
+/**
+ * The content of {@code client.json}.
+ *
+ * @param addresses {@code HOST:PORT} of the HTTP API of some nodes
+ * @param certificate the cluster's certificate in PEM form. If present, connections use TLS and
+ *     trust only this certificate
+ */
+public record ClientConfig(List<String> addresses, String token, @Nullable String certificate) {
+  public static final String FILE_NAME = "client.json";
+
+  /** Reads {@code file}; a missing or incomplete file fails with {@code INVALID_INPUT}. */
+  public static ClientConfig read(Path file) {
+    ClientConfig config;
+    try {
+      config = Json.MAPPER.readValue(Files.readAllBytes(file), ClientConfig.class);
+    } catch (IOException failure) {
+      throw LocalFiles.describeFailure("cannot read the client configuration " + file, failure);
+    }
+    if (config == null
+        || config.addresses == null
+        || config.addresses.isEmpty()
+        || config.token == null) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, file + " must contain \"addresses\" and \"token\"");
+    }
+    return config;
+  }
+
+  /** Replaces {@code file} atomically; only its owner may read it. */
+  public void write(Path file) {
+    LocalFiles.writePrivateJson(file, this);
+  }
+
+  @Override
+  public String toString() {
+    return "ClientConfig" + addresses;
+  }
+}

@@ -1,0 +1,255 @@
+package io.deltaspan.client;
+
+
+
+import java.util.ArrayList;
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.api.Distance;
+import java.time.Duration;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.api.ExportRequest;
+import java.nio.file.Files;
+import io.deltaspan.api.GenerateRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import io.deltaspan.api.Job;
+import java.util.List;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.MstRequest;
+import java.util.Objects;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.SsspRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import io.deltaspan.api.VerifyRequest;
+
+import java.net.URLEncoder;
+
+/**
+ * The Java client of the HTTP API. It is thread-safe and holds nothing that needs closing.
+ *
+ * <p>Every call fails over between nodes, and is retried while the cluster is {@code UNAVAILABLE},
+ * up to the retry timeout. Retries are safe: a submission keeps one idempotency key. Any other
+ * error, {@code BUSY} included, is thrown at once as a {@link DeltaspanException}.
+ */
+public final class DeltaspanClient {
+  public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Duration POLL_DURATION = Duration.ofMillis(900);
+  private static final int MAX_LOAD_ATTEMPTS = 10;
+  private static final long MAX_EXPORT_MEMORY_BYTES = 1L << 30;
+
+  private final FailoverTransport transport;
+
+  public DeltaspanClient(ClientConfig config) {
+    this(config, DEFAULT_RETRY_TIMEOUT);
+  }
+
+  /** Gives up on a call {@code retryTimeout} after its first failed attempt. */
+  public DeltaspanClient(ClientConfig config, Duration retryTimeout) {
+    transport = new FailoverTransport(config, retryTimeout);
+  }
+
+  public ClusterStatus getClusterStatus() {
+    return get("/v1/cluster", ClusterStatus.class);
+  }
+
+  public void drainNode(int nodeId) {
+    sendWithoutResponse("POST", "/v1/nodes/" + nodeId + "/drain");
+  }
+
+  /**
+   * Uploads local files and waits until their snapshot is durable. Input that is lost with a node
+   * is uploaded again.
+   *
+   * @param paths edge lists, plain or gzip; directories of parts; or {@code -} for standard input
+   * @return the complete load job
+   */
+  public Job loadFiles(List<Path> paths, LoadOptions options, ProgressListener listener) {
+    requireUnboundName(options.name());
+    List<InputText> inputs = new ArrayList<>();
+    try {
+      InputText.expandDirectories(paths).forEach(path -> inputs.add(InputText.open(path)));
+      for (int attempt = 1; ; attempt++) {
+        try {
+          List<LoadRequest.InputFile> files =
+              new ChunkUploader(transport).uploadFiles(inputs, listServingAddresses(), listener);
+          return awaitCompletion(submitLoad(options.createRequest(files)), listener);
+        } catch (DeltaspanException failure) {
+          if (failure.getCode() != ErrorCode.INPUT_LOST || attempt == MAX_LOAD_ATTEMPTS) {
+            throw failure;
+          }
+        }
+      }
+    } finally {
+      inputs.forEach(InputText::close);
+    }
+  }
+
+  /** Saves an upload that the submission would refuse. */
+  private void requireUnboundName(String name) {
+    if (listSnapshots().stream().anyMatch(snapshot -> snapshot.snapshot().equals(name))) {
+      throw new DeltaspanException(ErrorCode.CONFLICT, "snapshot '" + name + "' already exists");
+    }
+  }
+
+  private List<String> listServingAddresses() {
+    return getClusterStatus().nodes().stream()
+        .filter(node -> node.state().equals("up"))
+        .map(ClusterStatus.Node::httpAddress)
+        .toList();
+  }
+
+  public Job submitLoad(LoadRequest request) {
+    return submitJob("load", request, createIdempotencyKey());
+  }
+
+  public Job submitGenerate(GenerateRequest request) {
+    return submitJob("generate", request, createIdempotencyKey());
+  }
+
+  public Job submitSssp(SsspRequest request) {
+    return submitJob("sssp", request, createIdempotencyKey());
+  }
+
+  public Job submitMst(MstRequest request) {
+    return submitJob("mst", request, createIdempotencyKey());
+  }
+
+  public Job submitVerify(VerifyRequest request) {
+    return submitJob("verify", request, createIdempotencyKey());
+  }
+
+  /** Submits {@code request} to {@code /v1/jobs/KIND}; the same key returns the same job. */
+  public Job submitJob(String kind, Object request, String idempotencyKey) {
+    return transport.send(
+        new HttpCall<>(
+            "POST",
+            "/v1/jobs/" + kind,
+            HttpCall.Body.encodeJson(request),
+            idempotencyKey,
+            HttpCall.CONTROL_TIMEOUT,
+            HttpCall.ResponseReader.decodeJson(Job.class)));
+  }
+
+  private static String createIdempotencyKey() {
+    return UUID.randomUUID().toString();
+  }
+
+  public List<Job> listJobs() {
+    return List.of(get("/v1/jobs", Job[].class));
+  }
+
+  public Job getJob(String jobId) {
+    return get(getJobPath(jobId), Job.class);
+  }
+
+  /** Waits until the job is complete, failed or cancelled. */
+  public Job awaitJob(String jobId, ProgressListener listener) {
+    while (true) {
+      Job job = get(getJobPath(jobId) + "?wait_millis=" + POLL_DURATION.toMillis(), Job.class);
+      if (job.hasFinished()) {
+        return job;
+      }
+      Job.Progress progress =
+          Objects.requireNonNullElse(job.progress(), new Job.Progress(job.state(), 0));
+      listener.reportProgress(progress.phase(), progress.fraction());
+    }
+  }
+
+  /** Waits for {@code submitted}, and throws its error unless it completes. */
+  public Job awaitCompletion(Job submitted, ProgressListener listener) {
+    Job job = awaitJob(submitted.jobId(), listener);
+    if (job.state().equals("complete")) {
+      return job;
+    }
+    throw new JobFailedException(job);
+  }
+
+  /** Waits until the index of snapshot {@code name} is no longer being built. */
+  public Snapshot awaitIndex(String name, ProgressListener listener) {
+    Snapshot snapshot = getSnapshot(name);
+    while (snapshot.indexState().equals("building") && snapshot.indexJobId() != null) {
+      awaitJob(snapshot.indexJobId(), listener);
+      snapshot = getSnapshot(name);
+    }
+    return snapshot;
+  }
+
+  public Job cancelJob(String jobId) {
+    return sendWithoutBody(
+        "POST", getJobPath(jobId) + "/cancel", HttpCall.ResponseReader.decodeJson(Job.class));
+  }
+
+  public void deleteJob(String jobId) {
+    sendWithoutResponse("DELETE", getJobPath(jobId));
+  }
+
+  public Distance getDistance(String jobId, String source, String vertex) {
+    String query = "/distance?source=" + encode(source) + "&vertex=" + encode(vertex);
+    return get(getJobPath(jobId) + query, Distance.class);
+  }
+
+  /** Writes a result as CSV. After a failure {@code output} holds only a prefix of it. */
+  public void exportResult(
+      String jobId, ExportRequest request, OutputStream output, ProgressListener listener)
+      throws IOException {
+    createDownloader()
+        .download(getJobPath(jobId), request, output, LocalFiles.getTemporaryDirectory(), listener);
+  }
+
+  /** Writes a result as CSV; {@code file} appears only when it is whole. */
+  public void exportResult(
+      String jobId, ExportRequest request, Path file, ProgressListener listener) {
+    Path temporaryDirectory =
+        LocalFiles.isDevice(file) ? LocalFiles.getTemporaryDirectory() : LocalFiles.getDirectory(file);
+    LocalFiles.writeAtomically(
+        file,
+        partialFile -> {
+          try (OutputStream output = Files.newOutputStream(partialFile)) {
+            createDownloader().download(getJobPath(jobId), request, output, temporaryDirectory, listener);
+          }
+        });
+  }
+
+  private ExportDownloader createDownloader() {
+    return new ExportDownloader(
+        transport, Math.min(MAX_EXPORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 4));
+  }
+
+  public List<Snapshot> listSnapshots() {
+    return List.of(get("/v1/snapshots", Snapshot[].class));
+  }
+
+  public Snapshot getSnapshot(String name) {
+    return get("/v1/snapshots/" + encode(name), Snapshot.class);
+  }
+
+  public void deleteSnapshot(String name) {
+    sendWithoutResponse("DELETE", "/v1/snapshots/" + encode(name));
+  }
+
+  private <T> T get(String path, Class<T> responseType) {
+    return sendWithoutBody("GET", path, HttpCall.ResponseReader.decodeJson(responseType));
+  }
+
+  private void sendWithoutResponse(String method, String path) {
+    sendWithoutBody(method, path, InputStream::readAllBytes);
+  }
+
+  private <T> T sendWithoutBody(String method, String path, HttpCall.ResponseReader<T> reader) {
+    return transport.send(
+        new HttpCall<>(method, path, null, null, HttpCall.CONTROL_TIMEOUT, reader));
+  }
+
+  private static String getJobPath(String jobId) {
+    return "/v1/jobs/" + encode(jobId);
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

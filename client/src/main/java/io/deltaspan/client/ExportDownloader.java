@@ -1,0 +1,83 @@
+package io.deltaspan.client;
+
+
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
+import java.util.concurrent.Future;
+import io.deltaspan.common.Futures;
+import java.io.IOException;
+import java.util.List;
+import java.io.OutputStream;
+import java.nio.file.Path;
+
+/**
+ * Fetches the pieces of an export in parallel and writes them in order.
+ *
+ * <p>A piece is written only once it has arrived whole, so a failed transfer is repeated on another
+ * node without affecting the output. Pieces too large for memory overflow into temporary files; a
+ * node therefore never waits for the pieces ahead of the one that it sends.
+ */
+final class ExportDownloader {
+  private static final int WINDOW_PIECE_COUNT = 16;
+
+  private final FailoverTransport transport;
+  private final long pieceMemoryBytes;
+
+  /** Buffers at most {@code memoryBytes} of pieces in memory. */
+  ExportDownloader(FailoverTransport transport, long memoryBytes) {
+    this.transport = transport;
+    this.pieceMemoryBytes = memoryBytes / WINDOW_PIECE_COUNT;
+  }
+
+  void download(
+      String jobPath,
+      ExportRequest request,
+      OutputStream output,
+      Path temporaryDirectory,
+      ProgressListener listener)
+      throws IOException {
+    HttpCall.ResponseReader<ExportPlan> planReader =
+        HttpCall.ResponseReader.decodeJson(ExportPlan.class);
+    List<ExportPlan.Piece> pieces =
+        transport.send(createCall(jobPath + "/export-plan", request, planReader)).pieces();
+    HttpCall.ResponseReader<PieceBuffer> pieceReader =
+        input -> PieceBuffer.readPiece(input, pieceMemoryBytes, temporaryDirectory);
+    Deque<Future<PieceBuffer>> window = new ArrayDeque<>();
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      for (int index = 0; index < pieces.size(); index++) {
+        while (window.size() < WINDOW_PIECE_COUNT && index + window.size() < pieces.size()) {
+          ExportPlan.Piece piece = pieces.get(index + window.size());
+          ExportRequest pieceRequest =
+              new ExportRequest(
+                  request.sources(), request.targets(), request.maxDistance(), piece.cell());
+          HttpCall<PieceBuffer> call = createCall(jobPath + "/export", pieceRequest, pieceReader);
+          window.add(executor.submit(() -> transport.send(call, piece.httpAddresses(), 0)));
+        }
+        try (PieceBuffer buffer = Futures.awaitResult(window.remove())) {
+          buffer.writeTo(output);
+        }
+        listener.reportProgress("export", (index + 1.0) / pieces.size());
+      }
+      output.flush();
+    } finally {
+      executor.shutdownNow();
+      for (Future<PieceBuffer> abandoned : window) {
+        if (abandoned.state() == Future.State.SUCCESS) {
+          abandoned.resultNow().close();
+        }
+      }
+    }
+  }
+
+  private static <T> HttpCall<T> createCall(
+      String path, ExportRequest request, HttpCall.ResponseReader<T> reader) {
+    return new HttpCall<>(
+        "POST", path, HttpCall.Body.encodeJson(request), null, HttpCall.DATA_TIMEOUT, reader);
+  }
+}

@@ -1,0 +1,153 @@
+package io.deltaspan.client;
+
+
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.concurrent.ConcurrentHashMap;
+import io.deltaspan.common.DeltaspanException;
+import java.time.Duration;
+import io.deltaspan.common.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.io.UncheckedIOException;
+
+import java.net.ConnectException;
+import java.security.cert.CertificateException;
+
+/** Repeats a call on one node after another until one answers or the retry timeout expires. */
+final class FailoverTransport {
+  private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(20);
+  private static final int MIN_PROBE_SECONDS = 2;
+  private static final int MAX_PROBE_SECONDS = 10;
+  private static final long MAX_BACKOFF_MILLIS = 500;
+
+  private final NodeConnector connector;
+  private final List<String> configuredAddresses;
+  private final Duration retryTimeout;
+  private final int firstAddressIndex = ThreadLocalRandom.current().nextInt(1 << 20);
+  private final Map<String, Long> failureNanosByAddress = new ConcurrentHashMap<>();
+  private volatile boolean hasReachedCluster;
+
+  FailoverTransport(ClientConfig config, Duration retryTimeout) {
+    this.connector = new NodeConnector(config);
+    this.configuredAddresses = List.copyOf(config.addresses());
+    this.retryTimeout = retryTimeout;
+  }
+
+  <T> T send(HttpCall<T> call) {
+    return send(call, List.of(), 0);
+  }
+
+  /**
+   * Tries the responsive members of {@code preferredAddresses} first, starting at {@code
+   * rotation} modulo their count, and then the configured addresses.
+   */
+  <T> T send(HttpCall<T> call, List<String> preferredAddresses, int rotation) {
+    try {
+      return sendUntilTimeout(call, preferredAddresses, rotation);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw DeltaspanException.from(interruption);
+    }
+  }
+
+  private <T> T sendUntilTimeout(HttpCall<T> call, List<String> preferredAddresses, int rotation)
+      throws InterruptedException {
+    Long firstFailureNanos = null;
+    String nodeError = null;
+    String networkError = "";
+    boolean mayHaveExecuted = false;
+    for (int round = 0; ; round++) {
+      Duration probeTimeout =
+          Duration.ofSeconds(Math.min(MAX_PROBE_SECONDS, MIN_PROBE_SECONDS * (round + 1L)));
+      boolean anyNodeListens = hasReachedCluster;
+      for (String address : orderAddresses(preferredAddresses, rotation)) {
+        try {
+          T response = connector.sendAttempt(address, call, probeTimeout);
+          hasReachedCluster = true;
+          failureNanosByAddress.remove(address);
+          return response;
+        } catch (DeltaspanException failure) {
+          hasReachedCluster = true;
+          if (mayHaveExecuted
+              && call.method().equals("DELETE")
+              && failure.getCode() == ErrorCode.NOT_FOUND) {
+            return readEmptyResponse(call);
+          }
+          if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+            throw failure;
+          }
+          nodeError = failure.getMessage();
+          mayHaveExecuted = true;
+          anyNodeListens = true;
+        } catch (IOException failure) {
+          networkError = address + ": " + failure.getMessage();
+          boolean wasRejected =
+              failure instanceof ConnectException
+                  || failure instanceof java.net.UnknownHostException
+                  || failure.getCause() instanceof CertificateException;
+          mayHaveExecuted |= !wasRejected;
+          anyNodeListens |= !wasRejected;
+        }
+        long nowNanos = System.nanoTime();
+        failureNanosByAddress.put(address, nowNanos);
+        firstFailureNanos = Objects.requireNonNullElse(firstFailureNanos, nowNanos);
+        if (nowNanos - firstFailureNanos > retryTimeout.toNanos()) {
+          throw describeOutage(nodeError, networkError);
+        }
+      }
+      if (!anyNodeListens) {
+        throw describeOutage(nodeError, networkError);
+      }
+      Thread.sleep(Math.min(MAX_BACKOFF_MILLIS, 50L * (round + 1)));
+    }
+  }
+
+  /** The response of a deletion that an earlier attempt performed. */
+  private static <T> T readEmptyResponse(HttpCall<T> call) {
+    try {
+      return call.responseReader().readResponse(InputStream.nullInputStream());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static DeltaspanException describeOutage(
+      @Nullable String nodeError, String networkError) {
+    return new DeltaspanException(
+        ErrorCode.UNAVAILABLE,
+        nodeError != null
+            ? "the cluster is unavailable: " + nodeError
+            : "no node of the cluster is reachable (" + networkError + ")");
+  }
+
+  private Set<String> orderAddresses(List<String> preferredAddresses, int rotation) {
+    Set<String> addresses = new LinkedHashSet<>(rotateResponsive(preferredAddresses, rotation));
+    addresses.addAll(rotateResponsive(configuredAddresses, firstAddressIndex + rotation));
+    List<String> suspects = new ArrayList<>(preferredAddresses);
+    suspects.addAll(configuredAddresses);
+    Collections.shuffle(suspects);
+    addresses.addAll(suspects);
+    return addresses;
+  }
+
+  private List<String> rotateResponsive(List<String> addresses, int rotation) {
+    List<String> responsive = new ArrayList<>();
+    for (String address : addresses) {
+      Long failureNanos = failureNanosByAddress.get(address);
+      if (failureNanos == null || System.nanoTime() - failureNanos > SUSPICION_PERIOD.toNanos()) {
+        responsive.add(address);
+      }
+    }
+    Collections.rotate(responsive, -rotation);
+    return responsive;
+  }
+}

@@ -1,0 +1,53 @@
+package io.deltaspan.client;
+
+
+import java.io.OutputStream;
+
+import java.time.Duration;
+import java.io.IOException;
+import java.io.InputStream;
+import io.deltaspan.common.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that may be sent repeatedly, to any node.
+ *
+ * @param responseReader runs once per attempt that gets a successful status
+ */
+record HttpCall<T>(
+    String method,
+    String path,
+    @Nullable Body body,
+    @Nullable String idempotencyKey,
+    Duration readTimeout,
+    ResponseReader<T> responseReader) {
+
+  /** The longest silence of a live node in a call that moves no graph data. */
+  static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The longest silence of a live node in a call that moves or decodes graph data. */
+  static final Duration DATA_TIMEOUT = Duration.ofMinutes(10);
+
+  /** A request body; a {@code streamed} one is not buffered before it is sent. */
+  record Body(
+      String contentType, long sizeBytes, boolean streamed, BodyWriter content) {
+    static Body encodeJson(Object value) {
+      byte[] content = Json.encode(value);
+      return new Body("application/json", content.length, false, output -> output.write(content));
+    }
+  }
+
+  /** Writes a request body, once per attempt. */
+  interface BodyWriter {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
+  /** Reads a response body. An {@link IOException} causes a retry; other failures do not. */
+  interface ResponseReader<T> {
+    T readResponse(InputStream input) throws IOException;
+
+    static <T> ResponseReader<T> decodeJson(Class<T> type) {
+      return input -> Json.MAPPER.readValue(input.readAllBytes(), type);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.deltaspan.client;
+
+
+
+import java.util.List;
+import io.deltaspan.api.LoadRequest;
+import org.jspecify.annotations.Nullable;
+
+/** How to read the files of a load; the components are those of {@link LoadRequest}. */
+public record LoadOptions(
+    String name,
+    @Nullable Boolean directed,
+    @Nullable List<String> columns,
+    @Nullable String weightType,
+    @Nullable Integer weightDecimals) {
+
+  /** Detects the columns and the weight type. */
+  public LoadOptions(String name, boolean directed) {
+    this(name, directed, null, null, null);
+  }
+
+  public LoadRequest createRequest(List<LoadRequest.InputFile> files) {
+    return new LoadRequest(name, directed, files, columns, weightType, weightDecimals);
+  }
+}

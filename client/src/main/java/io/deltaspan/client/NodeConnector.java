@@ -1,0 +1,186 @@
+package io.deltaspan.client;
+
+
+
+import java.io.ByteArrayInputStream;
+import io.deltaspan.common.DeltaspanException;
+import java.time.Duration;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.api.ErrorResponse;
+import java.util.concurrent.ExecutionException;
+import java.io.IOException;
+import java.io.InputStream;
+import io.deltaspan.common.Json;
+import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.net.URI;
+import java.io.UncheckedIOException;
+
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * Sends one attempt of a call to one node.
+ *
+ * <p>A paused process still accepts connections, and no fixed timeout separates it from a node that
+ * is decoding a large cell. So while an attempt is pending, the node's health endpoint is probed,
+ * and the attempt is abandoned when a probe times out. The attempt runs on a virtual thread, whose
+ * interruption closes the socket even during a blocked write.
+ */
+final class NodeConnector {
+  private static final long PROBE_INTERVAL_MILLIS = 1000;
+
+  /** The scheduler shares the cluster fairly between user names. */
+  private static final String USER_NAME = System.getProperty("user.name").replaceAll("[^!-~]", "_");
+
+  private final String token;
+  private final @Nullable SSLSocketFactory socketFactory;
+
+  NodeConnector(ClientConfig config) {
+    token = config.token();
+    socketFactory = config.certificate() == null ? null : pinCertificate(config.certificate());
+  }
+
+  /** Returns the response, or throws the node's error as a {@link DeltaspanException}. */
+  <T> T sendAttempt(String address, HttpCall<T> call, Duration probeTimeout)
+      throws IOException, InterruptedException {
+    FutureTask<T> attempt = new FutureTask<>(() -> exchange(address, call, probeTimeout));
+    Thread.startVirtualThread(attempt);
+    try {
+      while (true) {
+        try {
+          return attempt.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException pending) {
+          if (isUnresponsive(address, probeTimeout) && !attempt.isDone()) {
+            throw new SocketTimeoutException("no response in " + probeTimeout.toSeconds() + " s");
+          }
+        }
+      }
+    } catch (ExecutionException failure) {
+      switch (failure.getCause()) {
+        case IOException networkFailure -> throw networkFailure;
+        case UncheckedIOException fileFailure -> throw fileFailure;
+        case null, default -> throw DeltaspanException.from(failure);
+      }
+    } finally {
+      attempt.cancel(true);
+    }
+  }
+
+  private boolean isUnresponsive(String address, Duration timeout) {
+    try {
+      HttpURLConnection connection = openConnection(address, "/v1/health", timeout, timeout);
+      if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
+        connection.getInputStream().close();
+      }
+      return false;
+    } catch (IOException failure) {
+      return true;
+    }
+  }
+
+  private <T> T exchange(String address, HttpCall<T> call, Duration connectTimeout)
+      throws IOException {
+    HttpURLConnection connection =
+        openConnection(address, call.path(), connectTimeout, call.readTimeout());
+    connection.setRequestMethod(call.method());
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setRequestProperty("Deltaspan-User", USER_NAME);
+    if (call.idempotencyKey() != null) {
+      connection.setRequestProperty("Idempotency-Key", call.idempotencyKey());
+    }
+    HttpCall.Body body = call.body();
+    if (body != null) {
+      connection.setDoOutput(true);
+      connection.setRequestProperty("Content-Type", body.contentType());
+      if (body.streamed()) {
+        connection.setFixedLengthStreamingMode(body.sizeBytes());
+      }
+      try (OutputStream output = connection.getOutputStream()) {
+        body.content().writeTo(output);
+      }
+    }
+    int status = connection.getResponseCode();
+    if (status / 100 != 2) {
+      throw readError(connection, status);
+    }
+    try (InputStream input = connection.getInputStream()) {
+      return call.responseReader().readResponse(input);
+    }
+  }
+
+  private static DeltaspanException readError(HttpURLConnection connection, int status)
+      throws IOException {
+    try (InputStream input = connection.getErrorStream()) {
+      ErrorResponse error =
+          input == null ? null : Json.MAPPER.readValue(input.readAllBytes(), ErrorResponse.class);
+      if (error == null || error.code() == null) {
+        throw new IOException("HTTP status " + status + " without an error code");
+      }
+      return new DeltaspanException(error.code(), error.message());
+    }
+  }
+
+  private HttpURLConnection openConnection(
+      String address, String path, Duration connectTimeout, Duration readTimeout)
+      throws IOException {
+    URI uri;
+    try {
+      uri = URI.create((socketFactory == null ? "http://" : "https://") + address + path);
+    } catch (IllegalArgumentException failure) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "address '" + address + "' is not HOST:PORT", failure);
+    }
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout((int) connectTimeout.toMillis());
+    connection.setReadTimeout((int) readTimeout.toMillis());
+    connection.setInstanceFollowRedirects(false);
+    if (socketFactory != null && connection instanceof HttpsURLConnection secureConnection) {
+      secureConnection.setSSLSocketFactory(socketFactory);
+      secureConnection.setHostnameVerifier(PinnedHostnameVerifier.INSTANCE);
+    }
+    return connection;
+  }
+
+  /** All nodes share the one trusted certificate, so it identifies the cluster, not a host. */
+  private enum PinnedHostnameVerifier implements javax.net.ssl.HostnameVerifier {
+    INSTANCE;
+
+    @Override
+    public boolean verify(String hostname, javax.net.ssl.SSLSession session) {
+      return true;
+    }
+  }
+
+  private static SSLSocketFactory pinCertificate(String certificatePem) {
+    try {
+      KeyStore trustStore = KeyStore.getInstance("PKCS12");
+      trustStore.load(null, null);
+      InputStream pem = new ByteArrayInputStream(certificatePem.getBytes(StandardCharsets.UTF_8));
+      trustStore.setCertificateEntry(
+          "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+      trustManagers.init(trustStore);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trustManagers.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException | IOException failure) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "\"certificate\" of the client configuration is not a PEM certificate",
+          failure);
+    }
+  }
+}

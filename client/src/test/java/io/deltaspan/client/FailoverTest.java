@@ -1,0 +1,117 @@
+package io.deltaspan.client;
+
+
+
+import java.util.concurrent.atomic.AtomicInteger;
+import io.deltaspan.common.DeltaspanException;
+import java.time.Duration;
+import io.deltaspan.common.ErrorCode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import io.deltaspan.api.MstRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.ServerSocket;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+class FailoverTest {
+  private static void assertFailure(ErrorCode expectedCode, ThrowingCallable action) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            DeltaspanException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+  }
+
+  @Test
+  void repeatsSubmissionWithOneIdempotencyKey() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    StubNode.Handler handler =
+        exchange -> {
+          keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+          switch (keys.size()) {
+            case 1 -> throw new IOException("the response is lost");
+            case 2, 3 -> StubNode.sendError(exchange, ErrorCode.UNAVAILABLE);
+            default -> StubNode.sendJson(exchange, 200, StubNode.createJob("queued", null));
+          }
+        };
+    try (StubNode first = new StubNode(handler);
+        StubNode second = new StubNode(handler)) {
+      DeltaspanClient client = StubNode.createClient(first.getAddress(), second.getAddress());
+      assertThat(client.submitMst(new MstRequest("graph")).jobId()).isEqualTo("job-1");
+      assertThat(keys).hasSize(4).doesNotContainNull().containsOnly(keys.getFirst());
+      client.submitMst(new MstRequest("graph"));
+      assertThat(keys.getLast()).isNotEqualTo(keys.getFirst());
+    }
+  }
+
+  @Test
+  void doesNotRetryBusy() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    try (StubNode node =
+        new StubNode(
+            exchange -> {
+              requestCount.incrementAndGet();
+              StubNode.sendError(exchange, ErrorCode.BUSY);
+            })) {
+      assertFailure(ErrorCode.BUSY, () -> StubNode.createClient(node.getAddress()).submitMst(new MstRequest("graph")));
+      assertThat(requestCount).hasValue(1);
+    }
+  }
+
+  @Test
+  void givesUpAfterRetryTimeout() throws IOException {
+    try (StubNode node = new StubNode(exchange -> StubNode.sendError(exchange, ErrorCode.UNAVAILABLE))) {
+      ClientConfig config = new ClientConfig(List.of(node.getAddress()), "token", null);
+      assertFailure(ErrorCode.UNAVAILABLE, new DeltaspanClient(config, Duration.ofMillis(200))::listJobs);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void failsWithoutRetryWhenNothingListens() throws IOException {
+    StubNode node = new StubNode(exchange -> {});
+    node.close();
+    ClientConfig config = new ClientConfig(List.of(node.getAddress()), "token", null);
+    assertFailure(ErrorCode.UNAVAILABLE, new DeltaspanClient(config, Duration.ofDays(1))::listJobs);
+  }
+
+  @Test
+  @Timeout(120)
+  void abandonsBlockedUploadToPausedNode() throws IOException {
+    byte[] body = new byte[32 << 20];
+    HttpCall<Integer> call =
+        new HttpCall<>(
+            "POST",
+            "/v1/uploads",
+            new HttpCall.Body("application/octet-stream", body.length, true, output -> output.write(body)),
+            null,
+            HttpCall.DATA_TIMEOUT,
+            HttpCall.ResponseReader.decodeJson(Integer.class));
+    // Like a paused process, a socket that is never accepted completes connections and reads nothing.
+    try (ServerSocket paused = new ServerSocket(0, 16, InetAddress.ofLiteral("127.0.0.1"));
+        StubNode live =
+            new StubNode(exchange -> StubNode.sendJson(exchange, 200, exchange.getRequestBody().readAllBytes().length))) {
+      FailoverTransport transport =
+          new FailoverTransport(new ClientConfig(List.of(live.getAddress()), "token", null), Duration.ofMinutes(1));
+      assertThat(transport.send(call, List.of("127.0.0.1:" + paused.getLocalPort()), 0)).isEqualTo(body.length);
+    }
+  }
+
+  @Test
+  void acceptsNotFoundOnlyAfterDeletionThatMayHaveExecuted() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    try (StubNode node =
+        new StubNode(
+            exchange ->
+                StubNode.sendError(
+                    exchange, requestCount.getAndIncrement() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND))) {
+      DeltaspanClient client = StubNode.createClient(node.getAddress());
+      client.deleteJob("job-1");
+      assertFailure(ErrorCode.NOT_FOUND, () -> client.deleteJob("job-1"));
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.deltaspan.client;
+
+
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.nio.file.Files;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import io.deltaspan.common.Json;
+import java.util.List;
+import io.deltaspan.api.LoadRequest;
+import java.util.Map;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import io.deltaspan.api.UploadedChunk;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.GZIPOutputStream;
+
+class LoadFilesTest {
+  @TempDir Path directory;
+
+  private final Map<String, byte[]> chunksById = new ConcurrentHashMap<>();
+  private final List<LoadRequest> submissions = new CopyOnWriteArrayList<>();
+  private final List<StubNode> nodes = new ArrayList<>();
+  private volatile int lostLoadCount;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      int nodeId = index;
+      nodes.add(new StubNode(exchange -> StubNode.sendJson(exchange, 200, createResponse(nodeId, exchange))));
+    }
+  }
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(StubNode::close);
+  }
+
+  private Object createResponse(int nodeId, HttpExchange exchange) throws IOException {
+    byte[] body = exchange.getRequestBody().readAllBytes();
+    return switch (exchange.getRequestURI().getPath()) {
+      case "/v1/snapshots" -> List.of();
+      case "/v1/cluster" ->
+          Map.of("nodes", nodes.stream().map(node -> Map.of("state", "up", "http_address", node.getAddress())).toList());
+      case "/v1/uploads" -> {
+        String chunkId = UUID.randomUUID().toString();
+        chunksById.put(chunkId, body);
+        yield new UploadedChunk(chunkId, nodeId, body.length);
+      }
+      case "/v1/jobs/load" -> {
+        submissions.add(Json.decode(body, LoadRequest.class));
+        yield StubNode.createJob("queued", null);
+      }
+      default ->
+          submissions.size() <= lostLoadCount
+              ? StubNode.createJob("failed", ErrorCode.INPUT_LOST)
+              : StubNode.createJob("complete", null);
+    };
+  }
+
+  private List<LoadRequest.InputFile> loadFiles(Path path) {
+    StubNode.createClient(nodes.getFirst().getAddress())
+        .loadFiles(List.of(path), new LoadOptions("graph", true), ProgressListener.NONE);
+    return submissions.getLast().files();
+  }
+
+  private String joinChunks(LoadRequest.InputFile file) {
+    List<String> chunks =
+        file.chunks().stream().map(chunk -> new String(chunksById.get(chunk.chunkId()), StandardCharsets.UTF_8)).toList();
+    assertThat(chunks.subList(0, chunks.size() - 1)).allMatch(chunk -> chunk.endsWith("\n"));
+    return String.join("", chunks);
+  }
+
+  /** Returns rows without a final line feed. */
+  private static String createRows() {
+    return new SplittableRandom(1).longs(100_000, 0, Long.MAX_VALUE).mapToObj(id -> id + ",1,2").collect(Collectors.joining("\n"));
+  }
+
+  private Path writeGzip(String text) throws IOException {
+    Path file = directory.resolve("edges.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    return file;
+  }
+
+  @Test
+  void spreadsWholeLinesOverAllNodes() throws IOException {
+    LoadRequest.InputFile file = loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
+    assertThat(joinChunks(file)).isEqualTo(createRows());
+    assertThat(file.chunks()).extracting(UploadedChunk::nodeId).contains(0, 1, 2);
+  }
+
+  @Test
+  void uploadsAgainAfterInputIsLost() throws IOException {
+    lostLoadCount = 2;
+    LoadRequest.InputFile file = loadFiles(writeGzip(createRows())).getFirst();
+    assertThat(submissions).hasSize(3);
+    assertThat(file.chunks()).doesNotContainAnyElementsOf(submissions.getFirst().files().getFirst().chunks());
+    assertThat(joinChunks(file)).isEqualTo(createRows());
+  }
+
+  @Test
+  void avoidsDeadNode() throws IOException {
+    nodes.getLast().close();
+    LoadRequest.InputFile file = loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
+    assertThat(joinChunks(file)).isEqualTo(createRows());
+  }
+
+  @Test
+  void ordersPartsByNameAndSkipsMarkers() throws IOException {
+    for (String name : List.of("part-1", "_SUCCESS", "part-0", ".part-0.crc")) {
+      Files.writeString(directory.resolve(name), name);
+    }
+    assertThat(loadFiles(directory)).extracting(this::joinChunks).containsExactly("part-0", "part-1");
+  }
+
+  @Test
+  void refusesTruncatedGzip() throws IOException {
+    Path file = writeGzip(createRows());
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 3));
+    assertThatThrownBy(() -> loadFiles(file)).isInstanceOf(DeltaspanException.class).hasMessageContaining("edges.gz");
+    assertThat(submissions).isEmpty();
+  }
+}

@@ -1,0 +1,73 @@
+package io.deltaspan.client;
+
+
+
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.api.ErrorResponse;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import io.deltaspan.api.Job;
+import io.deltaspan.common.Json;
+import java.util.List;
+import java.util.Map;
+
+/** An HTTP server on loopback that stands in for one node. */
+final class StubNode implements AutoCloseable {
+  interface Handler {
+    void handleRequest(HttpExchange exchange) throws Exception;
+  }
+
+  private final HttpServer server;
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+
+  StubNode(Handler handler) throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.setExecutor(executor);
+    server.createContext("/v1/health", exchange -> sendJson(exchange, 200, Map.of()));
+    server.createContext(
+        "/",
+        exchange -> {
+          try {
+            handler.handleRequest(exchange);
+          } catch (Exception failure) {
+            throw new IOException("closes the connection", failure);
+          }
+        });
+    server.start();
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  static void sendJson(HttpExchange exchange, int status, Object value) throws IOException {
+    byte[] body = Json.encode(value);
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+    exchange.close();
+  }
+
+  static void sendError(HttpExchange exchange, ErrorCode code) throws IOException {
+    sendJson(exchange, code.getHttpStatus(), new ErrorResponse(code, "stub error"));
+  }
+
+  static Job createJob(String state, ErrorCode errorCode) {
+    ErrorResponse error = errorCode == null ? null : new ErrorResponse(errorCode, "stub error");
+    return new Job("job-1", "load", state, "graph", "user", "", null, null, null, error);
+  }
+
+  static DeltaspanClient createClient(String... addresses) {
+    return new DeltaspanClient(new ClientConfig(List.of(addresses), "token", null));
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    executor.shutdownNow();
+  }
+}

@@ -1,0 +1,194 @@
+package io.deltaspan.system;
+
+
+import org.junit.jupiter.api.AfterAll;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.client.DeltaspanClient;
+import java.nio.file.Files;
+import java.util.HashSet;
+import java.io.IOException;
+import io.deltaspan.api.Job;
+import java.util.List;
+import io.deltaspan.client.LoadOptions;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.LocalNode;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.deltaspan.testing.SequentialDijkstra;
+import java.util.Set;
+import java.util.stream.Stream;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import org.junit.jupiter.api.Test;
+import io.deltaspan.testing.TestGraph;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.deltaspan.graph.WeightFormat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.TestInstance;
+
+/** Restarts, losses and membership changes, on a cluster that uses TLS. */
+@Timeout(400)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ClusterLifecycleTest {
+  private TestCluster cluster;
+  private DeltaspanClient client;
+  private Path edgesFile;
+  private Path depotsFile;
+  private TestGraph graph;
+  private String snapshot;
+
+  @BeforeAll
+  void startCluster() throws IOException {
+    cluster = new TestCluster("lifecycle", "--tls");
+    client = new DeltaspanClient(cluster.getClientConfig());
+    edgesFile = cluster.writeFile("");
+    depotsFile = cluster.writeFile("");
+    cluster.run("generate", "transport", "--scale=16", "--output", edgesFile, "--sources-output", depotsFile).requireSuccess();
+    graph = OracleAssertions.readGeneratedGraph(edgesFile);
+    snapshot = cluster.loadFile(edgesFile, "--undirected", "--wait-for-index");
+  }
+
+  @BeforeEach
+  void restoreCluster() {
+    cluster.startNodes();
+    TestCluster.waitUntil("replicas are repaired", () -> client.getClusterStatus().underReplicatedCount() == 0);
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private ClusterStatus.Node findServingNode(boolean leader) {
+    return client.getClusterStatus().nodes().stream()
+        .filter(node -> node.state().equals("up") && node.leader() == leader)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Job submitDepotRun() {
+    return cluster.runJob("sssp", snapshot, "--sources-file", depotsFile, "--no-index", "--no-wait");
+  }
+
+  @Test
+  void refusesOtherCertificate() {
+    ClientConfig config = cluster.getClientConfig();
+    assertThat(config.certificate()).startsWith("-----BEGIN CERTIFICATE");
+    Path file = cluster.writeFile("");
+    new ClientConfig(config.addresses(), config.token(), ClusterCredentials.generate().certificatePem()).write(file);
+    CommandResult.runCommand("job", "list", "--config", file).requireFailure(4, "no node");
+  }
+
+  @Test
+  void rereadsResultsAfterRestartWithOneEmptyDirectory() {
+    Job job = cluster.runJob("mst", snapshot);
+    List<String> lines = cluster.exportLines(job);
+    LocalCluster launcher = cluster.getLauncher();
+    CommandResult.runCommand("cluster", "stop", "--data-dir", launcher.getDirectory()).requireSuccess();
+    assertThat(launcher.getNodes()).noneMatch(LocalNode::isRunning);
+    cluster.run("job", "list").requireFailure(4, "no node");
+
+    TemporaryCluster.deleteRecursively(launcher.getNodes().getFirst().getDataDirectory());
+    cluster.startNodes();
+    assertThat(cluster.runJob("job", "show", job.jobId())).isEqualTo(job);
+    assertThat(cluster.exportLines(job).equals(lines)).as("identical exports").isTrue();
+  }
+
+  @Test
+  void completesLoadThatLosesNodeAfterUpload() {
+    LocalNode victim = cluster.getLauncher().findNode(findServingNode(false));
+    AtomicInteger uploadCount = new AtomicInteger();
+    String name = TestCluster.createName();
+    client.loadFiles(
+        List.of(edgesFile),
+        new LoadOptions(name, false),
+        (phase, fraction) -> {
+          if (phase.equals("upload") && fraction == 1) {
+            uploadCount.incrementAndGet();
+            victim.kill();
+          }
+        });
+    assertThat(uploadCount).hasValueGreaterThan(1);
+    OracleAssertions.assertForest(cluster, cluster.runJob("mst", name), graph);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesJobThatLosesNode(boolean leader) throws IOException {
+    LocalNode victim = cluster.getLauncher().findNode(findServingNode(leader));
+    String jobId = submitDepotRun().jobId();
+    TestCluster.waitUntil("the job starts", () -> !client.getJob(jobId).state().equals("queued"));
+    victim.kill();
+    Job job = cluster.runJob("job", "wait", jobId);
+    SequentialDijkstra dijkstra = new SequentialDijkstra(graph);
+    assertThat(job.summary().sources()).extracting(Job.SourceSummary::source).isEqualTo(Files.readAllLines(depotsFile));
+    for (int index = 0; index < job.summary().sources().size(); index += 7) {
+      Job.SourceSummary summary = job.summary().sources().get(index);
+      long sum =
+          LongStream.of(dijkstra.computeDistances(Long.parseLong(summary.source())))
+              .filter(distance -> distance != WeightFormat.UNREACHABLE)
+              .sum();
+      assertThat(summary.distanceSum()).isEqualTo(Long.toString(sum));
+    }
+    assertThat(cluster.runJob("verify", jobId, "--source", job.summary().sources().getLast().source()).summary().valid()).isTrue();
+  }
+
+  @Test
+  void drainsNodeAfterAddingOne() {
+    Job job = cluster.runJob("mst", snapshot);
+    cluster.startNodes("--nodes=6");
+    ClusterStatus.Node drained = findServingNode(true);
+    cluster.run("cluster", "drain", drained.id()).requireSuccess();
+    TestCluster.waitUntil(
+        "the node is drained",
+        () -> client.getClusterStatus().nodes().stream().anyMatch(node -> node.id() == drained.id() && node.state().equals("drained")));
+    cluster.getLauncher().findNode(drained).kill();
+    ClusterStatus status = cluster.getStatus();
+    assertThat(status.underReplicatedCount()).isZero();
+    assertThat(status.nodes()).filteredOn(ClusterStatus.Node::voter).hasSize(5).noneMatch(node -> node.id() == drained.id());
+    OracleAssertions.assertForest(cluster, job, graph);
+    OracleAssertions.assertForest(cluster, cluster.runJob("mst", snapshot), graph);
+  }
+
+  @Test
+  void reclaimsSpaceOfCancelledAndDeletedObjects() {
+    Set<Path> filesBefore = listBlobFiles();
+    String name = cluster.loadFile(edgesFile, "--undirected", "--wait-for-index");
+    Job complete = cluster.runJob("mst", name);
+    String cancelledId = cluster.runJob("sssp", name, "--sources-file", depotsFile, "--no-index", "--no-wait").jobId();
+    assertThat(cluster.runJob("job", "cancel", cancelledId).state()).isEqualTo("cancelled");
+    cluster.run("job", "wait", cancelledId).requireFailure(1, "cancelled");
+    cluster.run("export", cancelledId, "--output", "-").requireFailure(2, cancelledId);
+    assertThat(filesBefore.containsAll(listBlobFiles())).isFalse();
+
+    cluster.run("job", "delete", cancelledId).requireSuccess();
+    cluster.run("job", "delete", complete.jobId()).requireSuccess();
+    cluster.run("snapshot", "delete", name).requireSuccess();
+    TestCluster.waitUntil("the new blobs are deleted", () -> filesBefore.containsAll(listBlobFiles()));
+  }
+
+  /** Returns the names of the blobs on all nodes, relative to the blob directory. */
+  private Set<Path> listBlobFiles() {
+    Set<Path> files = new HashSet<>();
+    for (LocalNode node : cluster.getLauncher().getNodes()) {
+      collectFiles(node.getDataDirectory().resolve("blobs"), Path.of(""), files);
+    }
+    return files;
+  }
+
+  /** Unlike {@code Files.walk}, tolerates concurrent deletions. */
+  private static void collectFiles(Path root, Path relativePath, Set<Path> files) {
+    String[] names = root.resolve(relativePath).toFile().list();
+    if (names == null) {
+      files.add(relativePath);
+    } else {
+      Stream.of(names).forEach(name -> collectFiles(root, relativePath.resolve(name), files));
+    }
+  }
+}

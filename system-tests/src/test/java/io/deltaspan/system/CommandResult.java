@@ -1,0 +1,45 @@
+package io.deltaspan.system;
+
+
+import java.io.ByteArrayOutputStream;
+import io.deltaspan.common.Json;
+import java.util.List;
+import io.deltaspan.cli.Main;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** What a command line produced. */
+record CommandResult(int exitCode, String output, String error) {
+  /** Runs a command in this JVM, which saves a process start per command. */
+  static CommandResult runCommand(Object... arguments) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ByteArrayOutputStream error = new ByteArrayOutputStream();
+    int exitCode =
+        Main.runCommand(
+            output,
+            new PrintStream(error, true, StandardCharsets.UTF_8),
+            Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
+    return new CommandResult(
+        exitCode, output.toString(StandardCharsets.UTF_8), error.toString(StandardCharsets.UTF_8));
+  }
+
+  CommandResult requireSuccess() {
+    assertThat(exitCode).as(error).isZero();
+    return this;
+  }
+
+  void requireFailure(int expectedExitCode, String... expectedFragments) {
+    assertThat(exitCode).as(output + error).isEqualTo(expectedExitCode);
+    assertThat(error).contains(expectedFragments).doesNotContain("\tat ");
+  }
+
+  List<String> listLines() {
+    return requireSuccess().output.lines().toList();
+  }
+
+  <T> T decodeJson(Class<T> type) {
+    return Json.decode(requireSuccess().output.getBytes(StandardCharsets.UTF_8), type);
+  }
+}

@@ -1,0 +1,118 @@
+package io.deltaspan.system;
+
+
+import io.deltaspan.client.ClientConfig;
+import java.util.stream.Collectors;
+import io.deltaspan.client.DeltaspanClient;
+import java.io.IOException;
+import io.deltaspan.api.Job;
+import io.deltaspan.common.Json;
+import java.util.List;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.api.MstRequest;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.deltaspan.testing.RandomGraphs;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import java.net.URI;
+import io.deltaspan.api.UploadedChunk;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+
+/** The API as curl sees it. */
+@Timeout(300)
+class HttpApiTest {
+  private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private final ClientConfig config = cluster.getClientConfig();
+
+  private HttpRequest.Builder createRequest(String path) {
+    return HttpRequest.newBuilder(URI.create("http://" + config.addresses().getFirst() + path));
+  }
+
+  private HttpResponse<String> post(String path, String body) throws Exception {
+    return HTTP.send(
+        createRequest(path).header("Authorization", "Bearer " + config.token()).POST(HttpRequest.BodyPublishers.ofString(body)).build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static void assertError(HttpResponse<String> response, int expectedStatus, String expectedCode) throws IOException {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
+    assertThat(Json.MAPPER.readTree(response.body()).get("code").asText()).isEqualTo(expectedCode);
+  }
+
+  @Test
+  void requiresTokenExceptForHealth() throws Exception {
+    assertThat(HTTP.send(createRequest("/v1/health").build(), HttpResponse.BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+    assertError(HTTP.send(createRequest("/v1/jobs").build(), HttpResponse.BodyHandlers.ofString()), 401, "UNAUTHORIZED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sssp", "mst", "load", "generate", "verify"})
+  void refusesMalformedSubmissions(String kind) throws Exception {
+    for (String body : List.of("", "{", "null", "[]", "{}", "{\"unknown\": 1}", "[".repeat(100_000))) {
+      assertError(post("/v1/jobs/" + kind, body), 400, "INVALID_INPUT");
+    }
+  }
+
+  @Test
+  void refusesNullElements() throws Exception {
+    String name = cluster.loadText("0,1,2\n", "--directed");
+    assertError(post("/v1/jobs/sssp", "{\"snapshot\": \"" + name + "\", \"sources\": [null]}"), 400, "INVALID_INPUT");
+    for (String files : List.of("[null]", "[{}]", "[{\"name\": \"a\", \"chunks\": [null]}]", "[{\"name\": \"a\", \"chunks\": [{}]}]")) {
+      assertError(post("/v1/jobs/load", "{\"name\": \"nulls\", \"directed\": true, \"files\": " + files + "}"), 400, "INVALID_INPUT");
+    }
+  }
+
+  @Test
+  void refusesOversizedBodies() throws Exception {
+    assertError(post("/v1/jobs/mst", " ".repeat(17 << 20)), 413, "TOO_LARGE");
+    assertError(post("/v1/uploads", "0".repeat(UploadedChunk.MAX_SIZE_BYTES + 1)), 413, "TOO_LARGE");
+    assertError(post("/v1/unknown", ""), 404, "NOT_FOUND");
+  }
+
+  @Test
+  void survivesRandomBytesOnBothPorts() throws Exception {
+    LocalNode node = cluster.getLauncher().getNodes().getFirst();
+    long pid = node.findPid().orElseThrow();
+    byte[] bytes = new byte[4096];
+    new SplittableRandom(1).nextBytes(bytes);
+    for (String address : List.of(node.getAddress(), node.getHttpAddress())) {
+      URI uri = URI.create("//" + address);
+      try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+        socket.getOutputStream().write(bytes);
+      }
+    }
+    assertThat(cluster.runJob("mst", cluster.loadText("0,1,2\n", "--directed")).state()).isEqualTo("complete");
+    assertThat(cluster.getStatus().nodes()).anyMatch(status -> status.pid() == pid && status.state().equals("up"));
+  }
+
+  @Test
+  void returnsOneJobPerIdempotencyKeyOnEveryNode() {
+    MstRequest request = new MstRequest(cluster.loadText("0,1,2\n", "--directed"));
+    Set<String> jobIds =
+        config.addresses().parallelStream()
+            .map(address -> new DeltaspanClient(new ClientConfig(List.of(address), config.token(), null)))
+            .map(client -> client.submitJob("mst", request, "nightly-tree").jobId())
+            .collect(Collectors.toSet());
+    assertThat(jobIds).hasSize(1);
+    assertThat(new DeltaspanClient(config).listJobs())
+        .filteredOn(job -> job.kind().equals("mst") && job.snapshot().equals(request.snapshot()))
+        .hasSize(1);
+  }
+
+  @Test
+  void exportsTheSameBytesAsTheCommand() throws Exception {
+    Job job = cluster.runJob("mst", cluster.loadGraph(RandomGraphs.createGraph(3, 40_000)));
+    HttpResponse<String> response = post("/v1/jobs/" + job.jobId() + "/export", "");
+    assertThat(response.body().lines().toList()).isEqualTo(cluster.exportLines(job));
+  }
+}

@@ -1,0 +1,87 @@
+package io.deltaspan.system;
+
+
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+
+/** Maven exposes transitive dependencies, so the direction of the layers is checked here. */
+class LayeringTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.deltaspan");
+
+  private static String[] listPackages(String modules) {
+    return Stream.of(modules.split(" ")).map(module -> "io.deltaspan." + module + "..").toArray(String[]::new);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "common,    common",
+    "graph,     common",
+    "formats,   common graph",
+    "transport, common",
+    "engine,    common graph transport",
+    "storage,   common transport",
+    "consensus, common transport",
+    "control,   common transport storage consensus",
+    "api,       common",
+    "server,    common graph formats transport engine storage consensus control api",
+    "client,    common api",
+    "cli,       common formats transport api server client",
+    "testing,   common graph"
+  })
+  void usesOnlyLowerModules(String module, String allowedModules) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(listPackages(module))
+        .should()
+        .dependOnClassesThat(
+            com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage("io.deltaspan..")
+                .and(
+                    com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages(
+                        listPackages(module + " " + allowedModules))))
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "io.netty..,               transport",
+    "org.apache.ratis..,       consensus",
+    "com.sun.net.httpserver.., server.http cli",
+    "picocli..,                cli"
+  })
+  void confinesLibraryToItsModules(String libraryPackage, String modules) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(listPackages(modules))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(libraryPackage)
+        .check(CLASSES);
+  }
+
+  @Test
+  void engineKnowsNoRemoteCallsSocketsOrFiles() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(listPackages("engine"))
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.net\\..*|java\\.nio\\.file\\..*|io\\.deltaspan\\.transport\\..*(Rpc|Netty).*")
+        .check(CLASSES);
+  }
+
+  @Test
+  void modulesHaveNoCycles() {
+    slices().matching("io.deltaspan.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+}

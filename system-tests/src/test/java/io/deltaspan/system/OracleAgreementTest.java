@@ -1,0 +1,68 @@
+package io.deltaspan.system;
+
+
+import java.nio.file.Files;
+import java.io.IOException;
+import io.deltaspan.api.Job;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.api.Snapshot;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import io.deltaspan.testing.TestGraph;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+@Timeout(300)
+class OracleAgreementTest {
+  private final TestCluster cluster = TestCluster.getShared();
+
+  /** The seeds cover both directions, and integer, decimal and float64 weights. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void matchesOraclesOnRandomGraph(long seed) throws IOException {
+    TestGraph graph = RandomGraphs.createGraph(seed, seed % 3 == 0 ? 40_000 : 2000);
+    String name = cluster.loadGraph(graph);
+    long[] vertexIds = graph.listVertexIds();
+    Snapshot snapshot = cluster.run("snapshot", "show", name, "--json").decodeJson(Snapshot.class);
+    assertThat(snapshot.vertexCount()).isEqualTo(vertexIds.length);
+    assertThat(snapshot.edgeCount()).isEqualTo(graph.edges().getEdgeCount());
+    assertThat(snapshot.directed()).isEqualTo(graph.directed());
+
+    List<String> sources =
+        new SplittableRandom(seed).ints(5, 0, vertexIds.length).distinct().mapToObj(index -> Long.toString(vertexIds[index])).toList();
+    Job sssp = cluster.runJob("sssp", name, "--sources-file", cluster.writeFile(String.join("\n", sources)));
+    OracleAssertions.assertDistances(cluster, sssp, graph, sources);
+    Job mst = cluster.runJob("mst", name);
+    OracleAssertions.assertForest(cluster, mst, graph);
+    assertThat(cluster.runJob("verify", sssp.jobId()).summary().valid()).isTrue();
+    assertThat(cluster.runJob("verify", mst.jobId()).summary().valid()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transport", "kronecker"})
+  void generatesTheSameGraphOnNodesAndInFile(String model, @TempDir Path directory) throws IOException {
+    Path edgesFile = directory.resolve("edges.txt");
+    Path depotsFile = directory.resolve("depots.txt");
+    cluster.run("generate", model, "--scale=15", "--seed=3", "--output", edgesFile, "--sources-output", depotsFile).requireSuccess();
+    TestGraph graph = OracleAssertions.readGeneratedGraph(edgesFile);
+    List<String> sources = Files.readAllLines(depotsFile).subList(0, 20);
+    Path sourcesFile = cluster.writeFile(String.join("\n", sources));
+    String generated = TestCluster.createName();
+    cluster.run("generate", model, "--scale=15", "--seed=3", "--name", generated, "--wait-for-index").requireSuccess();
+    String loaded = cluster.loadFile(edgesFile, "--undirected");
+
+    Job indexed = cluster.runJob("sssp", generated, "--sources-file", sourcesFile);
+    OracleAssertions.assertDistances(cluster, indexed, graph, sources);
+    Job plain = cluster.runJob("sssp", generated, "--sources-file", sourcesFile, "--no-index", "--delta=7");
+    assertThat(cluster.exportLines(plain).equals(cluster.exportLines(indexed))).as("identical exports").isTrue();
+    assertThat(plain.metrics().superstepCount()).isPositive();
+    assertThat(plain.metrics().relaxationsPerArc()).isPositive();
+    Job mst = cluster.runJob("mst", loaded);
+    OracleAssertions.assertForest(cluster, mst, graph);
+    assertThat(cluster.runJob("mst", generated).summary()).isEqualTo(mst.summary());
+  }
+}

@@ -1,0 +1,131 @@
+package io.deltaspan.system;
+
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.api.ClusterStatus;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.deltaspan.api.Job;
+import java.util.List;
+import io.deltaspan.cli.launcher.LocalCluster;
+import java.nio.file.Path;
+import io.deltaspan.cli.launcher.Polling;
+import java.util.stream.Stream;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import io.deltaspan.testing.TestGraph;
+import java.io.UncheckedIOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A cluster of real processes, driven through the CLI. Its logs stay in {@code target/clusters}. */
+final class TestCluster implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
+  private static TestCluster sharedCluster;
+
+  private final Path directory;
+
+  /** Starts five nodes; {@code options} are added to {@code cluster start}. */
+  TestCluster(String name, Object... options) {
+    directory = Path.of("target", "clusters", name).toAbsolutePath();
+    TemporaryCluster.deleteRecursively(directory);
+    getImportDirectory().toFile().mkdirs();
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    Stream<Object> defaults =
+        Stream.of("--memory-per-node=768m", "--threads-per-node=2", "--import-dir", getImportDirectory());
+    startNodes(Stream.concat(defaults, Stream.of(options)).toArray());
+  }
+
+  /** Returns the cluster of the tests that do not disturb nodes. */
+  static synchronized TestCluster getShared() {
+    if (sharedCluster == null) {
+      sharedCluster = new TestCluster("shared");
+    }
+    return sharedCluster;
+  }
+
+  static String createName() {
+    return "graph-" + NAME_COUNTER.incrementAndGet();
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    assertThat(Polling.waitUntil(TIMEOUT, condition)).as(description).isTrue();
+  }
+
+  void startNodes(Object... options) {
+    CommandResult.runCommand(concatenate(List.of("cluster", "start", "--data-dir", directory), options))
+        .requireSuccess();
+  }
+
+  private static Object[] concatenate(List<Object> first, Object... second) {
+    return Stream.concat(first.stream(), Stream.of(second)).toArray();
+  }
+
+  CommandResult run(Object... arguments) {
+    return CommandResult.runCommand(
+        concatenate(List.of(arguments), "--config", directory.resolve(ClientConfig.FILE_NAME)));
+  }
+
+  Job runJob(Object... arguments) {
+    return run(concatenate(List.of(arguments), "--json")).decodeJson(Job.class);
+  }
+
+  /** Loads {@code file} under a new name, and returns the name. */
+  String loadFile(Path file, Object... options) {
+    String name = createName();
+    run(concatenate(List.of("load", file, "--name", name), options)).requireSuccess();
+    return name;
+  }
+
+  String loadText(String text, Object... options) {
+    return loadFile(writeFile(text), options);
+  }
+
+  String loadGraph(TestGraph graph) throws IOException {
+    Path file = writeFile("");
+    graph.writeCsv(file);
+    return loadFile(
+        file,
+        graph.directed() ? "--directed" : "--undirected",
+        "--weight-type=" + (graph.weightFormat().float64() ? "float64" : "auto"));
+  }
+
+  /** Writes a file outside the import directory. */
+  Path writeFile(String text) {
+    try {
+      return Files.writeString(directory.resolve(createName() + ".csv"), text);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Returns the exported lines, the header included. */
+  List<String> exportLines(Job job, Object... filters) {
+    return run(concatenate(List.of("export", job.jobId(), "--output", "-"), filters)).listLines();
+  }
+
+  ClusterStatus getStatus() {
+    return run("cluster", "status", "--json").decodeJson(ClusterStatus.class);
+  }
+
+  Path getImportDirectory() {
+    return directory.resolve("import");
+  }
+
+  LocalCluster getLauncher() {
+    return LocalCluster.open(directory);
+  }
+
+  ClientConfig getClientConfig() {
+    return ClientConfig.read(directory.resolve(ClientConfig.FILE_NAME));
+  }
+
+  @Override
+  public void close() {
+    if (Files.exists(directory.resolve(ClientConfig.FILE_NAME))) {
+      getLauncher().kill();
+    }
+  }
+}
