@@ -1,34 +1,32 @@
 package io.deltaspan.benchmarks;
 
-
-
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.api.Distance;
-import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.deltaspan.api.Job;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
+import io.deltaspan.api.VerifyRequest;
+import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SequentialKruskal;
-import java.util.SplittableRandom;
 import io.deltaspan.testing.TestGraph;
-import io.deltaspan.api.VerifyRequest;
-import io.deltaspan.graph.WeightFormat;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /**
  * Checks every timed job, outside the timed part: against the sequential oracles and the expected
@@ -46,10 +44,14 @@ final class AnswerChecker {
   @Option(
       names = "--verify-sources",
       paramLabel = "N",
-      description = "Depots of each run checked by certificate (default: 16). 0 also skips the tree.")
+      description =
+          "Depots of each run checked by certificate (default: 16). 0 also skips the tree.")
   int verifiedSourceCount = 16;
 
-  @Option(names = "--expected-distance-sum", paramLabel = "SUM", description = "Of the first depot.")
+  @Option(
+      names = "--expected-distance-sum",
+      paramLabel = "SUM",
+      description = "Of the first depot.")
   @Nullable String expectedDistanceSum;
 
   @Option(names = "--expected-forest-weight", paramLabel = "WEIGHT", description = "Of the tree.")
@@ -83,19 +85,31 @@ final class AnswerChecker {
   private static Job.Summary summarizeForest(TestGraph graph) {
     SequentialKruskal.Forest forest = SequentialKruskal.computeForest(graph);
     String weight = forest.totalWeight().toPlainString();
-    return new Job.Summary(null, (long) forest.edgeIds().length, weight, forest.componentCount(), null, null);
+    return new Job.Summary(
+        null, (long) forest.edgeIds().length, weight, forest.componentCount(), null, null);
   }
 
-  private void recordDistances(SequentialDijkstra dijkstra, String source, long seed, int sourceCount) {
+  private void recordDistances(
+      SequentialDijkstra dijkstra, String source, long seed, int sourceCount) {
     long[] distances = dijkstra.computeDistances(Long.parseLong(source));
-    long[] reached = LongStream.of(distances).filter(value -> value != WeightFormat.UNREACHABLE).toArray();
-    BigInteger sum = LongStream.of(reached).mapToObj(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
+    long[] reached =
+        LongStream.of(distances).filter(value -> value != WeightFormat.UNREACHABLE).toArray();
+    BigInteger sum =
+        LongStream.of(reached)
+            .mapToObj(BigInteger::valueOf)
+            .reduce(BigInteger.ZERO, BigInteger::add);
     String maximum = Long.toString(LongStream.of(reached).max().orElseThrow());
-    summariesBySource.put(source, new Job.SourceSummary(source, reached.length, maximum, sum.toString()));
+    summariesBySource.put(
+        source, new Job.SourceSummary(source, reached.length, maximum, sum.toString()));
     SplittableRandom vertices = new SplittableRandom(seed + source.hashCode());
-    for (int vertex : vertices.ints(Math.ceilDiv(POINT_SAMPLE_COUNT, sourceCount), 0, distances.length).toArray()) {
-      String distance = distances[vertex] == WeightFormat.UNREACHABLE ? null : Long.toString(distances[vertex]);
-      pointSamples.add(new Distance(source, Long.toString(dijkstra.getVertexIds()[vertex]), distance));
+    for (int vertex :
+        vertices
+            .ints(Math.ceilDiv(POINT_SAMPLE_COUNT, sourceCount), 0, distances.length)
+            .toArray()) {
+      String distance =
+          distances[vertex] == WeightFormat.UNREACHABLE ? null : Long.toString(distances[vertex]);
+      pointSamples.add(
+          new Distance(source, Long.toString(dijkstra.getVertexIds()[vertex]), distance));
     }
   }
 
@@ -114,7 +128,8 @@ final class AnswerChecker {
     List<Job.SourceSummary> summaries = Objects.requireNonNull(getSummary(job).sources());
     requireEqual("sources", sources, summaries.stream().map(Job.SourceSummary::source).toList());
     for (Job.SourceSummary summary : summaries) {
-      requireEqual("summary", summariesBySource.computeIfAbsent(summary.source(), _ -> summary), summary);
+      requireEqual(
+          "summary", summariesBySource.computeIfAbsent(summary.source(), _ -> summary), summary);
       if (expectedDistanceSum != null && summary.source().equals(firstDepot)) {
         requireEqual("distance_sum", expectedDistanceSum, summary.distanceSum());
       }
@@ -142,10 +157,15 @@ final class AnswerChecker {
         sum = sum.add(new BigDecimal(line.substring(line.lastIndexOf(',') + 1)));
       }
     }
-    requireEqual("exported rows", summaries.stream().mapToLong(Job.SourceSummary::reachedCount).sum(), rowCount);
+    requireEqual(
+        "exported rows",
+        summaries.stream().mapToLong(Job.SourceSummary::reachedCount).sum(),
+        rowCount);
     if (sum.scale() == 0) {
       BigDecimal expectedSum =
-          summaries.stream().map(summary -> new BigDecimal(summary.distanceSum())).reduce(BigDecimal.ZERO, BigDecimal::add);
+          summaries.stream()
+              .map(summary -> new BigDecimal(summary.distanceSum()))
+              .reduce(BigDecimal.ZERO, BigDecimal::add);
       requireEqual("exported distance sum", expectedSum.toPlainString(), sum.toPlainString());
     }
     return rowCount;
@@ -173,6 +193,7 @@ final class AnswerChecker {
 
   String describeChecks() {
     return "Every run was checked: %d depots by Dijkstra, the tree %s Kruskal, %d depots a run by certificate, all against the earlier runs."
-        .formatted(oracleSourceCount, oracleSourceCount > 0 ? "by" : "without", verifiedSourceCount);
+        .formatted(
+            oracleSourceCount, oracleSourceCount > 0 ? "by" : "without", verifiedSourceCount);
   }
 }

@@ -1,37 +1,35 @@
 package io.deltaspan.benchmarks;
 
-
-
-import java.util.concurrent.Callable;
+import io.deltaspan.api.Snapshot;
 import io.deltaspan.cli.launcher.ClusterOptions;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import io.deltaspan.client.LocalFiles;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.deltaspan.common.Json;
-import java.util.List;
-import io.deltaspan.cli.launcher.LocalCluster;
-import io.deltaspan.client.LocalFiles;
-import io.deltaspan.cli.launcher.LocalNode;
-import java.util.Locale;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
-import io.deltaspan.api.Snapshot;
-import picocli.CommandLine.Spec;
 import java.nio.file.StandardCopyOption;
-import io.deltaspan.cli.launcher.TemporaryCluster;
-
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code bin/benchmark} command. */
 @Command(
     name = "benchmark",
-    description = "Start a cluster, load a workload, time jobs, check their answers and print the counters.",
+    description =
+        "Start a cluster, load a workload, time jobs, check their answers and print the counters.",
     sortOptions = false,
     footer = {
       "%nExamples:",
@@ -43,7 +41,10 @@ public final class BenchmarkCommand implements Callable<Integer> {
   private static final String GAPBS_TIME = "GAPBS s/source";
   private static final String PBBS_TIME = "PBBS s";
 
-  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
   boolean help;
 
   @Mixin Workload workload;
@@ -60,19 +61,34 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Option(names = "--repeats", paramLabel = "R", description = "Runs of each job (default: 3).")
   int repeatCount = 3;
 
-  @Option(names = "--sources", paramLabel = "N", description = "Sources of the depot run (default: 500).")
+  @Option(
+      names = "--sources",
+      paramLabel = "N",
+      description = "Sources of the depot run (default: 500).")
   int sourceCount = 500;
 
-  @Option(names = "--no-index-sources", paramLabel = "N", description = "Sources of no-index (default: 16).")
+  @Option(
+      names = "--no-index-sources",
+      paramLabel = "N",
+      description = "Sources of no-index (default: 16).")
   int noIndexSourceCount = 16;
 
-  @Option(names = "--delta", paramLabel = "D", description = "The bucket width (default: automatic).")
+  @Option(
+      names = "--delta",
+      paramLabel = "D",
+      description = "The bucket width (default: automatic).")
   @Nullable String delta;
 
-  @Option(names = "--work-dir", paramLabel = "DIR", description = "Where the cluster's temporary directory goes.")
+  @Option(
+      names = "--work-dir",
+      paramLabel = "DIR",
+      description = "Where the cluster's temporary directory goes.")
   Path workDirectory = LocalFiles.getTemporaryDirectory();
 
-  @Option(names = "--log-dir", paramLabel = "DIR", description = "Keep the nodes' logs in this directory.")
+  @Option(
+      names = "--log-dir",
+      paramLabel = "DIR",
+      description = "Keep the nodes' logs in this directory.")
   @Nullable Path logDirectory;
 
   @Mixin ClusterOptions clusterOptions;
@@ -117,7 +133,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
             runner.timeScenario(scenario, selectSources(scenario, depots), delta);
           }
           runner.deleteResults();
-          peers.timeGapbs(depots, repeatIndex).ifPresent(time -> measurements.addValue(GAPBS_TIME, time));
+          peers
+              .timeGapbs(depots, repeatIndex)
+              .ifPresent(time -> measurements.addValue(GAPBS_TIME, time));
           peers.timePbbs().ifPresent(time -> measurements.addValue(PBBS_TIME, time));
         }
         printReport(cluster, snapshot, scenarios, depots);
@@ -132,11 +150,13 @@ public final class BenchmarkCommand implements Callable<Integer> {
     peers.validateOptions();
     if (Math.min(repeatCount, Math.min(sourceCount, noIndexSourceCount)) < 1) {
       throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "--repeats, --sources and --no-index-sources must be at least 1");
+          ErrorCode.INVALID_INPUT,
+          "--repeats, --sources and --no-index-sources must be at least 1");
     }
     Set<Scenario> scenarios = EnumSet.copyOf(requestedScenarios);
     if (scenarios.contains(Scenario.READS) && checker.oracleSourceCount == 0) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the job 'reads' needs --oracle-sources above 0");
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "the job 'reads' needs --oracle-sources above 0");
     }
     if (scenarios.stream().anyMatch(Scenario::requiresDepotRun)) {
       scenarios.add(Scenario.DEPOTS);
@@ -162,7 +182,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
     }
   }
 
-  private void printReport(LocalCluster cluster, Snapshot snapshot, Set<Scenario> scenarios, List<String> depots) {
+  private void printReport(
+      LocalCluster cluster, Snapshot snapshot, Set<Scenario> scenarios, List<String> depots) {
     java.io.PrintWriter output = commandSpec.commandLine().getOut();
     output.printf(
         Locale.ROOT,
@@ -181,7 +202,13 @@ public final class BenchmarkCommand implements Callable<Integer> {
         int runCount = scenario == Scenario.MST ? 1 : selectSources(scenario, depots).size();
         double speedup = runCount * measurements.getMedian(peerName) / measurements.getMedian(name);
         output.printf(
-            Locale.ROOT, "speedup of %s: %.2f (%d x %s / %s)%n", scenario.getLabel(), speedup, runCount, peerName, name);
+            Locale.ROOT,
+            "speedup of %s: %.2f (%d x %s / %s)%n",
+            scenario.getLabel(),
+            speedup,
+            runCount,
+            peerName,
+            name);
       }
     }
     output.println(checker.describeChecks());

@@ -1,19 +1,19 @@
 package io.deltaspan.benchmarks;
 
-
-
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
+import io.deltaspan.graph.EdgeBatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.LongStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
 
-/** Reads {@code source target weight} rows of integers, sharing no code with the product's parser. */
+/**
+ * Reads {@code source target weight} rows of integers, sharing no code with the product's parser.
+ */
 final class IntegerEdgeList {
   private final List<LongArrayList> columns =
       List.of(new LongArrayList(), new LongArrayList(), new LongArrayList());

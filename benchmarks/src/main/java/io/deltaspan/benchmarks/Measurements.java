@@ -1,15 +1,13 @@
 package io.deltaspan.benchmarks;
 
-
-
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import io.deltaspan.api.Job;
+import io.deltaspan.cli.TextTable;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.deltaspan.cli.TextTable;
+import java.util.stream.Collectors;
 
 /** The values of each measurement over the repeats, and the counters of its last job. */
 final class Measurements {
@@ -50,8 +48,16 @@ final class Measurements {
   String formatCounters() {
     TextTable table = new TextTable();
     table.addRow(
-        "last job", "steps", "attempts", "supersteps", "bytes_sent", "bytes/frame",
-        "relaxations/arc", "work_imbalance", "receive_imbalance", "result_bytes");
+        "last job",
+        "steps",
+        "attempts",
+        "supersteps",
+        "bytes_sent",
+        "bytes/frame",
+        "relaxations/arc",
+        "work_imbalance",
+        "receive_imbalance",
+        "result_bytes");
     metricsByName.forEach(
         (name, metrics) ->
             table.addRow(

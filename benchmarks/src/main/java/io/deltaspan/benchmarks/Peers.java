@@ -1,23 +1,20 @@
 package io.deltaspan.benchmarks;
 
-
-
-import java.util.Arrays;
+import io.deltaspan.client.LocalFiles;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.deltaspan.client.LocalFiles;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
 import java.nio.charset.StandardCharsets;
-
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalDouble;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /** Runs other systems' binaries, and reads the times that they report, which exclude loading. */
 final class Peers {
@@ -27,23 +24,39 @@ final class Peers {
   @Option(names = "--gapbs", paramLabel = "PATH", description = "The sssp binary of GAPBS.")
   @Nullable Path gapbsBinary;
 
-  @Option(names = "--gapbs-graph", paramLabel = "FILE", description = "The same graph as a .wsg file.")
+  @Option(
+      names = "--gapbs-graph",
+      paramLabel = "FILE",
+      description = "The same graph as a .wsg file.")
   @Nullable Path gapbsGraph;
 
-  @Option(names = "--gapbs-delta", paramLabel = "D", description = "Its bucket width (default: 200).")
+  @Option(
+      names = "--gapbs-delta",
+      paramLabel = "D",
+      description = "Its bucket width (default: 200).")
   int gapbsDelta = 200;
 
-  @Option(names = "--gapbs-sources", paramLabel = "N", description = "Depots timed per repeat (default: 3).")
+  @Option(
+      names = "--gapbs-sources",
+      paramLabel = "N",
+      description = "Depots timed per repeat (default: 3).")
   int gapbsSourceCount = 3;
 
-  @Option(names = "--pbbs", paramLabel = "PATH", description = "A minimum spanning forest binary of PBBS.")
+  @Option(
+      names = "--pbbs",
+      paramLabel = "PATH",
+      description = "A minimum spanning forest binary of PBBS.")
   @Nullable Path pbbsBinary;
 
-  @Option(names = "--pbbs-graph", paramLabel = "FILE", description = "The same graph as a WeightedEdgeArray.")
+  @Option(
+      names = "--pbbs-graph",
+      paramLabel = "FILE",
+      description = "The same graph as a WeightedEdgeArray.")
   @Nullable Path pbbsGraph;
 
   void validateOptions() {
-    if ((gapbsBinary == null) != (gapbsGraph == null) || (pbbsBinary == null) != (pbbsGraph == null)) {
+    if ((gapbsBinary == null) != (gapbsGraph == null)
+        || (pbbsBinary == null) != (pbbsGraph == null)) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT, "pass --gapbs with --gapbs-graph, and --pbbs with --pbbs-graph");
     }
@@ -55,7 +68,17 @@ final class Peers {
         .mapToObj(index -> depots.get((repeatIndex * gapbsSourceCount + index) % depots.size()))
         .mapToDouble(
             source ->
-                runPeer(GAPBS_TIME, gapbsBinary, "-f", gapbsGraph, "-r", source, "-n", 1, "-d", gapbsDelta))
+                runPeer(
+                    GAPBS_TIME,
+                    gapbsBinary,
+                    "-f",
+                    gapbsGraph,
+                    "-r",
+                    source,
+                    "-n",
+                    1,
+                    "-d",
+                    gapbsDelta))
         .average();
   }
 

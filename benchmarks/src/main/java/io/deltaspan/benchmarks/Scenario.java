@@ -1,7 +1,5 @@
 package io.deltaspan.benchmarks;
 
-
-
 import java.util.Locale;
 
 /** What a benchmark can time, in the order in which a repeat runs them. */

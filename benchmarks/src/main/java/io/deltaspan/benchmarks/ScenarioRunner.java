@@ -1,33 +1,31 @@
 package io.deltaspan.benchmarks;
 
-
-
-import java.util.ArrayList;
 import io.deltaspan.api.ClusterStatus;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.api.Distance;
-import java.time.Duration;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.api.ExportRequest;
-import java.nio.file.Files;
-import io.deltaspan.common.Futures;
-import java.io.IOException;
 import io.deltaspan.api.Job;
-import java.util.List;
-import io.deltaspan.cli.launcher.LocalCluster;
-import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.api.MstRequest;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.deltaspan.cli.launcher.Polling;
-import io.deltaspan.client.ProgressListener;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
-import java.util.function.Supplier;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.cli.launcher.Polling;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.ProgressListener;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Times scenarios on a cluster, from submission to completion, and has each answer checked. */
 final class ScenarioRunner {
@@ -55,19 +53,24 @@ final class ScenarioRunner {
     startNanos = System.nanoTime();
     Snapshot snapshot = client.awaitIndex(Workload.SNAPSHOT, ProgressListener.NONE);
     if (snapshot.indexJobId() != null) {
-      measurements.addJob("index", getSecondsSince(startNanos), client.getJob(snapshot.indexJobId()));
+      measurements.addJob(
+          "index", getSecondsSince(startNanos), client.getJob(snapshot.indexJobId()));
     }
     return snapshot;
   }
 
-  void timeScenario(Scenario scenario, List<String> sources, @Nullable String delta) throws IOException {
+  void timeScenario(Scenario scenario, List<String> sources, @Nullable String delta)
+      throws IOException {
     switch (scenario) {
       case READS -> timePointReads();
       case EXPORT -> timeExport(sources);
-      case MST -> checker.checkForest(client, timeJob(scenario, () -> client.submitMst(new MstRequest(Workload.SNAPSHOT))));
+      case MST ->
+          checker.checkForest(
+              client, timeJob(scenario, () -> client.submitMst(new MstRequest(Workload.SNAPSHOT))));
       case KILL_WORKER, KILL_LEADER -> timeWithMachineLoss(scenario, sources, delta);
       case DEPOTS, ONE_SOURCE, NO_INDEX -> {
-        SsspRequest request = new SsspRequest(Workload.SNAPSHOT, sources, delta, scenario == Scenario.NO_INDEX);
+        SsspRequest request =
+            new SsspRequest(Workload.SNAPSHOT, sources, delta, scenario == Scenario.NO_INDEX);
         Job job = timeJob(scenario, () -> client.submitSssp(request));
         checker.checkDistances(client, job, sources);
         if (scenario == Scenario.DEPOTS) {
@@ -86,25 +89,39 @@ final class ScenarioRunner {
   }
 
   /** Kills a machine after half of the fault-free time, and restores it after the job. */
-  private void timeWithMachineLoss(Scenario scenario, List<String> sources, @Nullable String delta) {
+  private void timeWithMachineLoss(
+      Scenario scenario, List<String> sources, @Nullable String delta) {
     List<ClusterStatus.Node> nodes = client.getClusterStatus().nodes();
-    String leaderMachine = nodes.stream().filter(ClusterStatus.Node::leader).findFirst().orElseThrow().machine();
+    String leaderMachine =
+        nodes.stream().filter(ClusterStatus.Node::leader).findFirst().orElseThrow().machine();
     List<LocalNode> candidates =
         cluster.getNodes().stream()
-            .filter(node -> node.getMachine().equals(leaderMachine) == (scenario == Scenario.KILL_LEADER))
+            .filter(
+                node ->
+                    node.getMachine().equals(leaderMachine) == (scenario == Scenario.KILL_LEADER))
             .toList();
     String machine = candidates.getLast().getMachine();
     long delayMillis = (long) (500 * measurements.getMedian(Scenario.DEPOTS.getLabel() + " s"));
     CompletableFuture<?>[] kills =
         candidates.stream()
             .filter(node -> node.getMachine().equals(machine))
-            .map(node -> CompletableFuture.runAsync(node::kill, CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)))
+            .map(
+                node ->
+                    CompletableFuture.runAsync(
+                        node::kill,
+                        CompletableFuture.delayedExecutor(
+                            delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)))
             .toArray(CompletableFuture<?>[]::new);
-    Job job = timeJob(scenario, () -> client.submitSssp(new SsspRequest(Workload.SNAPSHOT, sources, delta, false)));
+    Job job =
+        timeJob(
+            scenario,
+            () -> client.submitSssp(new SsspRequest(Workload.SNAPSHOT, sources, delta, false)));
     Futures.awaitResult(CompletableFuture.allOf(kills));
     cluster.start();
-    if (!Polling.waitUntil(REPAIR_TIMEOUT, () -> client.getClusterStatus().underReplicatedCount() == 0)) {
-      throw new DeltaspanException(ErrorCode.INTERNAL, "the replicas were not repaired in " + REPAIR_TIMEOUT);
+    if (!Polling.waitUntil(
+        REPAIR_TIMEOUT, () -> client.getClusterStatus().underReplicatedCount() == 0)) {
+      throw new DeltaspanException(
+          ErrorCode.INTERNAL, "the replicas were not repaired in " + REPAIR_TIMEOUT);
     }
     checker.checkDistances(client, job, sources);
   }
@@ -125,10 +142,12 @@ final class ScenarioRunner {
   /** Exports as many depots as give about {@link #EXPORT_ROW_COUNT} rows, to a synced file. */
   private void timeExport(List<String> depots) throws IOException {
     long vertexCount = client.getSnapshot(Workload.SNAPSHOT).vertexCount();
-    List<String> sources = depots.subList(0, Math.clamp(EXPORT_ROW_COUNT / vertexCount, 1, depots.size()));
+    List<String> sources =
+        depots.subList(0, Math.clamp(EXPORT_ROW_COUNT / vertexCount, 1, depots.size()));
     Path file = cluster.getDirectory().resolve("export.csv");
     long startNanos = System.nanoTime();
-    client.exportResult(depotJobId, new ExportRequest(sources, null, null, null), file, ProgressListener.NONE);
+    client.exportResult(
+        depotJobId, new ExportRequest(sources, null, null, null), file, ProgressListener.NONE);
     double seconds = getSecondsSince(startNanos);
     measurements.addValue("export M rows/s", checker.checkExport(file, sources) / seconds / 1e6);
     Files.delete(file);

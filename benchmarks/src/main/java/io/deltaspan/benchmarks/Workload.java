@@ -1,29 +1,26 @@
 package io.deltaspan.benchmarks;
 
-
-import io.deltaspan.formats.VertexListReader;
-
-import java.util.Arrays;
-import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.graph.EdgeBatch;
-import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
-import java.util.function.Function;
 import io.deltaspan.api.GenerateRequest;
-import io.deltaspan.formats.generate.GraphGenerator;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import io.deltaspan.api.Job;
-import java.util.List;
+import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
+import io.deltaspan.client.ProgressListener;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.formats.VertexListReader;
+import io.deltaspan.formats.generate.GraphGenerator;
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.testing.TestGraph;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import io.deltaspan.client.ProgressListener;
-import io.deltaspan.testing.TestGraph;
-import io.deltaspan.graph.WeightFormat;
 
 /** The graph and the depots of a benchmark: generated on the nodes, or read from files. */
 final class Workload {
@@ -35,19 +32,29 @@ final class Workload {
   @Option(names = "--scale", description = "About 2^scale vertices (default: 20).")
   int scale = 20;
 
-  @Option(names = "--seed", description = "Seed of the graph and of the checked samples (default: 1).")
+  @Option(
+      names = "--seed",
+      description = "Seed of the graph and of the checked samples (default: 1).")
   long seed = 1;
 
-  @Option(names = "--edges", paramLabel = "FILE", description = "Load this edge list instead of generating one.")
+  @Option(
+      names = "--edges",
+      paramLabel = "FILE",
+      description = "Load this edge list instead of generating one.")
   @Nullable Path edgesFile;
 
-  @Option(names = "--sources-file", paramLabel = "FILE", description = "The depots; required with --edges.")
+  @Option(
+      names = "--sources-file",
+      paramLabel = "FILE",
+      description = "The depots; required with --edges.")
   @Nullable Path sourcesFile;
 
   @Option(names = "--directed", description = "The rows of --edges are one-way.")
   boolean directed;
 
-  @Option(names = "--weight-type", description = "Weight type of --edges: auto (default) or float64.")
+  @Option(
+      names = "--weight-type",
+      description = "Weight type of --edges: auto (default) or float64.")
   @Nullable String weightType;
 
   String getDescription() {
@@ -57,10 +64,7 @@ final class Workload {
   /** Returns at most {@code count} distinct depots. */
   List<String> listDepots(int count) {
     if (sourcesFile != null) {
-      return VertexListReader.readIds(sourcesFile).stream()
-          .distinct()
-          .limit(count)
-          .toList();
+      return VertexListReader.readIds(sourcesFile).stream().distinct().limit(count).toList();
     }
     if (edgesFile != null) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, "--edges requires --sources-file");
@@ -79,14 +83,19 @@ final class Workload {
     return client.awaitCompletion(job, ProgressListener.NONE);
   }
 
-  /** Returns the whole graph, for the oracles. Its weights are integers, which float64 sums exactly. */
+  /**
+   * Returns the whole graph, for the oracles. Its weights are integers, which float64 sums exactly.
+   */
   TestGraph readGraph() throws IOException {
     if (edgesFile != null) {
       return new TestGraph(IntegerEdgeList.readEdges(edgesFile), directed, WeightFormat.INTEGER);
     }
     GraphGenerator generator = GraphGenerator.create(model, scale, seed);
     List<EdgeBatch> blocks =
-        IntStream.range(0, generator.getBlockCount()).parallel().mapToObj(generator::generateBlock).toList();
+        IntStream.range(0, generator.getBlockCount())
+            .parallel()
+            .mapToObj(generator::generateBlock)
+            .toList();
     Function<Function<EdgeBatch, long[]>, long[]> concatenate =
         column -> blocks.stream().map(column).flatMapToLong(Arrays::stream).toArray();
     EdgeBatch edges =

@@ -1,15 +1,15 @@
 package io.deltaspan.benchmarks;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(400)
 class BenchmarkCommandTest {
@@ -18,7 +18,8 @@ class BenchmarkCommandTest {
   @TempDir Path directory;
 
   private int runBenchmark(String options) {
-    String common = "--nodes=1 --fault-tolerance=0 --memory-per-node=512m --threads-per-node=2 --repeats=2 --sources=9 ";
+    String common =
+        "--nodes=1 --fault-tolerance=0 --memory-per-node=512m --threads-per-node=2 --repeats=2 --sources=9 ";
     return BenchmarkCommand.createCommandLine()
         .setOut(new PrintWriter(output, true))
         .setErr(new PrintWriter(output, true))
@@ -27,9 +28,13 @@ class BenchmarkCommandTest {
 
   @Test
   void reportsCheckedJobsBesidePeer(@TempDir Path peerDirectory) throws IOException {
-    Path peer = Files.writeString(peerDirectory.resolve("sssp"), "#!/bin/sh\necho 'Average Time:  1.25'\n");
+    Path peer =
+        Files.writeString(peerDirectory.resolve("sssp"), "#!/bin/sh\necho 'Average Time:  1.25'\n");
     assertThat(peer.toFile().setExecutable(true)).isTrue();
-    int exitCode = runBenchmark("--scale=12 --jobs=reads,export,one-source,no-index,mst --gapbs-graph=unused --gapbs=" + peer);
+    int exitCode =
+        runBenchmark(
+            "--scale=12 --jobs=reads,export,one-source,no-index,mst --gapbs-graph=unused --gapbs="
+                + peer);
     assertThat(exitCode).as(output.toString()).isZero();
     assertThat(output.toString())
         .contains("depots s", "reads p99 ms", "export M rows/s", "mst s", "speedup of depots")
@@ -42,7 +47,12 @@ class BenchmarkCommandTest {
     Path edges = Files.writeString(inputDirectory.resolve("edges.wel"), "0 1 2\n1 2 3");
     Path sources = Files.writeString(inputDirectory.resolve("sources.txt"), "0\n");
     int exitCode =
-        runBenchmark("--edges=" + edges + " --sources-file=" + sources + " --expected-distance-sum=7 --expected-forest-weight=6");
+        runBenchmark(
+            "--edges="
+                + edges
+                + " --sources-file="
+                + sources
+                + " --expected-distance-sum=7 --expected-forest-weight=6");
     assertThat(exitCode).isEqualTo(1);
     assertThat(output.toString()).contains("total_weight is 5, expected 6");
   }

@@ -1,22 +1,17 @@
 package io.deltaspan.cli;
 
-
-import io.deltaspan.formats.VertexListReader;
-
-import java.util.ArrayList;
-import picocli.CommandLine;
+import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.deltaspan.api.Job;
-import java.util.List;
-import io.deltaspan.client.LocalFiles;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.deltaspan.formats.VertexListReader;
 import java.nio.file.Path;
-import io.deltaspan.api.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Spec;
 
 /** What every command shares: the global options, and the handling of jobs and vertex lists. */

@@ -1,22 +1,20 @@
 package io.deltaspan.cli;
 
-
-
-import io.deltaspan.client.ClientConfig;
+import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.cli.launcher.ClusterBootstrap;
 import io.deltaspan.cli.launcher.ClusterOptions;
-import io.deltaspan.api.ClusterStatus;
-import picocli.CommandLine.Command;
-import io.deltaspan.client.DeltaspanClient;
-import java.util.List;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.client.DeltaspanClient;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import picocli.CommandLine.Mixin;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
 
 @Command(
     description = "Start, stop, initialize and inspect clusters.",
@@ -24,13 +22,17 @@ import java.nio.file.Path;
 final class ClusterCommand extends BaseCommand {
   /** The directory of a local cluster. */
   static final class DirectoryOption {
-    @Option(names = "--data-dir", paramLabel = "DIR", description = "The cluster's directory (default: ~/.deltaspan).")
+    @Option(
+        names = "--data-dir",
+        paramLabel = "DIR",
+        description = "The cluster's directory (default: ~/.deltaspan).")
     Path path = Main.getDefaultDataDirectory();
   }
 
   @Command(
       name = "start",
-      description = "Start node processes on this host, or those of an existing DIR that are not running.",
+      description =
+          "Start node processes on this host, or those of an existing DIR that are not running.",
       sortOptions = false,
       footer = {
         "%nExample:",
@@ -44,17 +46,23 @@ final class ClusterCommand extends BaseCommand {
     getConsole().printNote("ready; clients use --config " + cluster.getClientConfigFile());
   }
 
-  @Command(name = "stop", description = "Stop the nodes that 'cluster start' started. Their data stays.")
+  @Command(
+      name = "stop",
+      description = "Stop the nodes that 'cluster start' started. Their data stays.")
   void stopCluster(@Mixin DirectoryOption directory) {
     LocalCluster cluster = LocalCluster.open(directory.path);
     long runningCount = cluster.getNodes().stream().filter(LocalNode::isRunning).count();
     cluster.stop();
-    getConsole().printResult(Map.of("stopped_count", runningCount), "stopped " + runningCount + " nodes");
+    getConsole()
+        .printResult(Map.of("stopped_count", runningCount), "stopped " + runningCount + " nodes");
   }
 
   @Command(name = "status", description = "Show the nodes and the health of the replicas.")
   void showStatus(
-      @Option(names = "--data-dir", paramLabel = "DIR", description = "Short for --config DIR/client.json.")
+      @Option(
+              names = "--data-dir",
+              paramLabel = "DIR",
+              description = "Short for --config DIR/client.json.")
           @Nullable Path directory) {
     printStatus(
         directory == null
@@ -64,8 +72,10 @@ final class ClusterCommand extends BaseCommand {
 
   @Command(
       name = "drain",
-      description = "Move a node's data and duties to the others. It may be shut down once 'cluster status' shows it as drained.")
-  void drainNode(@Parameters(paramLabel = "NODE", description = "The id in 'cluster status'.") int nodeId) {
+      description =
+          "Move a node's data and duties to the others. It may be shut down once 'cluster status' shows it as drained.")
+  void drainNode(
+      @Parameters(paramLabel = "NODE", description = "The id in 'cluster status'.") int nodeId) {
     DeltaspanClient client = createClient();
     client.drainNode(nodeId);
     printStatus(client);
@@ -80,15 +90,21 @@ final class ClusterCommand extends BaseCommand {
         "Then copy credentials.json to the other machines, and run 'deltaspan node' on all."
       })
   void initializeCluster(
-      @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "The first node's data directory.")
+      @Option(
+              names = "--data-dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "The first node's data directory.")
           Path directory,
       @Option(
               names = "--join",
               split = ",",
               paramLabel = "HOST:PORT",
-              description = "Node addresses for client.json, as passed to 'node --join' (default: this host's name and port 7400).")
+              description =
+                  "Node addresses for client.json, as passed to 'node --join' (default: this host's name and port 7400).")
           @Nullable List<String> nodeAddresses,
-      @Option(names = "--no-tls", description = "The nodes will run with --no-tls.") boolean noTls) {
+      @Option(names = "--no-tls", description = "The nodes will run with --no-tls.")
+          boolean noTls) {
     List<HostAndPort> addresses =
         nodeAddresses == null
             ? List.of(new HostAndPort(HostAndPort.getLocalHostName(), HostAndPort.DEFAULT_PORT))
@@ -101,7 +117,8 @@ final class ClusterCommand extends BaseCommand {
     ClusterBootstrap.createClientConfig(credentialsFile, httpAddresses, tls).write(clientFile);
     getConsole()
         .printResult(
-            Map.of("credentials", credentialsFile.toString(), "client_config", clientFile.toString()),
+            Map.of(
+                "credentials", credentialsFile.toString(), "client_config", clientFile.toString()),
             "wrote " + credentialsFile + " for the nodes and " + clientFile + " for the clients");
   }
 

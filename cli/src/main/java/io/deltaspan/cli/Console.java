@@ -1,18 +1,16 @@
 package io.deltaspan.cli;
 
-
-
-import java.util.concurrent.atomic.AtomicLong;
+import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import java.io.IOException;
 import io.deltaspan.common.Json;
-import java.util.Locale;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import io.deltaspan.client.ProgressListener;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Where a command writes: results to standard output, everything else to standard error. */
 record Console(OutputStream output, PrintStream error, boolean json) {
@@ -50,7 +48,10 @@ record Console(OutputStream output, PrintStream error, boolean json) {
         error.printf(
             Locale.ROOT,
             "%s: %s, %.0f%% (%.0f s)%n",
-            label, phase, 100 * fraction, (nowNanos - startNanos) / 1e9);
+            label,
+            phase,
+            100 * fraction,
+            (nowNanos - startNanos) / 1e9);
       }
     };
   }

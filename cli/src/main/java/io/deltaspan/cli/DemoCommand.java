@@ -1,30 +1,28 @@
 package io.deltaspan.cli;
 
-
-import io.deltaspan.formats.generate.GraphGenerator;
-import io.deltaspan.client.LocalFiles;
-
-import java.util.concurrent.Callable;
-import io.deltaspan.cli.launcher.ClusterOptions;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.SsspRequest;
+import io.deltaspan.api.VerifyRequest;
+import io.deltaspan.cli.launcher.ClusterOptions;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.LocalFiles;
+import io.deltaspan.formats.generate.GraphGenerator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.deltaspan.api.MstRequest;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import io.deltaspan.api.Snapshot;
-import io.deltaspan.api.SsspRequest;
-import io.deltaspan.cli.launcher.TemporaryCluster;
-import io.deltaspan.api.VerifyRequest;
 
 @Command(
-    description = "Start a temporary cluster, run and verify both jobs on a generated graph, and stop.")
+    description =
+        "Start a temporary cluster, run and verify both jobs on a generated graph, and stop.")
 final class DemoCommand extends BaseCommand implements Callable<Integer> {
   private static final String SNAPSHOT = "demo";
   private static final String MODEL = "transport";
@@ -39,14 +37,18 @@ final class DemoCommand extends BaseCommand implements Callable<Integer> {
     List<String> depots = GenerateCommand.drawDepots(GraphGenerator.create(MODEL, scale, SEED));
     Console console = getConsole();
     console.printNote("Starting a cluster");
-    try (TemporaryCluster temporary = new TemporaryCluster(LocalFiles.getTemporaryDirectory(), new ClusterOptions())) {
+    try (TemporaryCluster temporary =
+        new TemporaryCluster(LocalFiles.getTemporaryDirectory(), new ClusterOptions())) {
       console.printNote(temporary.getCluster().describeNodes());
       DeltaspanClient client = temporary.getCluster().createClient();
       console.printNote("Generating and loading a transport graph");
-      awaitCompletion(client, client.submitGenerate(new GenerateRequest(SNAPSHOT, MODEL, scale, SEED)));
+      awaitCompletion(
+          client, client.submitGenerate(new GenerateRequest(SNAPSHOT, MODEL, scale, SEED)));
       Snapshot snapshot = client.awaitIndex(SNAPSHOT, console.createProgressListener("index"));
       console.printNote("Computing all distances from " + depots.size() + " depots");
-      Job sssp = awaitCompletion(client, client.submitSssp(new SsspRequest(SNAPSHOT, depots, null, false)));
+      Job sssp =
+          awaitCompletion(
+              client, client.submitSssp(new SsspRequest(SNAPSHOT, depots, null, false)));
       console.printNote("Computing the minimum spanning tree");
       Job mst = awaitCompletion(client, client.submitMst(new MstRequest(SNAPSHOT)));
       console.printNote("Verifying both results");

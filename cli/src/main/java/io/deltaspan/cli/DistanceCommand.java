@@ -1,10 +1,8 @@
 package io.deltaspan.cli;
 
-
-
-import picocli.CommandLine.Command;
 import io.deltaspan.api.Distance;
 import java.util.Objects;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -23,6 +21,7 @@ final class DistanceCommand extends BaseCommand implements Runnable {
   @Override
   public void run() {
     Distance distance = createClient().getDistance(jobId, source, vertex);
-    getConsole().printResult(distance, Objects.requireNonNullElse(distance.distance(), "unreachable"));
+    getConsole()
+        .printResult(distance, Objects.requireNonNullElse(distance.distance(), "unreachable"));
   }
 }

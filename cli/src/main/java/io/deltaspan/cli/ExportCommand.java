@@ -1,18 +1,16 @@
 package io.deltaspan.cli;
 
-
-
-import picocli.CommandLine.Command;
 import io.deltaspan.api.ExportRequest;
+import io.deltaspan.client.ProgressListener;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.deltaspan.client.ProgressListener;
 
 @Command(
     description = "Write a result as CSV. The file appears only when it is whole.",
@@ -26,7 +24,11 @@ final class ExportCommand extends BaseCommand implements Runnable {
   @Parameters(paramLabel = "JOB", description = "A complete sssp or mst job.")
   String jobId;
 
-  @Option(names = "--output", required = true, paramLabel = "FILE", description = "A file, or - for standard output.")
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FILE",
+      description = "A file, or - for standard output.")
   Path outputFile;
 
   @Option(names = "--source", paramLabel = "ID", description = "Only this source. Repeatable.")

@@ -1,21 +1,18 @@
 package io.deltaspan.cli;
 
-
-import java.nio.file.Files;
-import io.deltaspan.formats.generate.GraphGenerator;
-
-import picocli.CommandLine.Command;
-import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.api.GenerateRequest;
-import java.util.List;
+import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LocalFiles;
-import java.util.stream.LongStream;
+import io.deltaspan.formats.generate.GraphGenerator;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
 
 @Command(
     description = "Generate an undirected test graph, on the nodes or as a local edge list.",
@@ -43,7 +40,10 @@ final class GenerateCommand extends BaseCommand implements Runnable {
   @Option(names = "--output", paramLabel = "FILE", description = "Write the graph to this file.")
   @Nullable Path outputFile;
 
-  @Option(names = "--sources-output", paramLabel = "FILE", description = "Write 500 depots to this file.")
+  @Option(
+      names = "--sources-output",
+      paramLabel = "FILE",
+      description = "Write 500 depots to this file.")
   @Nullable Path sourcesFile;
 
   @Option(names = "--wait-for-index", description = "Also wait until the index is built.")

@@ -1,13 +1,10 @@
 package io.deltaspan.cli;
 
-
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 

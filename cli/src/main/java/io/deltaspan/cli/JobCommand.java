@@ -1,12 +1,10 @@
 package io.deltaspan.cli;
 
-
-
-import picocli.CommandLine.Command;
-import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.api.Job;
+import io.deltaspan.client.DeltaspanClient;
 import java.util.List;
 import java.util.Map;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(

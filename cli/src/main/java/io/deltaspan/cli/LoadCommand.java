@@ -1,16 +1,14 @@
 package io.deltaspan.cli;
 
-
-
-import picocli.CommandLine.Command;
-import io.deltaspan.client.DeltaspanClient;
-import java.util.List;
-import io.deltaspan.client.LoadOptions;
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.LoadOptions;
+import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
 
 @Command(
     description = "Load edge lists as a new snapshot. Returns once the snapshot is durable.",
@@ -28,7 +26,11 @@ final class LoadCommand extends BaseCommand implements Runnable {
       description = "An edge list, plain or gzip; a directory of parts; or - for standard input.")
   List<Path> files;
 
-  @Option(names = "--name", required = true, paramLabel = "NAME", description = "A name not yet in use.")
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "A name not yet in use.")
   String name;
 
   @Option(names = "--directed", description = "Each row is a one-way edge.")
@@ -47,7 +49,10 @@ final class LoadCommand extends BaseCommand implements Runnable {
   @Option(names = "--weight-type", paramLabel = "TYPE", description = "auto (default) or float64.")
   @Nullable String weightType;
 
-  @Option(names = "--weight-decimals", paramLabel = "N", description = "Round weights to N decimals.")
+  @Option(
+      names = "--weight-decimals",
+      paramLabel = "N",
+      description = "Round weights to N decimals.")
   @Nullable Integer weightDecimals;
 
   @Option(
@@ -61,7 +66,7 @@ final class LoadCommand extends BaseCommand implements Runnable {
   @Override
   public void run() {
     requireUsage(!(directed && undirected), "pass only one of --directed and --undirected");
-    Boolean direction = directed || undirected ? directed : null;
+    Boolean direction = (directed || undirected) ? directed : null;
     LoadOptions options = new LoadOptions(name, direction, columns, weightType, weightDecimals);
     DeltaspanClient client = createClient();
     if (serverSide) {

@@ -1,25 +1,23 @@
 package io.deltaspan.cli;
 
-
-
+import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.client.ClientConfig;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.JobFailedException;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.api.ErrorResponse;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import io.deltaspan.client.JobFailedException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.io.PrintStream;
 import picocli.CommandLine.ScopeType;
-import java.nio.charset.StandardCharsets;
 
 /** The {@code deltaspan} command: global options, dispatch and exit codes. */
 @Command(
@@ -49,7 +47,8 @@ public final class Main {
       names = "--config",
       paramLabel = "FILE",
       scope = ScopeType.INHERIT,
-      description = "The cluster's client.json (default: $DELTASPAN_CONFIG, or the one in ~/.deltaspan).")
+      description =
+          "The cluster's client.json (default: $DELTASPAN_CONFIG, or the one in ~/.deltaspan).")
   @Nullable Path configFile;
 
   @Option(
@@ -94,7 +93,8 @@ public final class Main {
     Main main = new Main(standardOutput, standardError);
     CommandLine commandLine = new CommandLine(main);
     // Building a command's model is slow, so the others are skipped when the command is evident.
-    String selected = arguments.length > 0 && COMMANDS.containsKey(arguments[0]) ? arguments[0] : null;
+    String selected =
+        arguments.length > 0 && COMMANDS.containsKey(arguments[0]) ? arguments[0] : null;
     COMMANDS.forEach(
         (name, type) -> {
           if (selected == null || selected.equals(name)) {
@@ -123,7 +123,8 @@ public final class Main {
       if (!Files.exists(file)) {
         throw new DeltaspanException(
             ErrorCode.UNAVAILABLE,
-            file + " does not exist: run 'deltaspan cluster start', or name a cluster's client.json with --config or DELTASPAN_CONFIG");
+            file
+                + " does not exist: run 'deltaspan cluster start', or name a cluster's client.json with --config or DELTASPAN_CONFIG");
       }
     }
     return new DeltaspanClient(ClientConfig.read(file));

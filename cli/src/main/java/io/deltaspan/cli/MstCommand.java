@@ -1,15 +1,14 @@
 package io.deltaspan.cli;
 
-
-
-import picocli.CommandLine.Command;
-import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.api.MstRequest;
+import io.deltaspan.client.DeltaspanClient;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Compute the minimum spanning forest. Direction is ignored; ties go to the lower edge id.",
+    description =
+        "Compute the minimum spanning forest. Direction is ignored; ties go to the lower edge id.",
     footer = {"%nExample:", "  deltaspan mst roads --json"})
 final class MstCommand extends BaseCommand implements Runnable {
   @Parameters(paramLabel = "SNAPSHOT", description = "The graph's name.")

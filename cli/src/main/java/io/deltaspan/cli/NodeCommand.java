@@ -1,32 +1,35 @@
 package io.deltaspan.cli;
 
-
-import io.deltaspan.server.NodeServer;
-
-import java.util.ArrayList;
 import io.deltaspan.cli.launcher.ByteSizeConverter;
-import java.util.concurrent.Callable;
 import io.deltaspan.cli.launcher.ClusterBootstrap;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import java.nio.file.Files;
-import java.util.List;
-import io.deltaspan.server.NodeConfig;
 import io.deltaspan.cli.launcher.NodeResources;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import picocli.CommandLine.Option;
+import io.deltaspan.server.NodeConfig;
+import io.deltaspan.server.NodeServer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
-    description = "Run one node in the foreground. One node of a new cluster needs 'cluster init' first.",
+    description =
+        "Run one node in the foreground. One node of a new cluster needs 'cluster init' first.",
     sortOptions = false,
     footer = {
       "%nExample:",
       "  deltaspan node --data-dir /var/lib/deltaspan --listen b:7400 --join a:7400,c:7400"
     })
 final class NodeCommand extends BaseCommand implements Callable<Integer> {
-  @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "This node's storage.")
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "This node's storage.")
   Path dataDirectory;
 
   @Option(
@@ -38,13 +41,21 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
   @Option(
       names = "--advertise",
       paramLabel = "HOST:PORT",
-      description = "Address at which others reach this node (default: --listen, with the host name for 0.0.0.0).")
+      description =
+          "Address at which others reach this node (default: --listen, with the host name for 0.0.0.0).")
   @Nullable String advertisedAddress;
 
-  @Option(names = "--machine", paramLabel = "LABEL", description = "The failure domain (default: the host name).")
+  @Option(
+      names = "--machine",
+      paramLabel = "LABEL",
+      description = "The failure domain (default: the host name).")
   @Nullable String machine;
 
-  @Option(names = "--join", split = ",", paramLabel = "HOST:PORT", description = "Addresses of other nodes.")
+  @Option(
+      names = "--join",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Addresses of other nodes.")
   List<String> joinAddresses = new ArrayList<>();
 
   @Option(
@@ -63,16 +74,23 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
       description = "The heap, such as 24g (default: 70%% of the host's memory).")
   @Nullable Long heapBytes;
 
-  @Option(names = "--import-dir", paramLabel = "DIR", description = "A directory that 'load --server-side' may read. Repeatable.")
+  @Option(
+      names = "--import-dir",
+      paramLabel = "DIR",
+      description = "A directory that 'load --server-side' may read. Repeatable.")
   List<Path> importDirectories = new ArrayList<>();
 
   @Option(
       names = "--fault-tolerance",
       paramLabel = "F",
-      description = "Machines that may be lost, 0 to 2 (default: 2). Fixed when the cluster first forms.")
+      description =
+          "Machines that may be lost, 0 to 2 (default: 2). Fixed when the cluster first forms.")
   int faultTolerance = 2;
 
-  @Option(names = "--tls", negatable = true, description = "Use TLS (default: unless listening on loopback).")
+  @Option(
+      names = "--tls",
+      negatable = true,
+      description = "Use TLS (default: unless listening on loopback).")
   @Nullable Boolean tls;
 
   /** bin/deltaspan asks for the options with which to start the node's JVM. */
@@ -96,13 +114,16 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
     HostAndPort advertised =
         advertisedAddress != null
             ? HostAndPort.parse(advertisedAddress)
-            : listen.isWildcard() ? new HostAndPort(HostAndPort.getLocalHostName(), listen.port()) : listen;
+            : listen.isWildcard()
+                ? new HostAndPort(HostAndPort.getLocalHostName(), listen.port())
+                : listen;
     Path credentials =
         Objects.requireNonNullElse(
             credentialsFile, dataDirectory.resolve(ClusterBootstrap.CREDENTIALS_FILE_NAME));
     requireUsage(
         Files.exists(credentials),
-        credentials + " does not exist: copy it from the node on which 'deltaspan cluster init' ran, or pass --credentials");
+        credentials
+            + " does not exist: copy it from the node on which 'deltaspan cluster init' ran, or pass --credentials");
     requireUsage(
         faultTolerance >= 0 && faultTolerance <= 2,
         "--fault-tolerance must be 0, 1 or 2, but is " + faultTolerance);

@@ -1,12 +1,10 @@
 package io.deltaspan.cli;
 
-
-
-import picocli.CommandLine.Command;
+import io.deltaspan.api.Snapshot;
 import java.util.List;
 import java.util.Map;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import io.deltaspan.api.Snapshot;
 
 @Command(
     description = "List, show and delete snapshots.",

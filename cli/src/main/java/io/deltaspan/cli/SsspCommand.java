@@ -1,16 +1,14 @@
 package io.deltaspan.cli;
 
-
-
-import picocli.CommandLine.Command;
+import io.deltaspan.api.SsspRequest;
 import io.deltaspan.client.DeltaspanClient;
+import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.deltaspan.api.SsspRequest;
 
 @Command(
     description = "Compute the distances from each source to every vertex.",
@@ -44,9 +42,11 @@ final class SsspCommand extends BaseCommand implements Runnable {
 
   @Override
   public void run() {
-    List<String> ids = Objects.requireNonNullElse(collectVertexIds(sources, sourcesFile), List.of());
+    List<String> ids =
+        Objects.requireNonNullElse(collectVertexIds(sources, sourcesFile), List.of());
     requireUsage(!ids.isEmpty(), "name at least one source with --source or --sources-file");
     DeltaspanClient client = createClient();
-    reportSubmission(client, client.submitSssp(new SsspRequest(snapshot, ids, delta, noIndex)), noWait);
+    reportSubmission(
+        client, client.submitSssp(new SsspRequest(snapshot, ids, delta, noIndex)), noWait);
   }
 }

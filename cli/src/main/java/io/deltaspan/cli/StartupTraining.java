@@ -1,18 +1,16 @@
 package io.deltaspan.cli;
 
-
-
-import io.deltaspan.client.ClientConfig;
-import java.nio.file.Files;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.deltaspan.client.ClientConfig;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.List;
-import java.io.OutputStream;
-import java.nio.file.Path;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -31,12 +29,14 @@ final class StartupTraining {
   private StartupTraining() {}
 
   public static void main(String[] arguments) throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", StartupTraining::sendResponse);
     server.start();
     Path file = Files.createTempFile("deltaspan-training-", ".json");
     try {
-      new ClientConfig(List.of("127.0.0.1:" + server.getAddress().getPort()), "token", null).write(file);
+      new ClientConfig(List.of("127.0.0.1:" + server.getAddress().getPort()), "token", null)
+          .write(file);
       for (String command :
           List.of(
               "sssp s --source 1",

@@ -1,14 +1,12 @@
 package io.deltaspan.cli;
 
-
-
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.Json;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import io.deltaspan.api.Snapshot;
 import java.util.stream.Stream;
 
 /** The output of the commands without {@code --json}. */
@@ -19,14 +17,15 @@ final class TextFormats {
   static TextTable tabulateFields(Object... values) {
     TextTable table = new TextTable();
     for (Object value : values) {
-      Json.toTree(value).forEachEntry(
-          (name, field) -> {
-            if (field.isFloatingPointNumber()) {
-              table.addRow(name, String.format(Locale.ROOT, "%.3f", field.asDouble()));
-            } else if (field.isValueNode()) {
-              table.addRow(name, field.asText());
-            }
-          });
+      Json.toTree(value)
+          .forEachEntry(
+              (name, field) -> {
+                if (field.isFloatingPointNumber()) {
+                  table.addRow(name, String.format(Locale.ROOT, "%.3f", field.asDouble()));
+                } else if (field.isValueNode()) {
+                  table.addRow(name, field.asText());
+                }
+              });
     }
     return table;
   }
@@ -68,7 +67,8 @@ final class TextFormats {
   static String formatSnapshots(List<Snapshot> snapshots) {
     TextTable table =
         new TextTable()
-            .addRow("snapshot", "vertex_count", "edge_count", "directed", "index_state", "created_at");
+            .addRow(
+                "snapshot", "vertex_count", "edge_count", "directed", "index_state", "created_at");
     for (Snapshot snapshot : snapshots) {
       table.addRow(
           snapshot.snapshot(),
@@ -83,11 +83,18 @@ final class TextFormats {
 
   static String formatCluster(ClusterStatus status) {
     TextTable table =
-        new TextTable().addRow("id", "machine", "state", "role", "address", "pid", "data_directory");
+        new TextTable()
+            .addRow("id", "machine", "state", "role", "address", "pid", "data_directory");
     for (ClusterStatus.Node node : status.nodes()) {
       String role = node.leader() ? "leader" : node.voter() ? "voter" : "worker";
       table.addRow(
-          node.id(), node.machine(), node.state(), role, node.address(), node.pid(), node.dataDirectory());
+          node.id(),
+          node.machine(),
+          node.state(),
+          role,
+          node.address(),
+          node.pid(),
+          node.dataDirectory());
     }
     return table + "\n\n" + tabulateFields(status);
   }

@@ -1,7 +1,5 @@
 package io.deltaspan.cli;
 
-
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

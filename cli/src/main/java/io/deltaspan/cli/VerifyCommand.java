@@ -1,26 +1,28 @@
 package io.deltaspan.cli;
 
-
-
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.VerifyRequest;
+import io.deltaspan.client.DeltaspanClient;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.deltaspan.api.VerifyRequest;
 
 @Command(
-    description = "Check a stored result by certificate, on the cluster. Exits with 1 if it is wrong.",
+    description =
+        "Check a stored result by certificate, on the cluster. Exits with 1 if it is wrong.",
     footer = {"%nExample:", "  deltaspan verify JOB --source 17"})
 final class VerifyCommand extends BaseCommand implements Callable<Integer> {
   @Parameters(paramLabel = "JOB", description = "A complete sssp or mst job.")
   String jobId;
 
-  @Option(names = "--source", paramLabel = "ID", description = "Check only this source. Repeatable.")
+  @Option(
+      names = "--source",
+      paramLabel = "ID",
+      description = "Check only this source. Repeatable.")
   @Nullable List<String> sources;
 
   @Override

@@ -1,15 +1,13 @@
 package io.deltaspan.client;
 
-
-
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.Futures;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import io.deltaspan.common.Futures;
-import java.util.List;
-import io.deltaspan.api.LoadRequest;
-import io.deltaspan.api.UploadedChunk;
 
 /** Cuts input files into chunks of whole lines, and spreads them evenly over the nodes. */
 final class ChunkUploader {

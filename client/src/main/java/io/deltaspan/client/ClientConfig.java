@@ -1,15 +1,13 @@
 package io.deltaspan.client;
 
-
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.deltaspan.common.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 
 /**
  * The content of {@code client.json}.

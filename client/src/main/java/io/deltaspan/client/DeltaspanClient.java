@@ -1,32 +1,29 @@
 package io.deltaspan.client;
 
-
-
-import java.util.ArrayList;
 import io.deltaspan.api.ClusterStatus;
-import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.api.Distance;
-import java.time.Duration;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.api.ExportRequest;
-import java.nio.file.Files;
 import io.deltaspan.api.GenerateRequest;
-import java.io.IOException;
-import java.io.InputStream;
 import io.deltaspan.api.Job;
-import java.util.List;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
-import java.util.Objects;
-import java.io.OutputStream;
-import java.nio.file.Path;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
 import io.deltaspan.api.VerifyRequest;
-
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 
 /**
  * The Java client of the HTTP API. It is thread-safe and holds nothing that needs closing.
@@ -205,12 +202,15 @@ public final class DeltaspanClient {
   public void exportResult(
       String jobId, ExportRequest request, Path file, ProgressListener listener) {
     Path temporaryDirectory =
-        LocalFiles.isDevice(file) ? LocalFiles.getTemporaryDirectory() : LocalFiles.getDirectory(file);
+        LocalFiles.isDevice(file)
+            ? LocalFiles.getTemporaryDirectory()
+            : LocalFiles.getDirectory(file);
     LocalFiles.writeAtomically(
         file,
         partialFile -> {
           try (OutputStream output = Files.newOutputStream(partialFile)) {
-            createDownloader().download(getJobPath(jobId), request, output, temporaryDirectory, listener);
+            createDownloader()
+                .download(getJobPath(jobId), request, output, temporaryDirectory, listener);
           }
         });
   }

@@ -1,19 +1,17 @@
 package io.deltaspan.client;
 
-
-
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
-import java.util.concurrent.Future;
 import io.deltaspan.common.Futures;
 import java.io.IOException;
-import java.util.List;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /**
  * Fetches the pieces of an export in parallel and writes them in order.

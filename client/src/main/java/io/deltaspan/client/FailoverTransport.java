@@ -1,26 +1,23 @@
 package io.deltaspan.client;
 
-
-
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
 import io.deltaspan.common.DeltaspanException;
-import java.time.Duration;
 import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.io.UncheckedIOException;
-
-import java.net.ConnectException;
-import java.security.cert.CertificateException;
+import org.jspecify.annotations.Nullable;
 
 /** Repeats a call on one node after another until one answers or the retry timeout expires. */
 final class FailoverTransport {
@@ -47,8 +44,8 @@ final class FailoverTransport {
   }
 
   /**
-   * Tries the responsive members of {@code preferredAddresses} first, starting at {@code
-   * rotation} modulo their count, and then the configured addresses.
+   * Tries the responsive members of {@code preferredAddresses} first, starting at {@code rotation}
+   * modulo their count, and then the configured addresses.
    */
   <T> T send(HttpCall<T> call, List<String> preferredAddresses, int rotation) {
     try {

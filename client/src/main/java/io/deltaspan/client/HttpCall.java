@@ -1,12 +1,10 @@
 package io.deltaspan.client;
 
-
-import java.io.OutputStream;
-
-import java.time.Duration;
+import io.deltaspan.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
-import io.deltaspan.common.Json;
+import java.io.OutputStream;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +27,7 @@ record HttpCall<T>(
   static final Duration DATA_TIMEOUT = Duration.ofMinutes(10);
 
   /** A request body; a {@code streamed} one is not buffered before it is sent. */
-  record Body(
-      String contentType, long sizeBytes, boolean streamed, BodyWriter content) {
+  record Body(String contentType, long sizeBytes, boolean streamed, BodyWriter content) {
     static Body encodeJson(Object value) {
       byte[] content = Json.encode(value);
       return new Body("application/json", content.length, false, output -> output.write(content));

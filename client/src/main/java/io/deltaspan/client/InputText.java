@@ -1,29 +1,20 @@
 package io.deltaspan.client;
 
-
-
-import java.util.ArrayList;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
-import java.util.concurrent.CompletableFuture;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import io.deltaspan.common.Futures;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.io.OutputStream;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import java.io.UncheckedIOException;
-import io.deltaspan.api.UploadedChunk;
-
-import java.io.BufferedInputStream;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
 /**

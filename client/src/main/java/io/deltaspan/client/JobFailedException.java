@@ -1,10 +1,8 @@
 package io.deltaspan.client;
 
-
-
+import io.deltaspan.api.Job;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.api.Job;
 
 /** An accepted job that failed or was cancelled; the code is that of the job's error. */
 public final class JobFailedException extends DeltaspanException {

@@ -1,9 +1,7 @@
 package io.deltaspan.client;
 
-
-
-import java.util.List;
 import io.deltaspan.api.LoadRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How to read the files of a load; the components are those of {@link LoadRequest}. */

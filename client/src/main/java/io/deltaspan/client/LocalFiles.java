@@ -1,25 +1,22 @@
 package io.deltaspan.client;
 
-
-import io.deltaspan.common.DurableFiles;
-
-import java.nio.ByteBuffer;
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.deltaspan.common.Json;
-import java.util.Objects;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.io.UncheckedIOException;
-
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
 
 /** File operations on the client's machine. */
 public final class LocalFiles {
@@ -45,7 +42,7 @@ public final class LocalFiles {
   public static void writePrivateJson(Path file, Object value) {
     try {
       DurableFiles.writeFile(
- file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+          file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
     } catch (IOException failure) {
       throw describeFailure("cannot write " + file, failure);
     }

@@ -1,8 +1,5 @@
 package io.deltaspan.client;
 
-
-
-
 /** Receives the progress of a long operation, from one thread at a time. */
 public interface ProgressListener {
   ProgressListener NONE = (phase, fraction) -> {};

@@ -1,30 +1,29 @@
 package io.deltaspan.client;
 
-
-
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import java.util.concurrent.ConcurrentHashMap;
-import io.deltaspan.common.DeltaspanException;
-import java.time.Duration;
-import io.deltaspan.common.ErrorCode;
-import io.deltaspan.api.ExportPlan;
-import io.deltaspan.api.ExportRequest;
-import java.nio.file.Files;
-import com.sun.net.httpserver.HttpExchange;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.deltaspan.common.Json;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportDownloaderTest {
   private static final int CELL_COUNT = 40;
@@ -44,10 +43,13 @@ class ExportDownloaderTest {
 
   /** Cuts off the first response of every third cell. */
   private void handleRequest(HttpExchange exchange) throws IOException {
-    Integer cell = Json.decode(exchange.getRequestBody().readAllBytes(), ExportRequest.class).cell();
+    Integer cell =
+        Json.decode(exchange.getRequestBody().readAllBytes(), ExportRequest.class).cell();
     if (cell == null) {
       List<ExportPlan.Piece> pieces =
-          IntStream.range(0, CELL_COUNT).mapToObj(index -> new ExportPlan.Piece(index, List.of())).toList();
+          IntStream.range(0, CELL_COUNT)
+              .mapToObj(index -> new ExportPlan.Piece(index, List.of()))
+              .toList();
       StubNode.sendJson(exchange, 200, new ExportPlan(pieces));
     } else if (cell == lostCell) {
       StubNode.sendError(exchange, ErrorCode.DATA_LOST);
@@ -72,8 +74,10 @@ class ExportDownloaderTest {
     ByteArrayOutputStream actual = new ByteArrayOutputStream();
     try (StubNode node = new StubNode(this::handleRequest)) {
       FailoverTransport transport =
-          new FailoverTransport(new ClientConfig(List.of(node.getAddress()), "token", null), Duration.ofMinutes(1));
-      new ExportDownloader(transport, memoryBytes).download("/v1/jobs/1", ALL_ROWS, actual, directory, ProgressListener.NONE);
+          new FailoverTransport(
+              new ClientConfig(List.of(node.getAddress()), "token", null), Duration.ofMinutes(1));
+      new ExportDownloader(transport, memoryBytes)
+          .download("/v1/jobs/1", ALL_ROWS, actual, directory, ProgressListener.NONE);
     }
     assertThat(Arrays.mismatch(actual.toByteArray(), expected.toByteArray())).isEqualTo(-1);
     assertThat(directory).isEmptyDirectory();

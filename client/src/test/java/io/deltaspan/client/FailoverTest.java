@@ -1,29 +1,28 @@
 package io.deltaspan.client;
 
-
-
-import java.util.concurrent.atomic.AtomicInteger;
-import io.deltaspan.common.DeltaspanException;
-import java.time.Duration;
-import io.deltaspan.common.ErrorCode;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.List;
-import io.deltaspan.api.MstRequest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.api.MstRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class FailoverTest {
   private static void assertFailure(ErrorCode expectedCode, ThrowingCallable action) {
     assertThatThrownBy(action)
         .isInstanceOfSatisfying(
-            DeltaspanException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
   }
 
   @Test
@@ -57,16 +56,20 @@ class FailoverTest {
               requestCount.incrementAndGet();
               StubNode.sendError(exchange, ErrorCode.BUSY);
             })) {
-      assertFailure(ErrorCode.BUSY, () -> StubNode.createClient(node.getAddress()).submitMst(new MstRequest("graph")));
+      assertFailure(
+          ErrorCode.BUSY,
+          () -> StubNode.createClient(node.getAddress()).submitMst(new MstRequest("graph")));
       assertThat(requestCount).hasValue(1);
     }
   }
 
   @Test
   void givesUpAfterRetryTimeout() throws IOException {
-    try (StubNode node = new StubNode(exchange -> StubNode.sendError(exchange, ErrorCode.UNAVAILABLE))) {
+    try (StubNode node =
+        new StubNode(exchange -> StubNode.sendError(exchange, ErrorCode.UNAVAILABLE))) {
       ClientConfig config = new ClientConfig(List.of(node.getAddress()), "token", null);
-      assertFailure(ErrorCode.UNAVAILABLE, new DeltaspanClient(config, Duration.ofMillis(200))::listJobs);
+      assertFailure(
+          ErrorCode.UNAVAILABLE, new DeltaspanClient(config, Duration.ofMillis(200))::listJobs);
     }
   }
 
@@ -87,17 +90,24 @@ class FailoverTest {
         new HttpCall<>(
             "POST",
             "/v1/uploads",
-            new HttpCall.Body("application/octet-stream", body.length, true, output -> output.write(body)),
+            new HttpCall.Body(
+                "application/octet-stream", body.length, true, output -> output.write(body)),
             null,
             HttpCall.DATA_TIMEOUT,
             HttpCall.ResponseReader.decodeJson(Integer.class));
-    // Like a paused process, a socket that is never accepted completes connections and reads nothing.
+    // Like a paused process, a socket that is never accepted completes connections and reads
+    // nothing.
     try (ServerSocket paused = new ServerSocket(0, 16, InetAddress.ofLiteral("127.0.0.1"));
         StubNode live =
-            new StubNode(exchange -> StubNode.sendJson(exchange, 200, exchange.getRequestBody().readAllBytes().length))) {
+            new StubNode(
+                exchange ->
+                    StubNode.sendJson(
+                        exchange, 200, exchange.getRequestBody().readAllBytes().length))) {
       FailoverTransport transport =
-          new FailoverTransport(new ClientConfig(List.of(live.getAddress()), "token", null), Duration.ofMinutes(1));
-      assertThat(transport.send(call, List.of("127.0.0.1:" + paused.getLocalPort()), 0)).isEqualTo(body.length);
+          new FailoverTransport(
+              new ClientConfig(List.of(live.getAddress()), "token", null), Duration.ofMinutes(1));
+      assertThat(transport.send(call, List.of("127.0.0.1:" + paused.getLocalPort()), 0))
+          .isEqualTo(body.length);
     }
   }
 
@@ -108,7 +118,10 @@ class FailoverTest {
         new StubNode(
             exchange ->
                 StubNode.sendError(
-                    exchange, requestCount.getAndIncrement() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND))) {
+                    exchange,
+                    requestCount.getAndIncrement() == 0
+                        ? ErrorCode.UNAVAILABLE
+                        : ErrorCode.NOT_FOUND))) {
       DeltaspanClient client = StubNode.createClient(node.getAddress());
       client.deleteJob("job-1");
       assertFailure(ErrorCode.NOT_FOUND, () -> client.deleteJob("job-1"));

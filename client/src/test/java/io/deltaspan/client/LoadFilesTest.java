@@ -1,35 +1,33 @@
 package io.deltaspan.client;
 
-
-
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
-import com.sun.net.httpserver.HttpExchange;
-import java.io.IOException;
-import io.deltaspan.common.Json;
-import java.util.List;
-import io.deltaspan.api.LoadRequest;
-import java.util.Map;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.util.SplittableRandom;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
-import io.deltaspan.api.UploadedChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LoadFilesTest {
   @TempDir Path directory;
@@ -43,7 +41,9 @@ class LoadFilesTest {
   void startNodes() throws IOException {
     for (int index = 0; index < 3; index++) {
       int nodeId = index;
-      nodes.add(new StubNode(exchange -> StubNode.sendJson(exchange, 200, createResponse(nodeId, exchange))));
+      nodes.add(
+          new StubNode(
+              exchange -> StubNode.sendJson(exchange, 200, createResponse(nodeId, exchange))));
     }
   }
 
@@ -57,7 +57,11 @@ class LoadFilesTest {
     return switch (exchange.getRequestURI().getPath()) {
       case "/v1/snapshots" -> List.of();
       case "/v1/cluster" ->
-          Map.of("nodes", nodes.stream().map(node -> Map.of("state", "up", "http_address", node.getAddress())).toList());
+          Map.of(
+              "nodes",
+              nodes.stream()
+                  .map(node -> Map.of("state", "up", "http_address", node.getAddress()))
+                  .toList());
       case "/v1/uploads" -> {
         String chunkId = UUID.randomUUID().toString();
         chunksById.put(chunkId, body);
@@ -82,14 +86,19 @@ class LoadFilesTest {
 
   private String joinChunks(LoadRequest.InputFile file) {
     List<String> chunks =
-        file.chunks().stream().map(chunk -> new String(chunksById.get(chunk.chunkId()), StandardCharsets.UTF_8)).toList();
+        file.chunks().stream()
+            .map(chunk -> new String(chunksById.get(chunk.chunkId()), StandardCharsets.UTF_8))
+            .toList();
     assertThat(chunks.subList(0, chunks.size() - 1)).allMatch(chunk -> chunk.endsWith("\n"));
     return String.join("", chunks);
   }
 
   /** Returns rows without a final line feed. */
   private static String createRows() {
-    return new SplittableRandom(1).longs(100_000, 0, Long.MAX_VALUE).mapToObj(id -> id + ",1,2").collect(Collectors.joining("\n"));
+    return new SplittableRandom(1)
+        .longs(100_000, 0, Long.MAX_VALUE)
+        .mapToObj(id -> id + ",1,2")
+        .collect(Collectors.joining("\n"));
   }
 
   private Path writeGzip(String text) throws IOException {
@@ -102,7 +111,8 @@ class LoadFilesTest {
 
   @Test
   void spreadsWholeLinesOverAllNodes() throws IOException {
-    LoadRequest.InputFile file = loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
+    LoadRequest.InputFile file =
+        loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
     assertThat(joinChunks(file)).isEqualTo(createRows());
     assertThat(file.chunks()).extracting(UploadedChunk::nodeId).contains(0, 1, 2);
   }
@@ -112,14 +122,16 @@ class LoadFilesTest {
     lostLoadCount = 2;
     LoadRequest.InputFile file = loadFiles(writeGzip(createRows())).getFirst();
     assertThat(submissions).hasSize(3);
-    assertThat(file.chunks()).doesNotContainAnyElementsOf(submissions.getFirst().files().getFirst().chunks());
+    assertThat(file.chunks())
+        .doesNotContainAnyElementsOf(submissions.getFirst().files().getFirst().chunks());
     assertThat(joinChunks(file)).isEqualTo(createRows());
   }
 
   @Test
   void avoidsDeadNode() throws IOException {
     nodes.getLast().close();
-    LoadRequest.InputFile file = loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
+    LoadRequest.InputFile file =
+        loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
     assertThat(joinChunks(file)).isEqualTo(createRows());
   }
 
@@ -128,14 +140,18 @@ class LoadFilesTest {
     for (String name : List.of("part-1", "_SUCCESS", "part-0", ".part-0.crc")) {
       Files.writeString(directory.resolve(name), name);
     }
-    assertThat(loadFiles(directory)).extracting(this::joinChunks).containsExactly("part-0", "part-1");
+    assertThat(loadFiles(directory))
+        .extracting(this::joinChunks)
+        .containsExactly("part-0", "part-1");
   }
 
   @Test
   void refusesTruncatedGzip() throws IOException {
     Path file = writeGzip(createRows());
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 3));
-    assertThatThrownBy(() -> loadFiles(file)).isInstanceOf(DeltaspanException.class).hasMessageContaining("edges.gz");
+    assertThatThrownBy(() -> loadFiles(file))
+        .isInstanceOf(DeltaspanException.class)
+        .hasMessageContaining("edges.gz");
     assertThat(submissions).isEmpty();
   }
 }

@@ -1,20 +1,18 @@
 package io.deltaspan.client;
 
-
-
-import io.deltaspan.common.ErrorCode;
-import io.deltaspan.api.ErrorResponse;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.deltaspan.api.ErrorResponse;
+import io.deltaspan.api.Job;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import io.deltaspan.api.Job;
-import io.deltaspan.common.Json;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** An HTTP server on loopback that stands in for one node. */
 final class StubNode implements AutoCloseable {

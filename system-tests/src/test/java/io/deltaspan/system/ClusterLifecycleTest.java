@@ -1,36 +1,36 @@
 package io.deltaspan.system;
 
-
-import org.junit.jupiter.api.AfterAll;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import io.deltaspan.client.ClientConfig;
-import io.deltaspan.api.ClusterStatus;
-import io.deltaspan.client.DeltaspanClient;
-import java.nio.file.Files;
-import java.util.HashSet;
-import java.io.IOException;
-import io.deltaspan.api.Job;
-import java.util.List;
-import io.deltaspan.client.LoadOptions;
-import io.deltaspan.cli.launcher.LocalCluster;
-import io.deltaspan.cli.launcher.LocalNode;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.deltaspan.testing.SequentialDijkstra;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.deltaspan.cli.launcher.TemporaryCluster;
-import org.junit.jupiter.api.Test;
-import io.deltaspan.testing.TestGraph;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.deltaspan.graph.WeightFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.Job;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.LoadOptions;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.transport.ClusterCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts, losses and membership changes, on a cluster that uses TLS. */
 @Timeout(400)
@@ -49,7 +49,16 @@ class ClusterLifecycleTest {
     client = new DeltaspanClient(cluster.getClientConfig());
     edgesFile = cluster.writeFile("");
     depotsFile = cluster.writeFile("");
-    cluster.run("generate", "transport", "--scale=16", "--output", edgesFile, "--sources-output", depotsFile).requireSuccess();
+    cluster
+        .run(
+            "generate",
+            "transport",
+            "--scale=16",
+            "--output",
+            edgesFile,
+            "--sources-output",
+            depotsFile)
+        .requireSuccess();
     graph = OracleAssertions.readGeneratedGraph(edgesFile);
     snapshot = cluster.loadFile(edgesFile, "--undirected", "--wait-for-index");
   }
@@ -57,7 +66,8 @@ class ClusterLifecycleTest {
   @BeforeEach
   void restoreCluster() {
     cluster.startNodes();
-    TestCluster.waitUntil("replicas are repaired", () -> client.getClusterStatus().underReplicatedCount() == 0);
+    TestCluster.waitUntil(
+        "replicas are repaired", () -> client.getClusterStatus().underReplicatedCount() == 0);
   }
 
   @AfterAll
@@ -73,7 +83,8 @@ class ClusterLifecycleTest {
   }
 
   private Job submitDepotRun() {
-    return cluster.runJob("sssp", snapshot, "--sources-file", depotsFile, "--no-index", "--no-wait");
+    return cluster.runJob(
+        "sssp", snapshot, "--sources-file", depotsFile, "--no-index", "--no-wait");
   }
 
   @Test
@@ -81,7 +92,9 @@ class ClusterLifecycleTest {
     ClientConfig config = cluster.getClientConfig();
     assertThat(config.certificate()).startsWith("-----BEGIN CERTIFICATE");
     Path file = cluster.writeFile("");
-    new ClientConfig(config.addresses(), config.token(), ClusterCredentials.generate().certificatePem()).write(file);
+    new ClientConfig(
+            config.addresses(), config.token(), ClusterCredentials.generate().certificatePem())
+        .write(file);
     CommandResult.runCommand("job", "list", "--config", file).requireFailure(4, "no node");
   }
 
@@ -90,7 +103,8 @@ class ClusterLifecycleTest {
     Job job = cluster.runJob("mst", snapshot);
     List<String> lines = cluster.exportLines(job);
     LocalCluster launcher = cluster.getLauncher();
-    CommandResult.runCommand("cluster", "stop", "--data-dir", launcher.getDirectory()).requireSuccess();
+    CommandResult.runCommand("cluster", "stop", "--data-dir", launcher.getDirectory())
+        .requireSuccess();
     assertThat(launcher.getNodes()).noneMatch(LocalNode::isRunning);
     cluster.run("job", "list").requireFailure(4, "no node");
 
@@ -127,7 +141,9 @@ class ClusterLifecycleTest {
     victim.kill();
     Job job = cluster.runJob("job", "wait", jobId);
     SequentialDijkstra dijkstra = new SequentialDijkstra(graph);
-    assertThat(job.summary().sources()).extracting(Job.SourceSummary::source).isEqualTo(Files.readAllLines(depotsFile));
+    assertThat(job.summary().sources())
+        .extracting(Job.SourceSummary::source)
+        .isEqualTo(Files.readAllLines(depotsFile));
     for (int index = 0; index < job.summary().sources().size(); index += 7) {
       Job.SourceSummary summary = job.summary().sources().get(index);
       long sum =
@@ -136,7 +152,12 @@ class ClusterLifecycleTest {
               .sum();
       assertThat(summary.distanceSum()).isEqualTo(Long.toString(sum));
     }
-    assertThat(cluster.runJob("verify", jobId, "--source", job.summary().sources().getLast().source()).summary().valid()).isTrue();
+    assertThat(
+            cluster
+                .runJob("verify", jobId, "--source", job.summary().sources().getLast().source())
+                .summary()
+                .valid())
+        .isTrue();
   }
 
   @Test
@@ -147,11 +168,16 @@ class ClusterLifecycleTest {
     cluster.run("cluster", "drain", drained.id()).requireSuccess();
     TestCluster.waitUntil(
         "the node is drained",
-        () -> client.getClusterStatus().nodes().stream().anyMatch(node -> node.id() == drained.id() && node.state().equals("drained")));
+        () ->
+            client.getClusterStatus().nodes().stream()
+                .anyMatch(node -> node.id() == drained.id() && node.state().equals("drained")));
     cluster.getLauncher().findNode(drained).kill();
     ClusterStatus status = cluster.getStatus();
     assertThat(status.underReplicatedCount()).isZero();
-    assertThat(status.nodes()).filteredOn(ClusterStatus.Node::voter).hasSize(5).noneMatch(node -> node.id() == drained.id());
+    assertThat(status.nodes())
+        .filteredOn(ClusterStatus.Node::voter)
+        .hasSize(5)
+        .noneMatch(node -> node.id() == drained.id());
     OracleAssertions.assertForest(cluster, job, graph);
     OracleAssertions.assertForest(cluster, cluster.runJob("mst", snapshot), graph);
   }
@@ -161,7 +187,10 @@ class ClusterLifecycleTest {
     Set<Path> filesBefore = listBlobFiles();
     String name = cluster.loadFile(edgesFile, "--undirected", "--wait-for-index");
     Job complete = cluster.runJob("mst", name);
-    String cancelledId = cluster.runJob("sssp", name, "--sources-file", depotsFile, "--no-index", "--no-wait").jobId();
+    String cancelledId =
+        cluster
+            .runJob("sssp", name, "--sources-file", depotsFile, "--no-index", "--no-wait")
+            .jobId();
     assertThat(cluster.runJob("job", "cancel", cancelledId).state()).isEqualTo("cancelled");
     cluster.run("job", "wait", cancelledId).requireFailure(1, "cancelled");
     cluster.run("export", cancelledId, "--output", "-").requireFailure(2, cancelledId);
@@ -170,7 +199,8 @@ class ClusterLifecycleTest {
     cluster.run("job", "delete", cancelledId).requireSuccess();
     cluster.run("job", "delete", complete.jobId()).requireSuccess();
     cluster.run("snapshot", "delete", name).requireSuccess();
-    TestCluster.waitUntil("the new blobs are deleted", () -> filesBefore.containsAll(listBlobFiles()));
+    TestCluster.waitUntil(
+        "the new blobs are deleted", () -> filesBefore.containsAll(listBlobFiles()));
   }
 
   /** Returns the names of the blobs on all nodes, relative to the blob directory. */

@@ -1,20 +1,19 @@
 package io.deltaspan.system;
 
-
-import io.deltaspan.client.ClientConfig;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.deltaspan.api.Job;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import io.deltaspan.cli.launcher.LocalCluster;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.api.Job;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.client.ClientConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class CommandLineTest {
@@ -26,17 +25,31 @@ class CommandLineTest {
   void printsTheDocumentedJsonFields() {
     JsonNode status = cluster.run("cluster", "status", "--json").decodeJson(JsonNode.class);
     assertThat(status.fieldNames()).toIterable().contains("nodes", "under_replicated_count");
-    assertThat(status.at("/nodes/0").fieldNames()).toIterable().contains("id", "machine", "state", "voter", "leader", "pid", "data_directory");
+    assertThat(status.at("/nodes/0").fieldNames())
+        .toIterable()
+        .contains("id", "machine", "state", "voter", "leader", "pid", "data_directory");
     String name = TestCluster.createName();
-    JsonNode load = cluster.run("load", cluster.writeFile("0,1,2"), "--name", name, "--directed", "--json").decodeJson(JsonNode.class);
-    assertThat(load.fieldNames()).toIterable().contains("snapshot", "vertex_count", "edge_count", "directed");
+    JsonNode load =
+        cluster
+            .run("load", cluster.writeFile("0,1,2"), "--name", name, "--directed", "--json")
+            .decodeJson(JsonNode.class);
+    assertThat(load.fieldNames())
+        .toIterable()
+        .contains("snapshot", "vertex_count", "edge_count", "directed");
     JsonNode job = cluster.run("sssp", name, "--source=0", "--json").decodeJson(JsonNode.class);
     assertThat(job.fieldNames()).toIterable().contains("job_id", "state", "snapshot");
     assertThat(job.at("/summary/sources/0").toString())
-        .isEqualTo("{\"source\":\"0\",\"reached_count\":2,\"max_distance\":\"2\",\"distance_sum\":\"2\"}");
+        .isEqualTo(
+            "{\"source\":\"0\",\"reached_count\":2,\"max_distance\":\"2\",\"distance_sum\":\"2\"}");
     assertThat(job.get("metrics").fieldNames())
         .toIterable()
-        .contains("superstep_count", "bytes_sent", "frame_count", "relaxations_per_arc", "work_imbalance", "attempt_count");
+        .contains(
+            "superstep_count",
+            "bytes_sent",
+            "frame_count",
+            "relaxations_per_arc",
+            "work_imbalance",
+            "attempt_count");
   }
 
   @Test
@@ -45,18 +58,23 @@ class CommandLineTest {
     String jobId = cluster.run("mst", name, "--no-wait").listLines().getFirst();
     Job job = cluster.runJob("job", "wait", jobId);
     assertThat(job.summary().totalWeight()).isEqualTo("2");
-    assertThat(cluster.run("job", "list").listLines()).anyMatch(line -> line.startsWith(jobId + " "));
-    assertThat(cluster.run("job", "show", jobId).listLines()).anyMatch(line -> line.matches("total_weight +2"));
+    assertThat(cluster.run("job", "list").listLines())
+        .anyMatch(line -> line.startsWith(jobId + " "));
+    assertThat(cluster.run("job", "show", jobId).listLines())
+        .anyMatch(line -> line.matches("total_weight +2"));
     Path file = directory.resolve("tree.csv");
     cluster.run("export", jobId, "--output", file).requireSuccess();
     assertThat(file).hasContent("edge_id,source,target,weight\n0,0,1,2\n");
 
     cluster.run("snapshot", "delete", name).requireFailure(2, name);
     cluster.run("job", "delete", jobId).requireSuccess();
-    cluster.run("export", jobId, "--output", directory.resolve("deleted.csv")).requireFailure(2, jobId);
+    cluster
+        .run("export", jobId, "--output", directory.resolve("deleted.csv"))
+        .requireFailure(2, jobId);
     assertThat(directory.toFile().list()).containsExactly("tree.csv");
     cluster.run("snapshot", "delete", name).requireSuccess();
-    assertThat(cluster.run("snapshot", "list").listLines()).noneMatch(line -> line.startsWith(name + " "));
+    assertThat(cluster.run("snapshot", "list").listLines())
+        .noneMatch(line -> line.startsWith(name + " "));
   }
 
   @Test
@@ -65,7 +83,9 @@ class CommandLineTest {
     String name = cluster.loadFile(file, "--directed");
     cluster.run("load", file, "--name", name, "--directed").requireFailure(2, name);
     cluster.run("load", file, "--name=undecided").requireFailure(2, "--directed");
-    cluster.run("load", directory.resolve("absent.csv"), "--name=absent", "--directed").requireFailure(2, "absent.csv");
+    cluster
+        .run("load", directory.resolve("absent.csv"), "--name=absent", "--directed")
+        .requireFailure(2, "absent.csv");
     cluster.run("sssp", name).requireFailure(2, "--source");
     cluster.run("sssp", name, "--source=0", "--delta=-1").requireFailure(2, "delta");
     cluster.run("mst", "no-such-graph").requireFailure(2, "no-such-graph");
@@ -85,13 +105,15 @@ class CommandLineTest {
   void keepsSecretsPrivate() throws IOException {
     LocalCluster launcher = cluster.getLauncher();
     for (Path file : List.of(launcher.getClientConfigFile(), launcher.getCredentialsFile())) {
-      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-------");
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .isEqualTo("rw-------");
     }
   }
 
   @Test
   void confinesServerSideLoadsToImportDirectory() throws IOException {
-    Path inside = Files.writeString(cluster.getImportDirectory().resolve("edges.csv"), "0,1,2\n1,2,3\n");
+    Path inside =
+        Files.writeString(cluster.getImportDirectory().resolve("edges.csv"), "0,1,2\n1,2,3\n");
     String name = cluster.loadFile(inside, "--server-side", "--undirected");
     assertThat(cluster.runJob("mst", name).summary().totalWeight()).isEqualTo("5");
 
@@ -99,7 +121,9 @@ class CommandLineTest {
     Path link = Files.createSymbolicLink(cluster.getImportDirectory().resolve("link.csv"), outside);
     Path relative = cluster.getImportDirectory().resolve("..").resolve(outside.getFileName());
     for (Path path : List.of(outside, link, relative)) {
-      cluster.run("load", path, "--server-side", "--name=outside", "--directed").requireFailure(2, "import");
+      cluster
+          .run("load", path, "--server-side", "--name=outside", "--directed")
+          .requireFailure(2, "import");
     }
   }
 }

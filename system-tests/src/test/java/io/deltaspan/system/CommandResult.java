@@ -1,14 +1,14 @@
 package io.deltaspan.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayOutputStream;
-import io.deltaspan.common.Json;
-import java.util.List;
 import io.deltaspan.cli.Main;
+import io.deltaspan.common.Json;
+import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What a command line produced. */
 record CommandResult(int exitCode, String output, String error) {

@@ -1,16 +1,16 @@
 package io.deltaspan.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
 import io.deltaspan.api.Job;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Inputs on which other systems have given wrong answers, through the whole product. */
 @Timeout(300)
@@ -39,15 +39,19 @@ class EdgeCasesTest {
           id above 2^53        | 0,4294967296,1 4294967296,9007199254740993,1 | 9007199254740993 | 2
           """)
   void computesDistance(String description, String rows, String vertex, String expectedDistance) {
-    Job job = cluster.runJob("sssp", cluster.loadText(toLines(rows), "--directed"), "--source=0", "--delta=1");
-    assertThat(cluster.run("distance", job.jobId(), 0, vertex).listLines()).containsExactly(expectedDistance);
+    Job job =
+        cluster.runJob(
+            "sssp", cluster.loadText(toLines(rows), "--directed"), "--source=0", "--delta=1");
+    assertThat(cluster.run("distance", job.jobId(), 0, vertex).listLines())
+        .containsExactly(expectedDistance);
   }
 
   @Test
   void sumsFloat64LeftToRight() {
     String name = cluster.loadText("0,1,0.1\n1,2,0.2\n", "--directed", "--weight-type=float64");
     Job job = cluster.runJob("sssp", name, "--source=0");
-    assertThat(cluster.run("distance", job.jobId(), 0, 2).listLines()).containsExactly("0.30000000000000004");
+    assertThat(cluster.run("distance", job.jobId(), 0, 2).listLines())
+        .containsExactly("0.30000000000000004");
   }
 
   @Test
@@ -69,9 +73,11 @@ class EdgeCasesTest {
           zero weight     | 0,1,0 0,2,1 1,2,1                                       | 0,0,1,0 1,0,2,1   | 1
           disconnected    | 0,1,5 2,3,7 4,4,1                                       | 0,0,1,5 1,2,3,7   | 3
           """)
-  void computesForest(String description, String rows, String expectedRows, long expectedComponentCount) {
+  void computesForest(
+      String description, String rows, String expectedRows, long expectedComponentCount) {
     Job job = cluster.runJob("mst", cluster.loadText(toLines(rows), "--undirected"));
-    assertThat(cluster.exportLines(job).stream().skip(1)).containsExactlyInAnyOrder(expectedRows.split(" "));
+    assertThat(cluster.exportLines(job).stream().skip(1))
+        .containsExactlyInAnyOrder(expectedRows.split(" "));
     assertThat(job.summary().componentCount()).isEqualTo(expectedComponentCount);
   }
 
@@ -80,7 +86,9 @@ class EdgeCasesTest {
   void refusesBadRowAndLeavesNoSnapshot(String badRow) {
     Path file = cluster.writeFile("0,1,2\n".repeat(100_000) + badRow + "\n0,2,3\n");
     String name = TestCluster.createName();
-    cluster.run("load", file, "--name", name, "--directed").requireFailure(2, file.toString(), "100001");
+    cluster
+        .run("load", file, "--name", name, "--directed")
+        .requireFailure(2, file.toString(), "100001");
     cluster.run("snapshot", "show", name).requireFailure(2, name);
     cluster.run("load", cluster.writeFile("0,1,1"), "--name", name, "--directed").requireSuccess();
   }
@@ -96,32 +104,49 @@ class EdgeCasesTest {
           """)
   void refusesBadFile(String rows, String expectedFragment) {
     cluster
-        .run("load", cluster.writeFile(toLines(rows)), "--name", TestCluster.createName(), "--directed")
+        .run(
+            "load",
+            cluster.writeFile(toLines(rows)),
+            "--name",
+            TestCluster.createName(),
+            "--directed")
         .requireFailure(2, expectedFragment);
   }
 
   @Test
   void readsSpreadsheetExportAndSelectedColumns() {
     String text = "\uFEFFMinutes;Note;To;From\r\n2;\"a;b\";1;0\r\n\r\n3;c;2;1";
-    Job job = cluster.runJob("sssp", cluster.loadText(text, "--directed", "--columns=From,To,Minutes"), "--source=0");
-    assertThat(cluster.exportLines(job).stream().skip(1)).containsExactlyInAnyOrder("0,0,0", "0,1,2", "0,2,5");
+    Job job =
+        cluster.runJob(
+            "sssp",
+            cluster.loadText(text, "--directed", "--columns=From,To,Minutes"),
+            "--source=0");
+    assertThat(cluster.exportLines(job).stream().skip(1))
+        .containsExactlyInAnyOrder("0,0,0", "0,1,2", "0,2,5");
   }
 
   @Test
   void numbersEdgesAcrossFilesInTheGivenOrder() {
     Path second = cluster.writeFile("1,2,5\n");
-    Job job = cluster.runJob("mst", cluster.loadFile(cluster.writeFile("0,1,9\n0,1,4\n"), second, "--undirected"));
-    assertThat(cluster.exportLines(job).stream().skip(1)).containsExactlyInAnyOrder("1,0,1,4", "2,1,2,5");
+    Job job =
+        cluster.runJob(
+            "mst", cluster.loadFile(cluster.writeFile("0,1,9\n0,1,4\n"), second, "--undirected"));
+    assertThat(cluster.exportLines(job).stream().skip(1))
+        .containsExactlyInAnyOrder("1,0,1,4", "2,1,2,5");
   }
 
   @Test
   void filtersExports() {
     String name = cluster.loadText("0,1,2\n1,2,3\n", "--directed");
     Job job = cluster.runJob("sssp", name, "--source=0", "--source=1", "--source=0");
-    assertThat(job.summary().sources()).extracting(Job.SourceSummary::source).containsExactly("0", "1");
+    assertThat(job.summary().sources())
+        .extracting(Job.SourceSummary::source)
+        .containsExactly("0", "1");
     assertThat(cluster.exportLines(job, "--source=0", "--max-distance=2").stream().skip(1))
         .containsExactlyInAnyOrder("0,0,0", "0,1,2");
-    assertThat(cluster.exportLines(job, "--targets-file", cluster.writeFile("0\n2\n")).stream().skip(1))
+    assertThat(
+            cluster.exportLines(job, "--targets-file", cluster.writeFile("0\n2\n")).stream()
+                .skip(1))
         .containsExactlyInAnyOrder("0,0,0", "0,2,5", "1,0,", "1,2,3");
     cluster.run("sssp", name, "--source=0", "--source=777").requireFailure(2, "777");
     cluster.run("distance", job.jobId(), 2, 0).requireFailure(2, "2");
@@ -130,8 +155,12 @@ class EdgeCasesTest {
 
   @Test
   void searchesLongChain() {
-    String rows = IntStream.range(0, 100_000).mapToObj(id -> id + " " + (id + 1) + " 1\n").collect(Collectors.joining());
+    String rows =
+        IntStream.range(0, 100_000)
+            .mapToObj(id -> id + " " + (id + 1) + " 1\n")
+            .collect(Collectors.joining());
     Job job = cluster.runJob("sssp", cluster.loadText(rows, "--directed"), "--source=0");
-    assertThat(job.summary().sources()).containsExactly(new Job.SourceSummary("0", 100_001, "100000", "5000050000"));
+    assertThat(job.summary().sources())
+        .containsExactly(new Job.SourceSummary("0", 100_001, "100000", "5000050000"));
   }
 }

@@ -1,35 +1,35 @@
 package io.deltaspan.system;
 
-
-import io.deltaspan.client.ClientConfig;
-import java.util.stream.Collectors;
-import io.deltaspan.client.DeltaspanClient;
-import java.io.IOException;
-import io.deltaspan.api.Job;
-import io.deltaspan.common.Json;
-import java.util.List;
-import io.deltaspan.cli.launcher.LocalNode;
-import io.deltaspan.api.MstRequest;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.deltaspan.testing.RandomGraphs;
-import java.util.Set;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.net.URI;
-import io.deltaspan.api.UploadedChunk;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.Job;
+import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.common.Json;
+import io.deltaspan.testing.RandomGraphs;
+import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The API as curl sees it. */
 @Timeout(300)
 class HttpApiTest {
-  private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private final TestCluster cluster = TestCluster.getShared();
   private final ClientConfig config = cluster.getClientConfig();
@@ -40,25 +40,36 @@ class HttpApiTest {
 
   private HttpResponse<String> post(String path, String body) throws Exception {
     return HTTP.send(
-        createRequest(path).header("Authorization", "Bearer " + config.token()).POST(HttpRequest.BodyPublishers.ofString(body)).build(),
+        createRequest(path)
+            .header("Authorization", "Bearer " + config.token())
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build(),
         HttpResponse.BodyHandlers.ofString());
   }
 
-  private static void assertError(HttpResponse<String> response, int expectedStatus, String expectedCode) throws IOException {
+  private static void assertError(
+      HttpResponse<String> response, int expectedStatus, String expectedCode) throws IOException {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
     assertThat(Json.MAPPER.readTree(response.body()).get("code").asText()).isEqualTo(expectedCode);
   }
 
   @Test
   void requiresTokenExceptForHealth() throws Exception {
-    assertThat(HTTP.send(createRequest("/v1/health").build(), HttpResponse.BodyHandlers.ofString()).statusCode()).isEqualTo(200);
-    assertError(HTTP.send(createRequest("/v1/jobs").build(), HttpResponse.BodyHandlers.ofString()), 401, "UNAUTHORIZED");
+    assertThat(
+            HTTP.send(createRequest("/v1/health").build(), HttpResponse.BodyHandlers.ofString())
+                .statusCode())
+        .isEqualTo(200);
+    assertError(
+        HTTP.send(createRequest("/v1/jobs").build(), HttpResponse.BodyHandlers.ofString()),
+        401,
+        "UNAUTHORIZED");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"sssp", "mst", "load", "generate", "verify"})
   void refusesMalformedSubmissions(String kind) throws Exception {
-    for (String body : List.of("", "{", "null", "[]", "{}", "{\"unknown\": 1}", "[".repeat(100_000))) {
+    for (String body :
+        List.of("", "{", "null", "[]", "{}", "{\"unknown\": 1}", "[".repeat(100_000))) {
       assertError(post("/v1/jobs/" + kind, body), 400, "INVALID_INPUT");
     }
   }
@@ -66,16 +77,30 @@ class HttpApiTest {
   @Test
   void refusesNullElements() throws Exception {
     String name = cluster.loadText("0,1,2\n", "--directed");
-    assertError(post("/v1/jobs/sssp", "{\"snapshot\": \"" + name + "\", \"sources\": [null]}"), 400, "INVALID_INPUT");
-    for (String files : List.of("[null]", "[{}]", "[{\"name\": \"a\", \"chunks\": [null]}]", "[{\"name\": \"a\", \"chunks\": [{}]}]")) {
-      assertError(post("/v1/jobs/load", "{\"name\": \"nulls\", \"directed\": true, \"files\": " + files + "}"), 400, "INVALID_INPUT");
+    assertError(
+        post("/v1/jobs/sssp", "{\"snapshot\": \"" + name + "\", \"sources\": [null]}"),
+        400,
+        "INVALID_INPUT");
+    for (String files :
+        List.of(
+            "[null]",
+            "[{}]",
+            "[{\"name\": \"a\", \"chunks\": [null]}]",
+            "[{\"name\": \"a\", \"chunks\": [{}]}]")) {
+      assertError(
+          post(
+              "/v1/jobs/load",
+              "{\"name\": \"nulls\", \"directed\": true, \"files\": " + files + "}"),
+          400,
+          "INVALID_INPUT");
     }
   }
 
   @Test
   void refusesOversizedBodies() throws Exception {
     assertError(post("/v1/jobs/mst", " ".repeat(17 << 20)), 413, "TOO_LARGE");
-    assertError(post("/v1/uploads", "0".repeat(UploadedChunk.MAX_SIZE_BYTES + 1)), 413, "TOO_LARGE");
+    assertError(
+        post("/v1/uploads", "0".repeat(UploadedChunk.MAX_SIZE_BYTES + 1)), 413, "TOO_LARGE");
     assertError(post("/v1/unknown", ""), 404, "NOT_FOUND");
   }
 
@@ -91,8 +116,10 @@ class HttpApiTest {
         socket.getOutputStream().write(bytes);
       }
     }
-    assertThat(cluster.runJob("mst", cluster.loadText("0,1,2\n", "--directed")).state()).isEqualTo("complete");
-    assertThat(cluster.getStatus().nodes()).anyMatch(status -> status.pid() == pid && status.state().equals("up"));
+    assertThat(cluster.runJob("mst", cluster.loadText("0,1,2\n", "--directed")).state())
+        .isEqualTo("complete");
+    assertThat(cluster.getStatus().nodes())
+        .anyMatch(status -> status.pid() == pid && status.state().equals("up"));
   }
 
   @Test
@@ -100,7 +127,9 @@ class HttpApiTest {
     MstRequest request = new MstRequest(cluster.loadText("0,1,2\n", "--directed"));
     Set<String> jobIds =
         config.addresses().parallelStream()
-            .map(address -> new DeltaspanClient(new ClientConfig(List.of(address), config.token(), null)))
+            .map(
+                address ->
+                    new DeltaspanClient(new ClientConfig(List.of(address), config.token(), null)))
             .map(client -> client.submitJob("mst", request, "nightly-tree").jobId())
             .collect(Collectors.toSet());
     assertThat(jobIds).hasSize(1);

@@ -1,16 +1,15 @@
 package io.deltaspan.system;
 
-
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Maven exposes transitive dependencies, so the direction of the layers is checked here. */
 class LayeringTest {
@@ -20,7 +19,9 @@ class LayeringTest {
           .importPackages("io.deltaspan");
 
   private static String[] listPackages(String modules) {
-    return Stream.of(modules.split(" ")).map(module -> "io.deltaspan." + module + "..").toArray(String[]::new);
+    return Stream.of(modules.split(" "))
+        .map(module -> "io.deltaspan." + module + "..")
+        .toArray(String[]::new);
   }
 
   @ParameterizedTest
@@ -76,7 +77,8 @@ class LayeringTest {
         .resideInAnyPackage(listPackages("engine"))
         .should()
         .dependOnClassesThat()
-        .haveNameMatching("java\\.net\\..*|java\\.nio\\.file\\..*|io\\.deltaspan\\.transport\\..*(Rpc|Netty).*")
+        .haveNameMatching(
+            "java\\.net\\..*|java\\.nio\\.file\\..*|io\\.deltaspan\\.transport\\..*(Rpc|Netty).*")
         .check(CLASSES);
   }
 

@@ -1,20 +1,20 @@
 package io.deltaspan.system;
 
-
-import java.nio.file.Files;
-import java.io.IOException;
-import io.deltaspan.api.Job;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.deltaspan.testing.RandomGraphs;
-import io.deltaspan.api.Snapshot;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import io.deltaspan.testing.TestGraph;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.testing.TestGraph;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class OracleAgreementTest {
@@ -33,8 +33,14 @@ class OracleAgreementTest {
     assertThat(snapshot.directed()).isEqualTo(graph.directed());
 
     List<String> sources =
-        new SplittableRandom(seed).ints(5, 0, vertexIds.length).distinct().mapToObj(index -> Long.toString(vertexIds[index])).toList();
-    Job sssp = cluster.runJob("sssp", name, "--sources-file", cluster.writeFile(String.join("\n", sources)));
+        new SplittableRandom(seed)
+            .ints(5, 0, vertexIds.length)
+            .distinct()
+            .mapToObj(index -> Long.toString(vertexIds[index]))
+            .toList();
+    Job sssp =
+        cluster.runJob(
+            "sssp", name, "--sources-file", cluster.writeFile(String.join("\n", sources)));
     OracleAssertions.assertDistances(cluster, sssp, graph, sources);
     Job mst = cluster.runJob("mst", name);
     OracleAssertions.assertForest(cluster, mst, graph);
@@ -44,21 +50,37 @@ class OracleAgreementTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"transport", "kronecker"})
-  void generatesTheSameGraphOnNodesAndInFile(String model, @TempDir Path directory) throws IOException {
+  void generatesTheSameGraphOnNodesAndInFile(String model, @TempDir Path directory)
+      throws IOException {
     Path edgesFile = directory.resolve("edges.txt");
     Path depotsFile = directory.resolve("depots.txt");
-    cluster.run("generate", model, "--scale=15", "--seed=3", "--output", edgesFile, "--sources-output", depotsFile).requireSuccess();
+    cluster
+        .run(
+            "generate",
+            model,
+            "--scale=15",
+            "--seed=3",
+            "--output",
+            edgesFile,
+            "--sources-output",
+            depotsFile)
+        .requireSuccess();
     TestGraph graph = OracleAssertions.readGeneratedGraph(edgesFile);
     List<String> sources = Files.readAllLines(depotsFile).subList(0, 20);
     Path sourcesFile = cluster.writeFile(String.join("\n", sources));
     String generated = TestCluster.createName();
-    cluster.run("generate", model, "--scale=15", "--seed=3", "--name", generated, "--wait-for-index").requireSuccess();
+    cluster
+        .run("generate", model, "--scale=15", "--seed=3", "--name", generated, "--wait-for-index")
+        .requireSuccess();
     String loaded = cluster.loadFile(edgesFile, "--undirected");
 
     Job indexed = cluster.runJob("sssp", generated, "--sources-file", sourcesFile);
     OracleAssertions.assertDistances(cluster, indexed, graph, sources);
-    Job plain = cluster.runJob("sssp", generated, "--sources-file", sourcesFile, "--no-index", "--delta=7");
-    assertThat(cluster.exportLines(plain).equals(cluster.exportLines(indexed))).as("identical exports").isTrue();
+    Job plain =
+        cluster.runJob("sssp", generated, "--sources-file", sourcesFile, "--no-index", "--delta=7");
+    assertThat(cluster.exportLines(plain).equals(cluster.exportLines(indexed)))
+        .as("identical exports")
+        .isTrue();
     assertThat(plain.metrics().superstepCount()).isPositive();
     assertThat(plain.metrics().relaxationsPerArc()).isPositive();
     Job mst = cluster.runJob("mst", loaded);

@@ -1,21 +1,21 @@
 package io.deltaspan.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import io.deltaspan.graph.EdgeBatch;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.deltaspan.api.Job;
-import java.util.List;
-import java.nio.file.Path;
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SequentialKruskal;
-import java.util.stream.Stream;
 import io.deltaspan.testing.TestGraph;
-import io.deltaspan.graph.WeightFormat;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Compares stored results with sequential Dijkstra and Kruskal, row by row. */
 final class OracleAssertions {
@@ -24,7 +24,8 @@ final class OracleAssertions {
   /** Reads the file of {@code generate --output}. */
   static TestGraph readGeneratedGraph(Path file) throws IOException {
     return TestGraph.fromTriples(
-        false, Stream.of(Files.readString(file).split("\\s+")).mapToLong(Long::parseLong).toArray());
+        false,
+        Stream.of(Files.readString(file).split("\\s+")).mapToLong(Long::parseLong).toArray());
   }
 
   static void assertDistances(TestCluster cluster, Job job, TestGraph graph, List<String> sources) {
@@ -39,13 +40,20 @@ final class OracleAssertions {
       BigDecimal sum = BigDecimal.ZERO;
       for (int vertex = 0; vertex < distances.length; vertex++) {
         if (distances[vertex] != WeightFormat.UNREACHABLE) {
-          expectedRows.add(source + "," + dijkstra.getVertexIds()[vertex] + "," + format.format(distances[vertex]));
+          expectedRows.add(
+              source
+                  + ","
+                  + dijkstra.getVertexIds()[vertex]
+                  + ","
+                  + format.format(distances[vertex]));
           reachedCount++;
           maximum = Math.max(maximum, distances[vertex]);
           sum = sum.add(format.toExactDecimal(distances[vertex]));
         }
       }
-      expectedSummaries.add(new Job.SourceSummary(source, reachedCount, format.format(maximum), format.formatSum(sum)));
+      expectedSummaries.add(
+          new Job.SourceSummary(
+              source, reachedCount, format.format(maximum), format.formatSum(sum)));
     }
     assertThat(job.summary().sources()).isEqualTo(expectedSummaries);
     assertRows(cluster.exportLines(job), "source,vertex,distance", expectedRows);
@@ -59,12 +67,17 @@ final class OracleAssertions {
       if (Arrays.binarySearch(forest.edgeIds(), edges.edgeIds()[row]) >= 0) {
         expectedRows.add(
             "%d,%d,%d,%s"
-                .formatted(edges.edgeIds()[row], edges.sources()[row], edges.targets()[row], graph.weightFormat().format(edges.weights()[row])));
+                .formatted(
+                    edges.edgeIds()[row],
+                    edges.sources()[row],
+                    edges.targets()[row],
+                    graph.weightFormat().format(edges.weights()[row])));
       }
     }
     assertThat(job.summary().edgeCount()).isEqualTo(forest.edgeIds().length);
     assertThat(job.summary().componentCount()).isEqualTo(forest.componentCount());
-    assertThat(job.summary().totalWeight()).isEqualTo(graph.weightFormat().formatSum(forest.totalWeight()));
+    assertThat(job.summary().totalWeight())
+        .isEqualTo(graph.weightFormat().formatSum(forest.totalWeight()));
     assertRows(cluster.exportLines(job), "edge_id,source,target,weight", expectedRows);
   }
 

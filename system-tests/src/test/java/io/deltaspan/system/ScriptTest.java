@@ -1,25 +1,25 @@
 package io.deltaspan.system;
 
-import org.junit.jupiter.api.BeforeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ClusterStatus;
-import java.nio.file.Files;
+import io.deltaspan.api.Job;
+import io.deltaspan.cli.launcher.LoopbackPorts;
 import io.deltaspan.common.Futures;
 import java.io.IOException;
-import io.deltaspan.api.Job;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
 import java.io.OutputStream;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import java.net.ServerSocket;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code bin/deltaspan} through a symbolic link, from a directory with no sources. */
 @Timeout(400)
@@ -35,13 +35,15 @@ class ScriptTest {
     Files.copy(JAR, Files.createDirectories(release.resolve("lib")).resolve(JAR.getFileName()));
     Path scripts = Files.createDirectory(release.resolve("bin"));
     for (String name : List.of("deltaspan", "common.sh")) {
-      Files.copy(Path.of("../bin", name), scripts.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+      Files.copy(
+          Path.of("../bin", name), scripts.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
     }
     Files.createSymbolicLink(directory.resolve("link"), scripts.resolve("deltaspan"));
   }
 
   private static ProcessBuilder createCommand(String arguments) {
-    ProcessBuilder builder = new ProcessBuilder(("./link " + arguments).split(" ")).directory(directory.toFile());
+    ProcessBuilder builder =
+        new ProcessBuilder(("./link " + arguments).split(" ")).directory(directory.toFile());
     builder.environment().put("DELTASPAN_JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("DELTASPAN_CONFIG", "node/client.json");
     return builder;
@@ -55,7 +57,8 @@ class ScriptTest {
         standardInput.write(input.getBytes(StandardCharsets.UTF_8));
       }
       String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-      return new CommandResult(Futures.awaitResult(process.onExit()).exitValue(), output, Files.readString(errorFile));
+      return new CommandResult(
+          Futures.awaitResult(process.onExit()).exitValue(), output, Files.readString(errorFile));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -78,19 +81,28 @@ class ScriptTest {
   @Test
   void initializesAndRunsSingleNode() throws Exception {
     String address = "127.0.0.1:" + LoopbackPorts.findFreeRange(2);
-    String nodeCommand = "node --data-dir node --machine only --memory 512m --fault-tolerance 0 --listen " + address;
+    String nodeCommand =
+        "node --data-dir node --machine only --memory 512m --fault-tolerance 0 --listen " + address;
     runScript(nodeCommand, "").requireFailure(2, "cluster init");
     runScript("cluster init --data-dir node --join " + address, "").requireSuccess();
     runScript("cluster init --data-dir node --join " + address, "").requireFailure(2, "already");
-    Process node = createCommand(nodeCommand).redirectErrorStream(true).redirectOutput(directory.resolve("node.log").toFile()).start();
+    Process node =
+        createCommand(nodeCommand)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("node.log").toFile())
+            .start();
     try {
-      TestCluster.waitUntil("the node accepts work", () -> runScript("cluster status", "").output().matches("(?s)(?!.*write_refusal).* up .*"));
+      TestCluster.waitUntil(
+          "the node accepts work",
+          () ->
+              runScript("cluster status", "").output().matches("(?s)(?!.*write_refusal).* up .*"));
       assertThat(runScript("cluster status --json", "").decodeJson(ClusterStatus.class).nodes())
           .extracting(ClusterStatus.Node::pid)
           .containsExactly(node.pid());
       runScript("load - --name piped --undirected", "0 1 2\n1 2 3\n").requireSuccess();
       Job job = runScript("sssp piped --source 2 --json", "").decodeJson(Job.class);
-      assertThat(runScript("distance " + job.jobId() + " 2 0", "")).isEqualTo(new CommandResult(0, "5\n", ""));
+      assertThat(runScript("distance " + job.jobId() + " 2 0", ""))
+          .isEqualTo(new CommandResult(0, "5\n", ""));
     } finally {
       node.destroyForcibly().waitFor();
     }

@@ -1,25 +1,27 @@
 package io.deltaspan.system;
 
-
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import io.deltaspan.client.ClientConfig;
-import io.deltaspan.api.ClusterStatus;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.deltaspan.api.Job;
-import java.util.List;
-import io.deltaspan.cli.launcher.LocalCluster;
-import java.nio.file.Path;
-import io.deltaspan.cli.launcher.Polling;
-import java.util.stream.Stream;
-import io.deltaspan.cli.launcher.TemporaryCluster;
-import io.deltaspan.testing.TestGraph;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** A cluster of real processes, driven through the CLI. Its logs stay in {@code target/clusters}. */
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.Job;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.Polling;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.testing.TestGraph;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of real processes, driven through the CLI. Its logs stay in {@code target/clusters}.
+ */
 final class TestCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
@@ -34,7 +36,8 @@ final class TestCluster implements AutoCloseable {
     getImportDirectory().toFile().mkdirs();
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     Stream<Object> defaults =
-        Stream.of("--memory-per-node=768m", "--threads-per-node=2", "--import-dir", getImportDirectory());
+        Stream.of(
+            "--memory-per-node=768m", "--threads-per-node=2", "--import-dir", getImportDirectory());
     startNodes(Stream.concat(defaults, Stream.of(options)).toArray());
   }
 
@@ -55,7 +58,8 @@ final class TestCluster implements AutoCloseable {
   }
 
   void startNodes(Object... options) {
-    CommandResult.runCommand(concatenate(List.of("cluster", "start", "--data-dir", directory), options))
+    CommandResult.runCommand(
+            concatenate(List.of("cluster", "start", "--data-dir", directory), options))
         .requireSuccess();
   }
 

@@ -1,12 +1,9 @@
 package io.deltaspan.cli.launcher;
 
-
-
-import picocli.CommandLine;
 import java.util.Locale;
-
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine;
 
 /** Parses sizes such as {@code 512m}, {@code 1.5G} and {@code 2GiB}, in powers of 1,024. */
 public final class ByteSizeConverter implements CommandLine.ITypeConverter<Long> {

@@ -1,17 +1,16 @@
 package io.deltaspan.cli.launcher;
 
-
-import io.deltaspan.server.NodeServer;
-
 import io.deltaspan.client.ClientConfig;
+import io.deltaspan.client.LocalFiles;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
+import io.deltaspan.server.NodeServer;
+import io.deltaspan.transport.ClusterCredentials;
 import java.io.IOException;
-import java.util.List;
-import io.deltaspan.client.LocalFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Creates a new cluster: its credentials, its first voter and its client configuration. */
 public final class ClusterBootstrap {

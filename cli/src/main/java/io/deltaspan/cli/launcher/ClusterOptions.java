@@ -1,11 +1,9 @@
 package io.deltaspan.cli.launcher;
 
-
-
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import java.nio.file.Path;
 
 /**
  * What the user asks of a local cluster. An option that is not set keeps the value stored in the

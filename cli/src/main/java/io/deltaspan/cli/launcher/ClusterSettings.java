@@ -1,17 +1,15 @@
 package io.deltaspan.cli.launcher;
 
-
-
-import java.util.ArrayList;
-import java.util.Collections;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a local cluster's {@code cluster.json}.
@@ -44,11 +42,14 @@ record ClusterSettings(
     requireOption(
         machineCount > 2 * faultTolerance,
         "surviving the loss of %d machines needs %d machines, but there are %d; add machines or accept less with --fault-tolerance %d"
-            .formatted(faultTolerance, 2 * faultTolerance + 1, machineCount, (machineCount - 1) / 2));
+            .formatted(
+                faultTolerance, 2 * faultTolerance + 1, machineCount, (machineCount - 1) / 2));
     return new ClusterSettings(
             FORMAT_VERSION,
             machines,
-            options.basePort != null ? options.basePort : LoopbackPorts.findFreeRange(2 * nodeCount),
+            options.basePort != null
+                ? options.basePort
+                : LoopbackPorts.findFreeRange(2 * nodeCount),
             NodeResources.divideHost(nodeCount),
             faultTolerance,
             Boolean.TRUE.equals(options.tls),

@@ -1,32 +1,29 @@
 package io.deltaspan.cli.launcher;
 
-
-import io.deltaspan.common.FormatVersion;
-
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
-import io.deltaspan.client.ClientConfig;
 import io.deltaspan.api.ClusterStatus;
-import java.util.Collections;
-import java.util.stream.Collectors;
+import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.LocalFiles;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
-import java.time.Duration;
 import io.deltaspan.common.ErrorCode;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
+import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
-import java.util.List;
-import io.deltaspan.client.LocalFiles;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.Set;
-import java.nio.file.StandardOpenOption;
-import java.util.function.Supplier;
-
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Node processes on loopback, with simulated machine labels. Settings, credentials, pids and logs
@@ -103,7 +100,8 @@ public final class LocalCluster {
     Path file = directory.resolve(SETTINGS_FILE_NAME);
     try {
       ClusterSettings settings = Json.decode(Files.readAllBytes(file), ClusterSettings.class);
-      FormatVersion.check(file.toString(), settings.formatVersion(), ClusterSettings.FORMAT_VERSION);
+      FormatVersion.check(
+          file.toString(), settings.formatVersion(), ClusterSettings.FORMAT_VERSION);
       return settings;
     } catch (IOException failure) {
       throw LocalFiles.describeFailure("cannot read the cluster settings " + file, failure);

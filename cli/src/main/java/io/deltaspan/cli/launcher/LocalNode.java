@@ -1,26 +1,23 @@
 package io.deltaspan.cli.launcher;
 
-
-
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Collectors;
+import io.deltaspan.client.LocalFiles;
 import io.deltaspan.common.DeltaspanException;
-import java.time.Duration;
 import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import io.deltaspan.client.LocalFiles;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
 import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-
-import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, and its process. Thread-safe. */
 public final class LocalNode {

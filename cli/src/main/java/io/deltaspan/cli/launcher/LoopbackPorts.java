@@ -1,15 +1,12 @@
 package io.deltaspan.cli.launcher;
 
-
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.util.stream.IntStream;
-import java.util.concurrent.ThreadLocalRandom;
-
 import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** Finds unused TCP ports on the loopback interface. */
 public final class LoopbackPorts {
@@ -26,7 +23,9 @@ public final class LoopbackPorts {
 
   private LoopbackPorts() {}
 
-  /** Returns the first of {@code portCount} free ports; random, as launchers may run concurrently. */
+  /**
+   * Returns the first of {@code portCount} free ports; random, as launchers may run concurrently.
+   */
   public static int findFreeRange(int portCount) {
     int length = portCount + SPARE_PORT_COUNT;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {

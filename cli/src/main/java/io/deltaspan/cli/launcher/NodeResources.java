@@ -1,21 +1,18 @@
 package io.deltaspan.cli.launcher;
 
-
-
-import java.util.ArrayList;
-import java.util.Collections;
+import com.sun.management.OperatingSystemMXBean;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-
-import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The heap and worker threads of one node, and the JVM options that suit them. */
 public record NodeResources(long heapBytes, int threadCount) {
@@ -30,7 +27,8 @@ public record NodeResources(long heapBytes, int threadCount) {
 
   private static final double HOST_MEMORY_FRACTION = 0.7;
   private static final double BUDGET_FRACTION = 0.8;
-  private static final Path HUGE_PAGE_MODES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
+  private static final Path HUGE_PAGE_MODES =
+      Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
   public NodeResources {
     if (heapBytes < MIN_HEAP_BYTES || threadCount < 1) {

@@ -1,10 +1,8 @@
 package io.deltaspan.cli.launcher;
 
-
-
-import java.util.function.BooleanSupplier;
 import io.deltaspan.common.DeltaspanException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** Waits for conditions that have no notification. */
 public final class Polling {

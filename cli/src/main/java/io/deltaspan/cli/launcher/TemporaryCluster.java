@@ -1,11 +1,9 @@
 package io.deltaspan.cli.launcher;
 
-
-
 import io.deltaspan.client.ClientConfig;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.deltaspan.client.LocalFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 

@@ -1,16 +1,16 @@
 package io.deltaspan.cli.launcher;
 
-
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LocalClusterTest {
   @TempDir Path directory;
@@ -18,8 +18,10 @@ class LocalClusterTest {
   @Test
   void requiresExplicitFaultToleranceBelowFiveMachines() {
     ClusterOptions options = new ClusterOptions().setNodeCount(8).setMachineCount(4);
-    assertThatThrownBy(() -> LocalCluster.configure(directory, options)).hasMessageContaining("--fault-tolerance 1");
-    assertThat(LocalCluster.configure(directory, options.setFaultTolerance(1)).getNodes()).hasSize(8);
+    assertThatThrownBy(() -> LocalCluster.configure(directory, options))
+        .hasMessageContaining("--fault-tolerance 1");
+    assertThat(LocalCluster.configure(directory, options.setFaultTolerance(1)).getNodes())
+        .hasSize(8);
   }
 
   @Test
@@ -37,16 +39,22 @@ class LocalClusterTest {
   void refusesNodeDirectoriesWithoutSettings() throws IOException {
     LocalCluster.configure(directory, new ClusterOptions());
     Files.delete(directory.resolve("cluster.json"));
-    assertThatThrownBy(() -> LocalCluster.configure(directory, new ClusterOptions())).hasMessageContaining("cluster.json");
+    assertThatThrownBy(() -> LocalCluster.configure(directory, new ClusterOptions()))
+        .hasMessageContaining("cluster.json");
   }
 
   @Test
   void keepsMachinesWhenNodesAreAdded() {
     LocalCluster.configure(directory, new ClusterOptions().setNodeCount(6).setMachineCount(5));
-    assertThat(LocalCluster.configure(directory, new ClusterOptions().setNodeCount(8).setMachineCount(6)).getNodes())
+    assertThat(
+            LocalCluster.configure(
+                    directory, new ClusterOptions().setNodeCount(8).setMachineCount(6))
+                .getNodes())
         .extracting(node -> node.getMachine().replace("machine-", ""))
         .containsExactly("0", "1", "2", "3", "4", "0", "5", "1");
-    assertThatThrownBy(() -> LocalCluster.configure(directory, new ClusterOptions().setNodeCount(7))).hasMessageContaining("drain");
+    assertThatThrownBy(
+            () -> LocalCluster.configure(directory, new ClusterOptions().setNodeCount(7)))
+        .hasMessageContaining("drain");
   }
 
   @Test
@@ -54,7 +62,9 @@ class LocalClusterTest {
     LocalCluster cluster = LocalCluster.configure(directory, new ClusterOptions());
     Process unrelated = new ProcessBuilder("sleep", "600").start();
     try {
-      Files.writeString(Files.createDirectory(directory.resolve("run")).resolve("node-0.pid"), unrelated.pid() + "\n");
+      Files.writeString(
+          Files.createDirectory(directory.resolve("run")).resolve("node-0.pid"),
+          unrelated.pid() + "\n");
       assertThat(cluster.getNodes().getFirst().isRunning()).isFalse();
       cluster.stop();
       assertThat(unrelated.waitFor(Duration.ofMillis(200))).isFalse();
