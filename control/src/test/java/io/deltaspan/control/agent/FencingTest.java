@@ -1,0 +1,84 @@
+package io.deltaspan.control.agent;
+
+import static io.deltaspan.control.TestRequests.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.NodeProtocol.Epoch;
+import io.deltaspan.control.protocol.NodeProtocol.Fence;
+import io.deltaspan.control.protocol.NodeProtocol.RepairFence;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.BlobStore;
+import io.deltaspan.testing.MemoryNetwork;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests that arrive after a later one must have no effect. */
+class FencingTest {
+  private static final BlobId BLOB = new BlobId(1, 0);
+
+  @TempDir Path directory;
+
+  @Test
+  void refusesADeletionThatALaterRepairHasSuperseded() {
+    BlobStore store = new BlobStore(directory);
+    BlobKeeper keeper =
+        new BlobKeeper(
+            store, new BlobClient(new MemoryNetwork().openEndpoint("node"), store), "process");
+    store.writeBlob(BLOB, new byte[1]);
+    keeper.makeCopy(
+        new NodeProtocol.CopyRequest(new RepairFence("process", new Epoch(2, 1)), BLOB, List.of()));
+    assertFails(
+        ErrorCode.UNAVAILABLE,
+        "superseded",
+        () -> keeper.deleteCopies(createDeletion("process", new Epoch(1, 9))));
+    assertFails(
+        ErrorCode.UNAVAILABLE,
+        "not earlier",
+        () -> keeper.deleteCopies(createDeletion("earlier", new Epoch(3, 1))));
+    assertThat(store.containsBlob(BLOB)).isTrue();
+    keeper.deleteCopies(createDeletion("process", new Epoch(2, 2)));
+    assertThat(store.containsBlob(BLOB)).isFalse();
+  }
+
+  @Test
+  void refusesAStepOfADeposedLeader() {
+    StepHost host =
+        new StepHost(
+            _ -> {
+              throw new AssertionError("the step must not start");
+            });
+    host.updateFence(new Fence(new Epoch(2, 0), List.of()));
+    StepAssignment assignment =
+        new StepAssignment(7, null, null, null, List.of(), List.of(), List.of(), 3);
+    NodeProtocol.StepOutcome outcome =
+        host.runStep(
+            new NodeProtocol.StepRequest(new Fence(new Epoch(1, 5), List.of(7L)), assignment));
+    assertThat(outcome.failure())
+        .isEqualTo(new JobRecord.Failure(ErrorCode.UNAVAILABLE, "attempt 7 was aborted"));
+  }
+
+  @Test
+  void replacesOnlyADamagedIdentity() throws IOException {
+    Path file = directory.resolve("node.json");
+    NodeIdentity first = new NodeIdentity(file);
+    first.updateCluster("cluster", List.of("voter"));
+    assertThat(new NodeIdentity(file).getDiskId()).isEqualTo(first.getDiskId());
+    Files.writeString(file, Files.readString(file).replace("\"cluster\"", "\"clustex\""));
+    NodeIdentity second = new NodeIdentity(file);
+    assertThat(second.getDiskId()).isNotEqualTo(first.getDiskId());
+    assertThat(second.getClusterId()).isNull();
+  }
+
+  private static NodeProtocol.DeleteRequest createDeletion(String incarnation, Epoch epoch) {
+    return new NodeProtocol.DeleteRequest(new RepairFence(incarnation, epoch), List.of(BLOB));
+  }
+}
