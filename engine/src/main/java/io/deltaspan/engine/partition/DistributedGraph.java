@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One worker's share of an undirected graph without self-loops or parallel edges. The arcs of
@@ -92,6 +93,27 @@ record DistributedGraph(int[] offsets, long[] arcs) {
 
   int getDegree(int vertex) {
     return offsets[vertex + 1] - offsets[vertex];
+  }
+
+  long sumWeights(int vertex) {
+    long sum = 0;
+    for (int arc = offsets[vertex]; arc < offsets[vertex + 1]; arc++) {
+      sum += getWeight(arcs[arc]);
+    }
+    return sum;
+  }
+
+  /** Returns the number of this worker's vertices that have arcs. */
+  long countConnectedVertices() {
+    return selectConnected().count();
+  }
+
+  long sumConnectedLoads(int[] loads) {
+    return selectConnected().mapToLong(vertex -> loads[vertex]).sum();
+  }
+
+  private IntStream selectConnected() {
+    return IntStream.range(0, getVertexCount()).filter(vertex -> getDegree(vertex) > 0);
   }
 
   /** Sends every neighbor of {@code vertex} an arc with the target {@code label}. */

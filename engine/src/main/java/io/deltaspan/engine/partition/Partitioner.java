@@ -2,10 +2,41 @@ package io.deltaspan.engine.partition;
 
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
+import java.util.BitSet;
 
-/** Assigns the non-hub vertices to cells. */
+/**
+ * Assigns the non-hub vertices to cells with small boundaries, from the topology alone.
+ *
+ * <p>This is multilevel partitioning with very few distributed levels, because the vertices are
+ * spread by hash and every arc costs a message. One {@link Contraction} shrinks the graph by a
+ * factor of hundreds. Once a graph is small enough, {@link RecursiveBisection} cuts it, and the
+ * {@link BorderRefiner} then straightens the borders on each level. If a contraction leaves most of
+ * the arcs, the graph has no locality, and its clusters are packed into cells as they are, like the
+ * small components and the vertices whose only neighbors are hubs.
+ */
 final class Partitioner {
-  private Partitioner() {}
+  private static final int CLUSTERS_PER_CELL = 1024;
+  private static final int MIN_CLUSTERS_PER_CELL = 16;
+  private static final int MIN_CLUSTER_SIZE = 8;
+
+  /** A graph within both limits is gathered and bisected. */
+  private static final int GATHERED_VERTICES_PER_CELL = 4 * CLUSTERS_PER_CELL;
+
+  private static final long GATHERED_ARCS = 1 << 22;
+
+  /** A contraction that keeps a larger share of the arcs has found no locality. */
+  private static final double MAX_KEPT_ARC_SHARE = 0.3;
+
+  /** The cells of a level, and at least one end of each of its cut edges. */
+  private record Level(CellAssignment assignment, BitSet borderCandidates) {}
+
+  private final Exchange exchange;
+  private final CellPlan plan;
+
+  private Partitioner(Exchange exchange, CellPlan plan) {
+    this.exchange = exchange;
+    this.plan = plan;
+  }
 
   /** Collective. */
   static CellAssignment assignCells(
@@ -32,16 +63,9 @@ final class Partitioner {
             Collectives.sumValue(exchange, hubEdgeCount[0]),
             options.maxCellVertexCount());
     int[] loads = CellPlan.computeLoads(degrees, plan.minVertexLoad());
-    Contraction coarse =
-        Contraction.contractGraph(exchange, graph, loads, plan.maxCellLoad() / 16.0);
-    int[] coarseCells = new int[coarse.loads().length];
-    Arrays.fill(coarseCells, CellAssignment.UNASSIGNED);
-    new CellAssignment(plan.cellCount(), coarseCells).packUnassigned(exchange, coarse.loads());
-    long[] cells =
-        Collectives.fetchValues(
-            exchange, coarse.clusterOfVertex(), loads.length, cluster -> coarseCells[cluster]);
-    return new CellAssignment(
-            plan.cellCount(), Arrays.stream(cells).mapToInt(cell -> (int) cell).toArray())
+    return new Partitioner(exchange, plan)
+        .partitionLevel(graph, loads, Long.MAX_VALUE)
+        .assignment()
         .enforceLimits(exchange, loads, plan);
   }
 
@@ -60,5 +84,77 @@ final class Partitioner {
       }
     }
     return hubEdgeCount;
+  }
+
+  private Level partitionLevel(DistributedGraph graph, int[] loads, long finerArcCount) {
+    long[] totals =
+        exchange.allReduce(
+            new long[] {
+              graph.countConnectedVertices(), graph.getArcCount(), graph.sumConnectedLoads(loads)
+            },
+            Exchange.Reducer.SUM);
+    long vertexCount = totals[0];
+    long arcCount = totals[1];
+    double clusterLoad =
+        Math.max(
+            (double) plan.maxCellLoad() / CLUSTERS_PER_CELL,
+            (double) MIN_CLUSTER_SIZE * totals[2] / Math.max(1, vertexCount));
+    boolean contractible = clusterLoad * MIN_CLUSTERS_PER_CELL <= plan.maxCellLoad();
+    Level level;
+    if (plan.cellCount() == 1
+        || arcCount > MAX_KEPT_ARC_SHARE * finerArcCount && arcCount > GATHERED_ARCS) {
+      return packVertices(loads);
+    } else if (arcCount <= GATHERED_ARCS
+        && vertexCount <= (long) GATHERED_VERTICES_PER_CELL * plan.cellCount()) {
+      CellAssignment assignment =
+          RecursiveBisection.assignConnected(exchange, graph, loads, totals[2], plan);
+      assignment.packUnassigned(exchange, loads);
+      level = new Level(assignment, selectAll(loads.length));
+    } else if (contractible) {
+      level =
+          partitionClusters(
+              Contraction.contractGraph(exchange, graph, loads, clusterLoad), arcCount);
+    } else {
+      return packVertices(loads);
+    }
+    BorderRefiner refiner =
+        new BorderRefiner(exchange, graph, loads, level.assignment(), plan.maxCellLoad());
+    return new Level(level.assignment(), refiner.refineBorders(level.borderCandidates()));
+  }
+
+  /** Partitions the coarse graph and projects the result onto the fine one. */
+  private Level partitionClusters(Contraction contraction, long fineArcCount) {
+    Level coarse = partitionLevel(contraction.graph(), contraction.loads(), fineArcCount);
+    long[] clusters = contraction.clusterOfVertex();
+    long[] flaggedCells =
+        Collectives.fetchValues(
+            exchange,
+            clusters,
+            clusters.length,
+            cluster ->
+                2L * coarse.assignment().cellOfVertex()[cluster]
+                    + (coarse.borderCandidates().get(cluster) ? 1 : 0));
+    int[] cells = new int[clusters.length];
+    BitSet candidates = new BitSet(cells.length);
+    for (int vertex = 0; vertex < cells.length; vertex++) {
+      cells[vertex] = (int) (flaggedCells[vertex] >>> 1);
+      if ((flaggedCells[vertex] & 1) == 1) {
+        candidates.set(vertex);
+      }
+    }
+    return new Level(new CellAssignment(plan.cellCount(), cells), candidates);
+  }
+
+  private Level packVertices(int[] loads) {
+    CellAssignment assignment = new CellAssignment(plan.cellCount(), new int[loads.length]);
+    Arrays.fill(assignment.cellOfVertex(), CellAssignment.UNASSIGNED);
+    assignment.packUnassigned(exchange, loads);
+    return new Level(assignment, selectAll(loads.length));
+  }
+
+  private static BitSet selectAll(int vertexCount) {
+    BitSet vertices = new BitSet(vertexCount);
+    vertices.set(0, vertexCount);
+    return vertices;
   }
 }

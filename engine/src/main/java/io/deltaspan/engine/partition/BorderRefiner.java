@@ -1,0 +1,173 @@
+package io.deltaspan.engine.partition;
+
+import io.deltaspan.common.Hashing;
+import io.deltaspan.transport.Exchange;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Improves all borders between cells at once.
+ *
+ * <p>A breadth-first search from the border vertices assigns each nearby vertex to the nearest
+ * other cell. That gives one band per pair of adjacent cells, and the bands are disjoint. One
+ * worker gathers a band and bisects it again, with everything outside fixed. A cell's spare
+ * capacity is divided among its bands, so concurrent moves cannot overload it.
+ */
+final class BorderRefiner {
+  private static final int ROUND_COUNT = 3;
+  private static final int MAX_BAND_DEPTH = 48;
+
+  /** The bands stop growing at this share of the vertices. */
+  private static final double BAND_SHARE = 0.2;
+
+  /** With more border vertices than this share, the graph has too little locality to gain. */
+  private static final double MAX_BORDER_SHARE = 0.5;
+
+  /** A cell does not shrink below this share of the load limit. */
+  private static final double MIN_FILL_RATIO = 0.8;
+
+  private final Exchange exchange;
+  private final DistributedGraph graph;
+  private final int[] loads;
+  private final CellAssignment assignment;
+  private final long maxCellLoad;
+  private final long vertexCount;
+
+  BorderRefiner(
+      Exchange exchange,
+      DistributedGraph graph,
+      int[] loads,
+      CellAssignment assignment,
+      long maxCellLoad) {
+    this.exchange = exchange;
+    this.graph = graph;
+    this.loads = loads;
+    this.assignment = assignment;
+    this.maxCellLoad = maxCellLoad;
+    vertexCount = Collectives.sumValue(exchange, graph.countConnectedVertices());
+  }
+
+  /**
+   * Collective: moves vertices between the cells of the assignment. Both {@code candidates} and the
+   * result contain at least one end of every cut edge.
+   */
+  BitSet refineBorders(BitSet candidates) {
+    BitSet current = candidates;
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      Border border = Border.findBorder(exchange, graph, assignment.cellOfVertex(), current);
+      current = border.toBitSet();
+      long borderCount = Collectives.sumValue(exchange, border.vertices().length);
+      if (borderCount == 0 || borderCount > MAX_BORDER_SHARE * vertexCount) {
+        break;
+      }
+      long[] bands = findBands(border, borderCount);
+      current.or(bisectBands(border, bands, round));
+    }
+    return current;
+  }
+
+  /** Returns for each vertex the cells of its band, the lower above the higher. */
+  private long[] findBands(Border border, long borderCount) {
+    RegionGrowth growth = new RegionGrowth(exchange, graph);
+    for (int position = 0; position < border.vertices().length; position++) {
+      growth.addSeed(border.vertices()[position], border.partnerCells()[position]);
+    }
+    double sizeLimit = Math.max(BAND_SHARE * vertexCount, 2.0 * borderCount);
+    long senderCount = 0;
+    long frontierSize = borderCount;
+    for (int depth = 0;
+        depth < MAX_BAND_DEPTH && frontierSize > 0 && senderCount + frontierSize < sizeLimit;
+        depth++) {
+      frontierSize = growth.growOneHop((_, _, _) -> {});
+      senderCount += frontierSize;
+    }
+    long[] bands = new long[loads.length];
+    for (int vertex = 0; vertex < bands.length; vertex++) {
+      long partner = growth.getLabel(vertex);
+      long cell = assignment.cellOfVertex()[vertex];
+      bands[vertex] =
+          partner == RegionGrowth.UNLABELED
+              ? SubgraphBisections.NO_PROBLEM
+              : Math.min(cell, partner) << 32 | Math.max(cell, partner);
+    }
+    return bands;
+  }
+
+  /** Returns the vertices that moved. */
+  private BitSet bisectBands(Border border, long[] bands, int round) {
+    int[] cells = assignment.cellOfVertex();
+    byte[] sides = new byte[bands.length];
+    for (int vertex = 0; vertex < bands.length; vertex++) {
+      sides[vertex] = (byte) (cells[vertex] == (int) bands[vertex] ? 1 : 0);
+    }
+    long[] cellLoads = assignment.sumLoads(exchange, loads);
+    long[] bandLoads =
+        assignment.sumPerCell(
+            exchange, vertex -> bands[vertex] == SubgraphBisections.NO_PROBLEM ? 0 : loads[vertex]);
+    BitSet onBorder = border.toBitSet();
+    IntToLongFunction signedWeights =
+        vertex -> {
+          long towardOwnCell = graph.sumWeights(vertex);
+          if (onBorder.get(vertex)) {
+            int position = Arrays.binarySearch(border.vertices(), vertex);
+            towardOwnCell -= border.cutWeights()[position] + border.partnerWeights()[position];
+          }
+          return sides[vertex] == 1 ? towardOwnCell : -towardOwnCell;
+        };
+    new SubgraphBisections(graph, loads, bands, sides, signedWeights)
+        .solveProblems(
+            exchange,
+            band -> Hashing.selectBucket(band, exchange.getWorkerCount()),
+            (band, subgraph, oldSides) ->
+                bisectBand(
+                    subgraph,
+                    oldSides,
+                    computeRange(band, subgraph, oldSides, cellLoads, bandLoads),
+                    Hashing.mixBits(band) + round));
+    BitSet moved = new BitSet();
+    for (int vertex = 0; vertex < bands.length; vertex++) {
+      int cell = (int) (sides[vertex] == 0 ? bands[vertex] >>> 32 : bands[vertex]);
+      if (bands[vertex] != SubgraphBisections.NO_PROBLEM && cell != cells[vertex]) {
+        cells[vertex] = cell;
+        moved.set(vertex);
+      }
+    }
+    return moved;
+  }
+
+  /** Gives a band the share of each cell's spare load that it has of all that cell's bands. */
+  private Bisection.LoadRange computeRange(
+      long band, LocalGraph subgraph, byte[] sides, long[] cellLoads, long[] bandLoads) {
+    int[] cells = {(int) (band >>> 32), (int) band};
+    long firstSideLoad = subgraph.sumFirstSide(sides);
+    long[] sideLoads = {firstSideLoad, subgraph.sumLoads() - firstSideLoad};
+    long[] maxGains = new long[2];
+    long[] maxLosses = new long[2];
+    for (int side = 0; side < 2; side++) {
+      double share = (double) sideLoads[side] / Math.max(1, bandLoads[cells[side]]);
+      long cellLoad = cellLoads[cells[side]];
+      maxGains[side] = (long) Math.floor(share * (maxCellLoad - cellLoad));
+      maxLosses[side] = (long) (share * Math.max(0, cellLoad - MIN_FILL_RATIO * maxCellLoad));
+    }
+    // An overloaded cell has a negative gain: it must shed load where its neighbor has capacity.
+    long maxChange = Math.min(maxGains[0], maxLosses[1]);
+    long minChange = -Math.min(maxGains[1], maxLosses[0]);
+    if (minChange > maxChange) {
+      minChange = Math.clamp(0, maxChange, minChange);
+      maxChange = minChange;
+    }
+    return new Bisection.LoadRange(firstSideLoad + minChange, firstSideLoad + maxChange);
+  }
+
+  /** The biases arrive as signed weights over all arcs; those inside the band are subtracted. */
+  private static byte[] bisectBand(
+      LocalGraph band, byte[] sides, Bisection.LoadRange range, long seed) {
+    for (int vertex = 0; vertex < sides.length; vertex++) {
+      band.biases()[vertex] -= band.sumSignedWeights(vertex, sides);
+    }
+    MultilevelBisector bisector = new MultilevelBisector(range, seed);
+    Bisection best = bisector.improveBisection(band, sides);
+    return best.getSides();
+  }
+}
