@@ -102,7 +102,7 @@ final class Partitioner {
     boolean contractible = clusterLoad * MIN_CLUSTERS_PER_CELL <= plan.maxCellLoad();
     Level level;
     if (plan.cellCount() == 1
-        || arcCount > MAX_KEPT_ARC_SHARE * finerArcCount && arcCount > GATHERED_ARCS) {
+        || (arcCount > MAX_KEPT_ARC_SHARE * finerArcCount && arcCount > GATHERED_ARCS)) {
       return packVertices(loads);
     } else if (arcCount <= GATHERED_ARCS
         && vertexCount <= (long) GATHERED_VERTICES_PER_CELL * plan.cellCount()) {
