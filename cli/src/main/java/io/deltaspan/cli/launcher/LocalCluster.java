@@ -189,8 +189,8 @@ public final class LocalCluster {
         timeout, () -> blocker.updateAndGet(previous -> findBlocker(client)).isEmpty())) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
-          "the cluster is not ready after %d s: %s; the logs are in %s"
-              .formatted(timeout.toSeconds(), blocker.get(), directory.resolve("logs")));
+          "the cluster is not ready after %d s: %s; %s"
+              .formatted(timeout.toSeconds(), blocker.get().orElseThrow(), nodes.getFirst().describeLog()));
     }
   }
 
@@ -224,8 +224,7 @@ public final class LocalCluster {
             () ->
                 new DeltaspanException(
                     ErrorCode.INTERNAL,
-                    "node-%d has exited; %s ends with:%n%s"
-                        .formatted(node.getIndex(), node.getLogFile(), node.readLogTail())));
+                    "node-" + node.getIndex() + " has exited; " + node.describeLog()));
   }
 
   /** Sends SIGTERM to every node, and kills those that are still running after a timeout. */

@@ -165,10 +165,11 @@ public final class LocalNode {
   }
 
   /** Returns the end of the log, for error messages. */
-  public String readLogTail() {
+  String describeLog() {
     try (InputStream input = Files.newInputStream(getLogFile())) {
       input.skipNBytes(Math.max(0, Files.size(getLogFile()) - LOG_TAIL_BYTES));
-      return new String(input.readNBytes(LOG_TAIL_BYTES), StandardCharsets.UTF_8);
+      String tail = new String(input.readNBytes(LOG_TAIL_BYTES), StandardCharsets.UTF_8);
+return getLogFile() + " ends with:\n" + tail;
     } catch (IOException failure) {
       return failure.toString();
     }

@@ -30,6 +30,13 @@ public record NodeResources(long heapBytes, int threadCount) {
   private static final Path HUGE_PAGE_MODES =
       Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
+  /**
+   * Workers that run the same profiling code contend on its counters, which multiplies the CPU time
+   * of a node's first job. These thresholds reach the optimizing compiler sooner.
+   */
+  private static final List<String> EARLY_OPTIMIZATION_OPTIONS =
+      List.of("-XX:Tier4BackEdgeThreshold=4000", "-XX:Tier4InvocationThreshold=1000", "-XX:Tier4MinInvocationThreshold=100", "-XX:Tier4CompileThreshold=2000", "-XX:Tier3BackedgeNotifyFreqLog=10", "-XX:Tier3InvokeNotifyFreqLog=8");
+
   public NodeResources {
     if (heapBytes < MIN_HEAP_BYTES || threadCount < 1) {
       throw new DeltaspanException(
@@ -94,6 +101,9 @@ public record NodeResources(long heapBytes, int threadCount) {
       if (hasTransparentHugePages()) {
         options.add("-XX:+UseTransparentHugePages");
       }
+    }
+    if (threadCount > 1) {
+      options.addAll(EARLY_OPTIMIZATION_OPTIONS);
     }
     options.addAll(overrides);
     return options;
