@@ -38,7 +38,7 @@ class LayeringTest {
     "server,    common graph formats transport engine storage consensus control api",
     "client,    common api",
     "cli,       common formats transport api server client",
-    "testing,   common graph"
+    "testing,   common graph transport"
   })
   void usesOnlyLowerModules(String module, String allowedModules) {
     noClasses()

@@ -1,5 +1,7 @@
 package io.deltaspan.cli.launcher;
 
+import java.util.Objects;
+
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
@@ -190,7 +192,10 @@ public final class LocalCluster {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
           "the cluster is not ready after %d s: %s; %s"
-              .formatted(timeout.toSeconds(), blocker.get().orElseThrow(), nodes.getFirst().describeLog()));
+              .formatted(
+                  timeout.toSeconds(),
+                  Objects.requireNonNull(blocker.get()).orElseThrow(),
+                  nodes.getFirst().describeLog()));
     }
   }
 

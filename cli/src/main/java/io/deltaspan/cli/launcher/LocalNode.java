@@ -169,7 +169,7 @@ public final class LocalNode {
     try (InputStream input = Files.newInputStream(getLogFile())) {
       input.skipNBytes(Math.max(0, Files.size(getLogFile()) - LOG_TAIL_BYTES));
       String tail = new String(input.readNBytes(LOG_TAIL_BYTES), StandardCharsets.UTF_8);
-return getLogFile() + " ends with:\n" + tail;
+      return getLogFile() + " ends with:\n" + tail;
     } catch (IOException failure) {
       return failure.toString();
     }

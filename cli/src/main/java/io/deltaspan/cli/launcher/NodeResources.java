@@ -35,7 +35,13 @@ public record NodeResources(long heapBytes, int threadCount) {
    * of a node's first job. These thresholds reach the optimizing compiler sooner.
    */
   private static final List<String> EARLY_OPTIMIZATION_OPTIONS =
-      List.of("-XX:Tier4BackEdgeThreshold=4000", "-XX:Tier4InvocationThreshold=1000", "-XX:Tier4MinInvocationThreshold=100", "-XX:Tier4CompileThreshold=2000", "-XX:Tier3BackedgeNotifyFreqLog=10", "-XX:Tier3InvokeNotifyFreqLog=8");
+      List.of(
+          "-XX:Tier4BackEdgeThreshold=4000",
+          "-XX:Tier4InvocationThreshold=1000",
+          "-XX:Tier4MinInvocationThreshold=100",
+          "-XX:Tier4CompileThreshold=2000",
+          "-XX:Tier3BackedgeNotifyFreqLog=10",
+          "-XX:Tier3InvokeNotifyFreqLog=8");
 
   public NodeResources {
     if (heapBytes < MIN_HEAP_BYTES || threadCount < 1) {
