@@ -1,7 +1,5 @@
 package io.deltaspan.cli.launcher;
 
-import java.util.Objects;
-
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
@@ -21,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
