@@ -5,6 +5,8 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.GroupMessage.Kind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,6 +25,9 @@ public final class ExchangeGroup implements AutoCloseable {
 
   private final GroupTopology topology;
   private final Link link;
+  private final ExchangeTuning tuning;
+  private final Queue<GroupMessage> deferredFrames = new ConcurrentLinkedQueue<>();
+  private final AtomicLong finishedWorkerCount = new AtomicLong();
   private final NodeBarrier barrier;
   private final WorkerExchange[] workers;
   private final AtomicReference<@Nullable DeltaspanException> failure = new AtomicReference<>();
@@ -35,6 +40,7 @@ public final class ExchangeGroup implements AutoCloseable {
 
   ExchangeGroup(List<GroupMember> members, int localMember, ExchangeTuning tuning, Link link) {
     this.link = link;
+    this.tuning = tuning;
     topology = new GroupTopology(members, localMember, tuning);
     barrierMessageCounts = new AtomicLongArray(members.size());
     workers = new WorkerExchange[topology.getLocalThreadCount()];
@@ -113,9 +119,27 @@ public final class ExchangeGroup implements AutoCloseable {
   void sendToWorker(GroupMessage message) {
     int threadIndex = message.destination() - workers[0].getRank();
     if (threadIndex >= 0 && threadIndex < workers.length) {
-      workers[threadIndex].getMailbox().addMessage(message);
+      Mailbox mailbox = workers[threadIndex].getMailbox();
+      mailbox.addMessage(message);
+      // A release that is not visible here wakes the worker after the message was added.
+      if (!tuning.isSmallFrame(message)
+          || barrier.getLatestRelease().superstep() >= message.superstep()) {
+        mailbox.wakeWorker();
+      }
+    } else if (tuning.isSmallFrame(message)) {
+      deferredFrames.add(message);
     } else {
       link.sendMessage(topology.findMember(message.destination()), message);
+    }
+  }
+
+  /** Precedes each worker's arrival. The last one sends all small frames, so they share writes. */
+  void finishSending() {
+    if (finishedWorkerCount.incrementAndGet() % workers.length == 0) {
+      GroupMessage frame;
+      while ((frame = deferredFrames.poll()) != null) {
+        link.sendMessage(topology.findMember(frame.destination()), frame);
+      }
     }
   }
 

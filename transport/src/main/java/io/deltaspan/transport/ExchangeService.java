@@ -16,11 +16,6 @@ public final class ExchangeService {
    * by their advertised addresses; they need not do so at the same time. An epoch is used once.
    */
   public ExchangeGroup openGroup(long epoch, List<GroupMember> members) {
-    int workerCount = members.stream().mapToInt(GroupMember::threadCount).sum();
-    return openGroup(epoch, members, ExchangeTuning.forWorkerCount(Math.max(workerCount, 1)));
-  }
-
-  ExchangeGroup openGroup(long epoch, List<GroupMember> members, ExchangeTuning tuning) {
     List<String> addresses = members.stream().map(GroupMember::address).toList();
     int localMember = addresses.indexOf(endpoint.getAddress());
     if (localMember < 0 || new HashSet<>(addresses).size() < addresses.size()) {
@@ -29,7 +24,8 @@ public final class ExchangeService {
     }
     ExchangeRouter router = endpoint.getExchangeRouter();
     NetworkLink link = new NetworkLink(endpoint.getNetwork(), router, epoch, addresses);
-    ExchangeGroup group = new ExchangeGroup(members, localMember, tuning, link);
+    ExchangeGroup group =
+        new ExchangeGroup(members, localMember, ExchangeTuning.forMembers(members), link);
     link.attachGroup(group);
     return group;
   }

@@ -26,15 +26,15 @@ public final class LocalWorkers {
     SplittableRandom random = new SplittableRandom(seed);
     int nodeCount =
         seed == 0 ? 1 : Math.min(workerCount, random.nextInt(2, MAX_SIMULATED_NODE_COUNT + 1));
-    int frameBytes = 32 << random.nextInt(5);
-    ExchangeTuning tuning =
-        seed == 0
-            ? ExchangeTuning.forWorkerCount(workerCount)
-            : new ExchangeTuning(frameBytes, 3 * frameBytes, random.nextInt(1, 4), 2);
     List<GroupMember> members =
         IntStream.range(0, nodeCount)
             .mapToObj(node -> new GroupMember("node-" + node, (workerCount + node) / nodeCount))
             .toList();
+    int frameBytes = 32 << random.nextInt(5);
+    ExchangeTuning tuning =
+        seed == 0
+            ? ExchangeTuning.forMembers(members)
+            : new ExchangeTuning(frameBytes, 3 * frameBytes, random.nextInt(1, 4), 2);
     try (SimulatedNetwork network = new SimulatedNetwork(members, tuning, seed)) {
       return runGroups(network.getGroups(), members, task);
     }

@@ -16,7 +16,6 @@ final class Mailbox {
 
   void addMessage(GroupMessage message) {
     getQueue(message.superstep()).add(message);
-    wakeWorker();
   }
 
   @Nullable GroupMessage pollMessage(long superstep) {

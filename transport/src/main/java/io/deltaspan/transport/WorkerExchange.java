@@ -114,6 +114,7 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
       sendBuffer(bufferedRanks.getInt(index));
     }
     bufferedRanks.clear();
+    group.finishSending();
     barrier.addWorkerArrival(
         superstep, threadIndex, new Contribution(operand, sentFrames.drainPairs()), reducer);
     while (!isReleased()) {

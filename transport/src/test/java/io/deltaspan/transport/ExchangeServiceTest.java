@@ -76,7 +76,7 @@ class ExchangeServiceTest {
                 return sentCount.get();
               });
       Thread.sleep(Duration.ofSeconds(6));
-      ExchangeTuning tuning = ExchangeTuning.forWorkerCount(2);
+      ExchangeTuning tuning = ExchangeTuning.forMembers(cluster.getMembers());
       assertThat(sentCount.get() * Long.BYTES)
           .isBetween(1L, (long) tuning.windowBytes() + tuning.frameBytes());
       AtomicLong receivedBytes = new AtomicLong();
