@@ -39,12 +39,27 @@ public final class ChunkParser {
       }
     } catch (InvalidRowException e) {
       output.setError(e.getMessage());
+      guessRemainder();
     }
     return output;
   }
 
+  /**
+   * Takes the bytes after the last line as the remainder. If the error came from a wrong start, the
+   * next chunk can then be repaired in the same round as this one instead of after it.
+   */
+  private void guessRemainder() {
+    int start = bytes.length;
+    while (start > 0 && !Lines.isTerminator(bytes[start - 1])) {
+      start--;
+    }
+    if (!endsFile && bytes.length - start <= MAX_RECORD_SIZE_BYTES) {
+      output.setRemainder(Arrays.copyOfRange(bytes, start, bytes.length));
+    }
+  }
+
   /** Parses the record at {@code start} as text and returns the offset of the next one. */
-  int parseRecord(int start) {
+  private int parseRecord(int start) {
     int lineEnd = Lines.findTerminator(bytes, start);
     boolean comment =
         lineEnd - start <= MAX_RECORD_SIZE_BYTES

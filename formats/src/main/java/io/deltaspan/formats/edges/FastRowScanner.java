@@ -20,11 +20,15 @@ final class FastRowScanner {
 
   private static final int DECLINED = -1;
 
+  /** The rows that the general loop reads before the loop for plain rows is tried again. */
+  private static final int GENERAL_RUN_ROW_COUNT = 16;
+
   private final byte[] bytes;
   private final ColumnRole[] roles;
   private final byte separator;
   private final boolean whitespace;
   private final boolean dimacs;
+  private final boolean plainLayout;
   private final byte decimalMark;
   private final ParsedChunk output;
 
@@ -44,6 +48,7 @@ final class FastRowScanner {
     separator = (byte) layout.separator().getCharacter();
     whitespace = layout.separator() == Separator.WHITESPACE;
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
+    plainLayout = !dimacs && layout.roles().equals(ColumnResolver.DEFAULT_ROLES);
     decimalMark = (byte) (layout.decimalComma() ? ',' : '.');
   }
 
@@ -60,12 +65,55 @@ final class FastRowScanner {
   /** Adds the rows from {@code start} on, and returns the offset of the first line it declines. */
   int scanRows(int start) {
     int offset = start;
-    for (int next = scanRow(offset); next != DECLINED; next = scanRow(offset)) {
-      output.addRow(source, target, edgeId);
-      output.getWeights().addWeight(mantissa, decimalCount);
-      offset = next;
+    while (true) {
+      offset = plainLayout ? scanPlainRows(offset) : offset;
+      for (int i = 0; i < GENERAL_RUN_ROW_COUNT; i++) {
+        int next = scanRow(offset);
+        if (next == DECLINED) {
+          return offset;
+        }
+        output.addRow(source, target, edgeId);
+        output.getWeights().addWeight(mantissa, decimalCount);
+        offset = next;
+      }
+    }
+  }
+
+  /**
+   * Adds rows of exactly a source, a target and an integer weight of up to eight digits each. With
+   * no branch that depends on a length, it is the fastest path; see journal/edge-list-parsing.md.
+   */
+  private int scanPlainRows(int start) {
+    int offset = start;
+    while (offset < bytes.length - 4 * Long.BYTES) {
+      long sourceDigits = readDigits(offset);
+      int sourceLength = countDigits(sourceDigits);
+      int targetStart = offset + sourceLength + 1;
+      long targetDigits = readDigits(targetStart);
+      int targetLength = countDigits(targetDigits);
+      int weightStart = targetStart + targetLength + 1;
+      long weightDigits = readDigits(weightStart);
+      int weightLength = countDigits(weightDigits);
+      int end = weightStart + weightLength;
+      end += bytes[end] == '\r' ? 1 : 0;
+      if (bytes[targetStart - 1] != separator
+          || bytes[weightStart - 1] != separator
+          || bytes[end] != '\n'
+          || !isValidId(offset, sourceLength)
+          || !isValidId(targetStart, targetLength)
+          || weightLength == 0) {
+        break;
+      }
+      output.addRow(
+          combineDigits(sourceDigits, sourceLength), combineDigits(targetDigits, targetLength), 0);
+      output.getWeights().addWeight(combineDigits(weightDigits, weightLength), 0);
+      offset = end + 1;
     }
     return offset;
+  }
+
+  private boolean isValidId(int start, int digitCount) {
+    return digitCount > 0 && (bytes[start] != '0' || digitCount == 1);
   }
 
   private int scanRow(int start) {
@@ -119,10 +167,7 @@ final class FastRowScanner {
     value = 0;
     int end = scanDigits(start);
     int digitCount = end - start;
-    if (digitCount == 0
-        || digitCount > MAX_DIGIT_COUNT
-        || value < 0
-        || (bytes[start] == '0' && digitCount > 1)) {
+    if (!isValidId(start, digitCount) || digitCount > MAX_DIGIT_COUNT || value < 0) {
       return DECLINED;
     }
     if (role == ColumnRole.SOURCE) {
@@ -155,15 +200,12 @@ final class FastRowScanner {
   private int scanDigits(int start) {
     int offset = start;
     while (true) {
-      long digits = readWord(bytes, offset) ^ ('0' * ONE_PER_BYTE);
-      // A carry only leaves a byte that is no digit, so it cannot hide the first of them.
-      long nonDigits = (digits | (digits + 0x76 * ONE_PER_BYTE)) & (ONE_PER_BYTE << 7);
-      int count = Long.numberOfTrailingZeros(nonDigits) >>> 3;
+      long digits = readDigits(offset);
+      int count = countDigits(digits);
       if (count == 0) {
         return offset;
       }
-      value =
-          value * POWERS_OF_TEN[count] + combineDigits(digits << (Long.SIZE - Byte.SIZE * count));
+      value = value * POWERS_OF_TEN[count] + combineDigits(digits, count);
       offset += count;
       if (count < Long.BYTES) {
         return offset;
@@ -171,8 +213,20 @@ final class FastRowScanner {
     }
   }
 
-  /** Returns the number whose eight digits are the bytes of {@code digits}, lowest byte first. */
-  private static long combineDigits(long digits) {
+  /** Reads eight bytes, lowest first, mapping the characters 0 to 9 to their values. */
+  private long readDigits(int offset) {
+    return readWord(bytes, offset) ^ ('0' * ONE_PER_BYTE);
+  }
+
+  private static int countDigits(long word) {
+    // A carry only leaves a byte that is no digit, so it cannot hide the first of them.
+    long nonDigits = (word | (word + 0x76 * ONE_PER_BYTE)) & (ONE_PER_BYTE << 7);
+    return Long.numberOfTrailingZeros(nonDigits) >>> 3;
+  }
+
+  /** Returns the number that the first {@code count} digits of {@code word} form, 1 to 8. */
+  private static long combineDigits(long word, int count) {
+    long digits = word << (Long.SIZE - Byte.SIZE * count);
     long pairs = (digits * 10 + (digits >>> 8)) & 0x00ff00ff00ff00ffL;
     long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000ffff0000ffffL;
     return (quads * 10_000 + (quads >>> 32)) & 0xffffffffL;

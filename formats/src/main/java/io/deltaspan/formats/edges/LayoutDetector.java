@@ -42,8 +42,12 @@ public final class LayoutDetector {
     requireText(fileName, head);
     boolean wholeFile = head.length < HEAD_SIZE_BYTES;
     List<HeadLine> lines = HeadLine.splitLines(head, wholeFile);
-    List<HeadLine> content = lines.stream().filter(HeadLine::hasContent).toList();
-    if (content.isEmpty() && !wholeFile) {
+    List<HeadLine> content =
+        lines.stream()
+            .filter(line -> line.hasContent() && !isDimacsComment(line.text()))
+            .limit(1)
+            .toList();
+    if (!wholeFile && lines.stream().noneMatch(HeadLine::hasContent)) {
       throw InvalidRowException.createError(
           fileName,
           lines.size() + 1L,
@@ -54,7 +58,6 @@ public final class LayoutDetector {
       return detectMatrix(fileName, lines.getFirst(), content);
     }
     return content.stream()
-        .filter(line -> !isDimacsComment(line.text()))
         .findFirst()
         .filter(_ -> !columns.isOptionGiven())
         .flatMap(LayoutDetector::detectDimacs)

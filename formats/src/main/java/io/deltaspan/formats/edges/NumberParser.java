@@ -32,7 +32,11 @@ final class NumberParser {
 
   /** Returns whether {@code field} is a number only if its comma is a decimal mark. */
   static boolean requiresDecimalComma(String field) {
-    return COMMA_DECIMAL.matcher(field).matches() && !AMBIGUOUS.matcher(field).matches();
+    return COMMA_DECIMAL.matcher(field).matches() && !isAmbiguous(field);
+  }
+
+  static boolean isAmbiguous(String field) {
+    return AMBIGUOUS.matcher(field).matches();
   }
 
   static long parseId(String field, ColumnRole role) {
@@ -45,7 +49,10 @@ final class NumberParser {
             ? "; to number the edges by row, leave the column out of --columns"
             : "; text vertex ids are not supported";
     if (!DIGITS.matcher(field).matches()) {
-      throw new InvalidRowException(subject + " is not a non-negative integer" + limitation);
+      throw new InvalidRowException(
+          subject
+              + " is not a non-negative integer"
+              + (isNumeric(field) ? " in plain digits" : limitation));
     }
     if (field.length() > 1 && field.charAt(0) == '0') {
       throw new InvalidRowException(subject + " has a leading zero, so it is text" + limitation);
@@ -67,7 +74,7 @@ final class NumberParser {
     }
     String text = decimalComma ? swapPointAndComma(field) : field;
     if (!DECIMAL.matcher(text).matches()) {
-      if (!GROUPED.matcher(text).matches() || AMBIGUOUS.matcher(text).matches()) {
+      if (!GROUPED.matcher(text).matches() || isAmbiguous(text)) {
         throw createWeightError(field, explainSyntax(text, decimalComma));
       }
       text = text.replaceAll("[^0-9.]", "");
@@ -89,7 +96,7 @@ final class NumberParser {
     if (NOT_FINITE.matcher(text).matches()) {
       return "is not a finite number";
     }
-    if (AMBIGUOUS.matcher(text).matches()) {
+    if (isAmbiguous(text)) {
       return "is ambiguous: the "
           + (decimalComma ? "point" : "comma")
           + " may be a decimal mark or a thousands separator; write weights with a decimal point and without thousands separators";

@@ -5,7 +5,6 @@ import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one chunk. Row and line indexes are zero-based and relative to the chunk. */
@@ -68,10 +67,10 @@ public final class ParsedChunk {
 
   /** Moves the rows into a batch, numbering them from {@code firstRowIndex} if they have no ids. */
   public EdgeBatch takeBatch(WeightFormat format, long firstRowIndex) {
-    long[] ids =
-        hasEdgeIds
-            ? takeArray(edgeIds)
-            : LongStream.range(firstRowIndex, firstRowIndex + getRowCount()).toArray();
+    long[] ids = hasEdgeIds ? takeArray(edgeIds) : new long[getRowCount()];
+    for (int row = 0; !hasEdgeIds && row < ids.length; row++) {
+      ids[row] = firstRowIndex + row;
+    }
     return new EdgeBatch(
         takeArray(sources), takeArray(targets), weights.encodeWeights(format), ids);
   }

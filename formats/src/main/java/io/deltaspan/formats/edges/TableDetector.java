@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the separator, the header and the first row of an edge list.
@@ -128,13 +129,12 @@ final class TableDetector {
   }
 
   private static boolean resemblesData(Row row, Row sample) {
-    if (row.separator() == Separator.WHITESPACE && row.fields().size() != sample.fields().size()) {
-      Row best = Row.splitBest(row.line());
-      return 2 * best.countNumbers() > best.countValues();
-    }
     Row best = Row.splitBest(row.line());
-    return (row.countNumbers() > 0 && row.countValues() >= 2)
-        || 2 * best.countNumbers() > best.countValues();
+    boolean sameShape =
+        row.separator() == Separator.WHITESPACE
+            ? row.fields().size() == sample.fields().size()
+            : row.countValues() >= 2;
+    return (sameShape && row.countNumbers() > 0) || 2 * best.countNumbers() > best.countValues();
   }
 
   /** Finds column names in a comment above {@code firstRow}, as NumPy and SNAP write them. */
@@ -176,37 +176,54 @@ final class TableDetector {
         first.separator(),
         roles,
         header,
-        hasDecimalComma(preambleLineCount, first.separator(), roles.indexOf(ColumnRole.WEIGHT)),
+        hasDecimalComma(first, roles.indexOf(ColumnRole.WEIGHT)),
         isHeader ? first.line().endOffset() : first.line().startOffset(),
         preambleLineCount,
         FileLayout.UNDECLARED,
-        describeSkippedInput(first.line(), header, roles));
+        createNotes(first, header, roles));
   }
 
-  private boolean hasDecimalComma(int firstLineIndex, Separator separator, int weightIndex) {
-    String marker = separator == Separator.COMMA ? "\"" : ",";
-    return lines.subList(firstLineIndex, lines.size()).stream()
+  private boolean hasDecimalComma(Row first, int weightIndex) {
+    String marker = first.separator() == Separator.COMMA ? "\"" : ",";
+    return findWeights(first, weightIndex, marker).anyMatch(NumberParser::requiresDecimalComma);
+  }
+
+  /** Returns whether the head has points in its weights, each of which could separate thousands. */
+  private boolean mayHaveThousandsPoints(Row first, int weightIndex) {
+    List<String> weights =
+        findWeights(first, weightIndex, ".")
+            .filter(weight -> weight.contains(".") && NumberParser.isNumeric(weight))
+            .toList();
+    return !weights.isEmpty() && weights.stream().allMatch(NumberParser::isAmbiguous);
+  }
+
+  /** Returns the weight fields of the lines from {@code first} on that contain {@code marker}. */
+  private Stream<String> findWeights(Row first, int weightIndex, String marker) {
+    return lines.subList(first.line().index(), lines.size()).stream()
         .filter(line -> line.text().contains(marker) && line.hasContent())
-        .map(line -> separator.splitLeniently(line.text()))
-        .anyMatch(
-            fields ->
-                weightIndex < fields.size()
-                    && NumberParser.requiresDecimalComma(fields.get(weightIndex)));
+        .flatMap(
+            line ->
+                first.separator().splitLeniently(line.text()).stream().skip(weightIndex).limit(1));
   }
 
-  private List<String> describeSkippedInput(
-      HeadLine first, List<String> header, List<ColumnRole> roles) {
+  private List<String> createNotes(Row first, List<String> header, List<ColumnRole> roles) {
     List<String> notes = new ArrayList<>();
-    long titleCount = content.stream().filter(line -> line.index() < first.index()).count();
+    long titleCount = content.stream().filter(line -> line.index() < first.line().index()).count();
     if (titleCount > 0) {
       notes.add(
           fileName
               + ": skipped "
               + titleCount
               + " title line(s) above line "
-              + (first.index() + 1)
+              + (first.line().index() + 1)
               + ", starting with "
               + InvalidRowException.quoteText(content.getFirst().text()));
+    }
+    if (first.separator() == Separator.SEMICOLON
+        && mayHaveThousandsPoints(first, roles.indexOf(ColumnRole.WEIGHT))) {
+      notes.add(
+          fileName
+              + ": read the point in weights such as 1.234 as a decimal point; if it separates thousands, remove it and load again");
     }
     String ignored =
         IntStream.range(0, header.size())
