@@ -191,9 +191,30 @@ final class FastRowScanner {
       decimalCount = end - fractionStart;
     }
     mantissa = value;
-    return integerDigitCount == 0 || integerDigitCount + decimalCount > MAX_DIGIT_COUNT || value < 0
-        ? DECLINED
-        : end;
+    if (integerDigitCount == 0 || integerDigitCount + decimalCount > MAX_DIGIT_COUNT || value < 0) {
+      return DECLINED;
+    }
+    return getByte(end) == 'e' || getByte(end) == 'E' ? scanExponent(end + 1) : end;
+  }
+
+  private int scanExponent(int start) {
+    int sign = getByte(start);
+    int digitStart = sign == '-' || sign == '+' ? start + 1 : start;
+    value = 0;
+    int end = scanDigits(digitStart);
+    long scale = sign == '-' ? decimalCount + value : decimalCount - value;
+    if (end == digitStart
+        || end > digitStart + 2
+        || Math.abs(scale) > WeightColumn.MAX_DECIMAL_COUNT) {
+      return DECLINED;
+    }
+    decimalCount = (int) Math.max(0, scale);
+    long factor = POWERS_OF_TEN[(int) (decimalCount - scale)];
+    if (mantissa > Long.MAX_VALUE / factor) {
+      return DECLINED;
+    }
+    mantissa *= factor;
+    return end;
   }
 
   /** Appends the digits at {@code start} to {@link #value} and returns the offset after them. */

@@ -164,7 +164,8 @@ class EdgeListTest {
     };
     int acceptedCount = 0;
     for (int trial = 0; trial < 40_000; trial++) {
-      Separator separator = Separator.values()[random.nextInt(Separator.values().length)];
+      Separator separator =
+          List.of(Separator.values()).get(random.nextInt(Separator.values().length));
       List<ColumnRole> roles = new ArrayList<>(ColumnResolver.DEFAULT_ROLES);
       if (random.nextBoolean()) {
         roles.add(
@@ -270,6 +271,9 @@ class EdgeListTest {
               .movePointLeft(random.nextInt(21))
               .toPlainString()
               .replace('.', random.nextBoolean() ? '.' : ',');
+    }
+    if (role == ColumnRole.WEIGHT && random.nextInt(4) == 0) {
+      field += List.of("e", "E+", "e-", "e-0").get(random.nextInt(4)) + random.nextInt(25);
     }
     return random.nextInt(5) == 0 ? '"' + field + '"' : field;
   }
