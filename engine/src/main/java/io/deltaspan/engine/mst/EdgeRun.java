@@ -3,9 +3,13 @@ package io.deltaspan.engine.mst;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.function.LongUnaryOperator;
 
 /** Edges between labeled components in ascending (weight, edge id) order, as rows of longs. */
 final class EdgeRun {
+  /** The target of a cut edge before {@link #resolveTargets}. */
+  static final long UNRESOLVED_LABEL = -1;
+
   private static final int WEIGHT = 0;
   private static final int EDGE_ID = 1;
   private static final int SOURCE = 2;
@@ -71,6 +75,21 @@ final class EdgeRun {
     rows[length + TARGET] = targetLabel;
     rows[length + ORIGIN] = origin;
     length += ROW_LENGTH;
+  }
+
+  /** Looks up each unresolved target by edge id, and drops the edges that become loops. */
+  void resolveTargets(LongUnaryOperator targetOfEdgeId) {
+    int keptLength = 0;
+    for (int offset = 0; offset < length; offset += ROW_LENGTH) {
+      if (rows[offset + TARGET] == UNRESOLVED_LABEL) {
+        rows[offset + TARGET] = targetOfEdgeId.applyAsLong(rows[offset + EDGE_ID]);
+      }
+      if (rows[offset + SOURCE] != rows[offset + TARGET]) {
+        System.arraycopy(rows, offset, rows, keptLength, ROW_LENGTH);
+        keptLength += ROW_LENGTH;
+      }
+    }
+    length = keptLength;
   }
 
   long[] toRows() {

@@ -8,8 +8,12 @@ package io.deltaspan.engine.mst;
  *     edge. Turn it off only to reproduce the overload of a large component's owner, as in
  *     journal/boruvka.md.
  * @param filtersByHubs whether cells use {@link HubLevels} on graphs with many hubs
+ * @param minMeasuredRoundBytes the receive imbalance ignores rounds with fewer bytes per worker
  */
 public record ForestOptions(
-    int baseCaseComponentCount, boolean combinesCandidates, boolean filtersByHubs) {
-  public static final ForestOptions DEFAULT = new ForestOptions(4096, true, true);
+    int baseCaseComponentCount,
+    boolean combinesCandidates,
+    boolean filtersByHubs,
+    long minMeasuredRoundBytes) {
+  public static final ForestOptions DEFAULT = new ForestOptions(4096, true, true, 1 << 20);
 }

@@ -8,6 +8,7 @@ import io.deltaspan.graph.Cell;
 import io.deltaspan.transport.Exchange;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
@@ -15,9 +16,9 @@ import java.util.List;
  * Distributed Borůvka: the minimum spanning forest under the total order (weight, edge id), with
  * edge directions ignored.
  *
- * <p>Each worker first reduces each of its cells, without communication, to a forest over the
- * vertices that other cells also name ({@link CellContraction}). The undecided edges stay on that
- * worker. In each {@link BoruvkaRound} it sends one candidate per component to the component's
+ * <p>Each worker first decides most edges of its cells without communication ({@link
+ * CellContraction}), on power-law graphs helped by {@link HubLevels}. The undecided edges stay on
+ * that worker. In each {@link BoruvkaRound} it sends one candidate per component to the component's
  * owner, chosen by hash; the owners find the roots by pointer jumping with deduplicated queries,
  * and reply with new labels. So an owner receives at most one record per worker and superstep for a
  * component, however large that component is. After each round a worker drops the edges that close
@@ -27,6 +28,9 @@ import java.util.List;
  * redistribute the edges in every round. Here the cells balance them, and only labels move.
  */
 public final class ForestRunner {
+  /** The share of the reported progress that belongs to the contraction of the cells. */
+  private static final double CONTRACTION_FRACTION = 0.7;
+
   private ForestRunner() {}
 
   /** Collective: writes one {@link ForestPart} per cell and returns the forest's totals. */
@@ -40,22 +44,13 @@ public final class ForestRunner {
     int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
     ForestMarks marks = new ForestMarks(snapshot.layout(), cellIndexes);
     RoundLog rounds = new RoundLog(exchange);
-    HubLevels levels =
-        options.filtersByHubs() && HubLevels.isWorthwhile(snapshot.layout())
-            ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
-            : HubLevels.createEmpty();
-    Deque<EdgeRun> runs = new ArrayDeque<>();
-    long scannedEdgeCount = 0;
-    for (int slot = 0; slot < cellIndexes.length; slot++) {
-      exchange.checkAborted();
-      worker.reportProgress("contracting cells", 0.7 * slot / cellIndexes.length);
-      Cell cell = snapshot.parts().getDecoded(cellIndexes[slot], PartSource.CELL);
-      runs.add(CellContraction.contractCell(cell, slot, levels, marks));
-      scannedEdgeCount += cell.getEdgeCount();
-    }
-    rounds.endRound(scannedEdgeCount);
-    worker.reportProgress("merging components", 0.7);
-    decideEdges(exchange, new ResidualGraph(EdgeRun.mergeAll(runs)), options, marks, rounds);
+    ResidualGraph graph = new ResidualGraph(contractCells(worker, snapshot, options, marks));
+    rounds.endRound(
+        Arrays.stream(cellIndexes)
+            .mapToLong(cell -> snapshot.layout().cellEdgeCounts()[cell])
+            .sum());
+    worker.reportProgress("merging components", CONTRACTION_FRACTION);
+    decideEdges(exchange, graph, options, marks, rounds);
     marks.writeParts(worker);
     List<BigDecimal> totals =
         DecimalSums.sumAcrossWorkers(
@@ -65,7 +60,28 @@ public final class ForestRunner {
         edgeCount,
         totals.get(1),
         snapshot.layout().vertexCount() - edgeCount,
-        rounds.collectCounters());
+        rounds.collectCounters(options.minMeasuredRoundBytes()));
+  }
+
+  /** Collective: returns the edges that this worker's cells leave undecided. */
+  private static EdgeRun contractCells(
+      Worker worker, AssignedSnapshot snapshot, ForestOptions options, ForestMarks marks) {
+    Exchange exchange = worker.getExchange();
+    int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
+    HubLevels levels =
+        options.filtersByHubs() && HubLevels.isWorthwhile(snapshot.layout())
+            ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
+            : HubLevels.createEmpty();
+    CutEdgeJoin cutEdges = new CutEdgeJoin();
+    Deque<EdgeRun> runs = new ArrayDeque<>();
+    for (int slot = 0; slot < cellIndexes.length; slot++) {
+      exchange.checkAborted();
+      worker.reportProgress("contracting cells", CONTRACTION_FRACTION * slot / cellIndexes.length);
+      Cell cell = snapshot.parts().getDecoded(cellIndexes[slot], PartSource.CELL);
+      runs.add(new CellContraction(cell, slot, marks, cutEdges).contractCell(levels));
+    }
+    cutEdges.resolveTargets(exchange, snapshot.rankOfCell(), cellIndexes, runs);
+    return EdgeRun.mergeAll(runs);
   }
 
   private static void decideEdges(

@@ -6,9 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Each round's work and received bytes on one worker, for the imbalance counters. */
 final class RoundLog {
-  /** A round whose mean received bytes per worker are below this has no receive imbalance. */
-  private static final long MIN_MEAN_RECEIVED_BYTES = 1 << 20;
-
   private final Exchange exchange;
 
   /** The work count of round r at index 2r, and its received bytes at 2r + 1. */
@@ -29,7 +26,7 @@ final class RoundLog {
   }
 
   /** Collective: returns the counters of all rounds and workers. */
-  WorkCounters collectCounters() {
+  WorkCounters collectCounters(long minMeasuredRoundBytes) {
     long[] maxima = exchange.allReduce(samples.toLongArray(), Exchange.Reducer.MAX);
     long[] sums = exchange.allReduce(samples.toLongArray(), Exchange.Reducer.SUM);
     double workerCount = exchange.getWorkerCount();
@@ -40,7 +37,7 @@ final class RoundLog {
       busiestWork += (double) maxima[index];
       meanWork += (double) sums[index] / workerCount;
       double meanBytes = (double) sums[index + 1] / workerCount;
-      if (meanBytes >= MIN_MEAN_RECEIVED_BYTES) {
+      if (meanBytes >= minMeasuredRoundBytes) {
         receiveImbalance = Math.max(receiveImbalance, (double) maxima[index + 1] / meanBytes);
       }
     }

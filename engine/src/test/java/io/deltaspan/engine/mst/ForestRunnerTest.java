@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.WeightFormat;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ForestRunnerTest {
-  private static final ForestOptions ROUNDS_ONLY = new ForestOptions(0, true, true);
+  private static final ForestOptions ROUNDS_ONLY = new ForestOptions(0, true, true, 1);
   private static final int NO_HUBS = Integer.MAX_VALUE;
 
   @Test
@@ -32,7 +33,8 @@ class ForestRunnerTest {
           new ForestOptions(
               new int[] {0, 10, 4096}[random.nextInt(3)],
               random.nextInt(5) > 0,
-              random.nextInt(5) > 0);
+              random.nextInt(5) > 0,
+              1);
       TestForests.computeCheckedForest(graph, snapshot, random.nextInt(1, 7), seed, options);
     }
   }
@@ -44,7 +46,7 @@ class ForestRunnerTest {
     TestGraph graph = new TestGraph(generator.generateBlock(0), false, WeightFormat.INTEGER);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 100, 100, seed);
     TestForests.computeCheckedForest(
-        graph, snapshot, workerCount, seed, new ForestOptions(300, true, true));
+        graph, snapshot, workerCount, seed, new ForestOptions(300, true, true, 1));
   }
 
   @Test
@@ -88,6 +90,19 @@ class ForestRunnerTest {
     ForestOutput output =
         TestForests.computeCheckedForest(chain, snapshot, 4, 0, ROUNDS_ONLY).output();
     assertThat(output.counters().superstepCount()).isLessThan(60);
+  }
+
+  @Test
+  void sendsFewerBytesWithTheHubFilterOnAPowerLawGraph() {
+    EdgeBatch edges = GraphGenerator.create("kronecker", 13, 3).generateBlock(0);
+    TestGraph graph = new TestGraph(edges, false, WeightFormat.INTEGER);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 16, 24, 1);
+    ForestOptions unfiltered = new ForestOptions(0, true, false, 1);
+    WorkCounters expected =
+        TestForests.computeCheckedForest(graph, snapshot, 16, 0, unfiltered).output().counters();
+    WorkCounters actual =
+        TestForests.computeCheckedForest(graph, snapshot, 16, 0, ROUNDS_ONLY).output().counters();
+    assertThat(actual.bytesSent()).isLessThan(expected.bytesSent() * 2 / 3);
   }
 
   private static void assertForest(TestGraph graph, long componentCount, long... expectedEdgeIds) {
