@@ -93,15 +93,15 @@ class ForestRunnerTest {
   }
 
   @Test
-  void sendsFewerBytesWithTheHubFilterOnAPowerLawGraph() {
-    EdgeBatch edges = GraphGenerator.create("kronecker", 13, 3).generateBlock(0);
-    TestGraph graph = new TestGraph(edges, false, WeightFormat.INTEGER);
-    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 16, 24, 1);
+  void sendsFewerBytesWithTheHubFilterWhenEachCellHoldsFewEdgesPerHub() {
+    TestGraph graph =
+        TestGraph.fromTriples(false, new SplittableRandom(3).longs(90_000, 0, 300).toArray());
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 64, 1, 1);
     ForestOptions unfiltered = new ForestOptions(0, true, false, 1);
     WorkCounters expected =
-        TestForests.computeCheckedForest(graph, snapshot, 16, 0, unfiltered).output().counters();
+        TestForests.computeCheckedForest(graph, snapshot, 64, 0, unfiltered).output().counters();
     WorkCounters actual =
-        TestForests.computeCheckedForest(graph, snapshot, 16, 0, ROUNDS_ONLY).output().counters();
+        TestForests.computeCheckedForest(graph, snapshot, 64, 0, ROUNDS_ONLY).output().counters();
     assertThat(actual.bytesSent()).isLessThan(expected.bytesSent() * 2 / 3);
   }
 
