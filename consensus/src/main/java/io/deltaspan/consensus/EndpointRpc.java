@@ -45,6 +45,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   private static final int REQUEST_VOTE = 1;
   private static final int APPEND_ENTRIES = 2;
   private static final int INSTALL_SNAPSHOT = 3;
+  private static final int START_ELECTION = 4;
 
   private final RpcEndpoint endpoint;
   private final long generation;
@@ -80,6 +81,14 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     return stoppedMemberIds.contains(member.id());
   }
 
+  /** Returns whether {@code member} responded to this leader within the leader timeout. */
+  boolean isResponsive(Member member) {
+    FollowerInfo follower = followersById.get(member.id());
+    return follower != null
+        && follower.getLastRpcResponseTime().elapsedTimeMs()
+            < settings.getLeaderTimeout().toMillis();
+  }
+
   /** Returns the response to {@code message}, once everything that it acknowledges is durable. */
   byte[] handleMessage(RaftMessage message) throws IOException {
     checkOpen();
@@ -90,6 +99,10 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
           case REQUEST_VOTE ->
               target
                   .requestVote(RequestVoteRequestProto.parseFrom(message.payload()))
+                  .toByteArray();
+          case START_ELECTION ->
+              target
+                  .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(message.payload()))
                   .toByteArray();
           case APPEND_ENTRIES, INSTALL_SNAPSHOT -> handleWrite(target, message);
           default -> throw new IOException("unknown Raft message kind " + message.kind());
@@ -142,7 +155,8 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    throw new IOException("leadership transfer is not supported");
+    return StartLeaderElectionReplyProto.parseFrom(
+        callMember(request.getServerRequest(), START_ELECTION, request));
   }
 
   private byte[] callMember(RaftRpcRequestProto header, int kind, MessageLite request)
@@ -151,6 +165,11 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     String memberId = header.getReplyId().toStringUtf8();
     byte[] payload = request.toByteArray();
     try {
+      if (kind == REQUEST_VOTE) {
+        // A granted vote resets the voter's election timer, even if the response is then lost. A
+        // candidate that receives nothing would thereby keep the others from standing.
+        probeMember(memberId);
+      }
       Future<byte[]> response =
           sendMessage(memberId, kind, payload, settings.getCallTimeout(payload.length));
       byte[] reply = awaitResponse(memberId, response, payload.length);
@@ -184,8 +203,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         return response.get(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
         checkOpen();
-        boolean writing =
-            sendMessage(memberId, PROBE, new byte[0], settings.getLeaderTimeout()).get()[0] != 0;
+        boolean writing = probeMember(memberId);
         if (!writing && --remainingIdleProbes == 0) {
           throw new IOException("a message to or from member " + memberId + " was lost");
         }
@@ -195,6 +213,12 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         }
       }
     }
+  }
+
+  /** Throws unless the member responds, and returns whether it is writing to its log. */
+  private boolean probeMember(String memberId)
+      throws IOException, InterruptedException, ExecutionException {
+    return sendMessage(memberId, PROBE, new byte[0], settings.getLeaderTimeout()).get()[0] != 0;
   }
 
   private Future<byte[]> sendMessage(String memberId, int kind, byte[] payload, Duration timeout)

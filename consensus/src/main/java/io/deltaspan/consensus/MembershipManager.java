@@ -49,23 +49,39 @@ final class MembershipManager {
     addresses.stream()
         .filter(address -> !current.contains(address))
         .forEach(address -> joins.put(address, requestJoin(leader, address)));
-    // The leader stops once it is removed, so it removes itself last.
+
     Deque<String> removals =
         current.stream()
-            .filter(address -> !addresses.contains(address))
-            .sorted(Comparator.comparing(endpoint.getAddress()::equals))
+            .filter(
+                address -> !addresses.contains(address) && !address.equals(endpoint.getAddress()))
             .collect(Collectors.toCollection(ArrayDeque::new));
     joins.forEach(
         (address, join) -> {
           Futures.awaitResult(join);
           addVoter(leader, address);
           if (!removals.isEmpty()
-              && !removals.getFirst().equals(endpoint.getAddress())
               && leader.getConfiguration().members().size() > addresses.size()) {
             setMember(leader, removals.removeFirst(), null);
           }
         });
     removals.forEach(address -> setMember(leader, address, null));
+    if (!addresses.contains(endpoint.getAddress())) {
+      transferLeadership(leader);
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "leadership has moved; repeat the change of voters at the new leader");
+    }
+  }
+
+  /** A Ratis leader that commits its own removal deadlocks with any concurrent request. */
+  private void transferLeadership(RaftMember leader) {
+    Member successor =
+        leader.getConfiguration().members().stream()
+            .filter(member -> !member.address().equals(endpoint.getAddress()))
+            .max(Comparator.comparing(leader::isResponsive))
+            .orElseThrow();
+    Futures.awaitResult(
+        leader.getClient().transferLeadership(successor, settings.getLeaderTimeout()));
   }
 
   /** Gives a new id to each voter whose node responds but no longer runs its member. */
@@ -96,7 +112,8 @@ final class MembershipManager {
       setMember(leader, address, member);
     } catch (DeltaspanException failure) {
       // The new member rejects a corrupt snapshot file, so the next attempt gets another.
-      Futures.awaitResult(leader.commitBarrier().thenCompose(_ -> leader.takeSnapshot()));
+      Futures.awaitResult(leader.getClient().commitBarrier());
+      Futures.awaitResult(leader.getClient().takeSnapshot());
       throw failure;
     }
   }
@@ -128,7 +145,7 @@ final class MembershipManager {
                 current.stream().filter(other -> !other.address().equals(address)),
                 Stream.ofNullable(member))
             .toList();
-    Futures.awaitResult(leader.setMembers(current, members));
+    Futures.awaitResult(leader.getClient().setMembers(current, members));
     LOG.info("committed the voters {}", Configuration.of(members).listAddresses());
   }
 }

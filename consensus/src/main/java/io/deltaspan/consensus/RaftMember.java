@@ -1,42 +1,34 @@
 package io.deltaspan.consensus;
 
-import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
-import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.RpcEndpoint;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.SnapshotManagementRequest;
-import org.apache.ratis.protocol.exceptions.ResourceUnavailableException;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.SizeInBytes;
-import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server, in a new directory. Only voters load this class, and Ratis. */
 final class RaftMember {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
 
   private final MemberDirectory directory;
   private final LogSettings settings;
@@ -44,8 +36,7 @@ final class RaftMember {
   private final StateAdapter adapter;
   private final RaftServer server;
   private final RaftServer.Division division;
-  private final ClientId clientId = ClientId.randomId();
-  private final AtomicLong nextCallId = new AtomicLong();
+  private final LocalRaftClient client;
 
   /** Starts the server. {@code initialMembers} is empty for a member that a leader will add. */
   RaftMember(
@@ -71,6 +62,7 @@ final class RaftMember {
             .setParameters(EndpointRpcType.createParameters(rpc))
             .setStateMachine(adapter)
             .build();
+    client = new LocalRaftClient(server);
     try {
       server.start();
       division = server.getDivision(RatisTypes.GROUP_ID);
@@ -113,6 +105,14 @@ final class RaftMember {
 
   boolean isStopped(Member member) {
     return rpc.isStopped(member);
+  }
+
+  boolean isResponsive(Member member) {
+    return member.equals(directory.member()) || rpc.isResponsive(member);
+  }
+
+  LocalRaftClient getClient() {
+    return client;
   }
 
   void recordLeaderContact() {
@@ -174,35 +174,13 @@ final class RaftMember {
     }
   }
 
-  CompletableFuture<byte[]> submitCommand(byte[] command) {
-    return submitMessage(RatisTypes.toMessage(command));
-  }
-
-  /**
-   * Commits an empty entry. The linearizable read of Ratis skips its heartbeats when the commit
-   * index is unchanged, so it succeeds on a deposed leader.
-   */
-  CompletableFuture<byte[]> commitBarrier() {
-    return submitMessage(RatisTypes.BARRIER);
-  }
-
-  /** Commits {@code members} as the configuration if it is still {@code expected}. */
-  CompletableFuture<byte[]> setMembers(List<Member> expected, List<Member> members) {
-    SetConfigurationRequest.Arguments arguments =
-        SetConfigurationRequest.Arguments.newBuilder()
-            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
-            .setServersInCurrentConf(RatisTypes.toPeers(expected))
-            .setServersInNewConf(RatisTypes.toPeers(members))
-            .build();
-    return sendRequest(
-        () ->
-            server.setConfigurationAsync(
-                new SetConfigurationRequest(
-                    clientId,
-                    server.getId(),
-                    RatisTypes.GROUP_ID,
-                    nextCallId.incrementAndGet(),
-                    arguments)));
+  /** Ratis checks for a quorum only when it is idle, so it never steps down under steady load. */
+  void stepDownWithoutQuorum() {
+    Configuration configuration = getConfiguration();
+    List<Member> responsive = configuration.streamAllMembers().filter(this::isResponsive).toList();
+    if (isLeader() && !configuration.hasQuorum(responsive)) {
+      Futures.awaitResult(client.transferLeadership(null, settings.getLeaderTimeout()));
+    }
   }
 
   /** Ratis triggers snapshots by entry count only, which does not bound a log of large entries. */
@@ -210,73 +188,28 @@ final class RaftMember {
     return adapter.getBytesSinceSnapshot() > 4L * settings.segmentBytes();
   }
 
-  CompletableFuture<byte[]> takeSnapshot() {
-    long minimumEntryCount = 1;
-    return sendRequest(
-        () ->
-            server.snapshotManagementAsync(
-                SnapshotManagementRequest.newCreate(
-                    clientId,
-                    server.getId(),
-                    RatisTypes.GROUP_ID,
-                    nextCallId.incrementAndGet(),
-                    REQUEST_TIMEOUT.toMillis(),
-                    minimumEntryCount)));
-  }
-
-  /** Stops the server. Its messages stop first, so its files hold all that it acknowledged. */
-  void stopServer() throws IOException {
+  /**
+   * Stops the server. Its messages stop first, so its files hold all that it acknowledged, even if
+   * Ratis does not finish closing.
+   */
+  void stopServer() {
     rpc.close();
+    FutureTask<Boolean> closing =
+        new FutureTask<>(
+            () -> {
+              server.close();
+              return true;
+            });
+    Thread.ofPlatform().name("voter-stop").daemon().start(closing);
     try {
-      server.close();
+      closing.get(settings.getCallTimeout(0).toSeconds(), TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException failure) {
+      LOG.warn("{} did not stop cleanly", directory.member(), failure);
     } finally {
       adapter.detachState();
+      client.failPendingRequests();
     }
-  }
-
-  private CompletableFuture<byte[]> submitMessage(Message message) {
-    return sendRequest(
-        () ->
-            server.submitClientRequestAsync(
-                RaftClientRequest.newBuilder()
-                    .setClientId(clientId)
-                    .setServerId(server.getId())
-                    .setGroupId(RatisTypes.GROUP_ID)
-                    .setCallId(nextCallId.incrementAndGet())
-                    .setMessage(message)
-                    .setType(RaftClientRequest.writeRequestType())
-                    .build()));
-  }
-
-  /** Completes the result on a new thread, so that callbacks cannot block a Ratis thread. */
-  private static CompletableFuture<byte[]> sendRequest(
-      CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> request) {
-    try {
-      return request
-          .get()
-          .copy()
-          .orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-          .handleAsync(RaftMember::extractResponse, Thread::startVirtualThread);
-    } catch (IOException | RuntimeException failure) {
-      return CompletableFuture.failedFuture(convertFailure(failure));
-    }
-  }
-
-  private static byte[] extractResponse(RaftClientReply reply, @Nullable Throwable failure) {
-    if (failure != null || !reply.isSuccess()) {
-      throw convertFailure(failure != null ? failure : reply.getException());
-    }
-    Message message = reply.getMessage();
-    return message == null ? new byte[0] : message.getContent().toByteArray();
-  }
-
-  private static DeltaspanException convertFailure(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
-    ErrorCode code =
-        cause instanceof ResourceUnavailableException ? ErrorCode.BUSY : ErrorCode.UNAVAILABLE;
-    return new DeltaspanException(code, "the Raft request failed: " + cause, cause);
   }
 }

@@ -103,12 +103,12 @@ public final class RatisLog implements ReplicatedLog {
           "a command of %d bytes exceeds the limit of %d"
               .formatted(command.length, LogSettings.MAX_COMMAND_BYTES));
     }
-    return callLeader(leader -> leader.submitCommand(command));
+    return callLeader(leader -> leader.getClient().submitCommand(command));
   }
 
   @Override
   public CompletableFuture<Void> confirmLeadership() {
-    return callLeader(leader -> leader.commitBarrier().thenAccept(_ -> {}));
+    return callLeader(leader -> leader.getClient().commitBarrier().thenAccept(_ -> {}));
   }
 
   @Override
@@ -147,7 +147,7 @@ public final class RatisLog implements ReplicatedLog {
     closeSignal.countDown();
     try {
       Futures.awaitResult(loadedHost).closeHost();
-    } catch (IOException | DeltaspanException failure) {
+    } catch (DeltaspanException failure) {
       LOG.warn("the log at {} did not close cleanly", endpoint.getAddress(), failure);
     }
     events.closeEvents();
@@ -178,7 +178,11 @@ public final class RatisLog implements ReplicatedLog {
   private void runRound(VoterHost host, RecoveryCoordinator coordinator) {
     try {
       host.maintainMember();
-      host.findMember().ifPresent(this::startMaintenance);
+      RaftMember member = host.findMember().orElse(null);
+      if (member != null) {
+        member.stepDownWithoutQuorum();
+        startMaintenance(member);
+      }
       coordinator.runRound();
       refusalReason = coordinator.getRefusalReason();
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
@@ -200,7 +204,7 @@ public final class RatisLog implements ReplicatedLog {
           () -> {
             try {
               if (member.needsSnapshot()) {
-                Futures.awaitResult(member.takeSnapshot());
+                Futures.awaitResult(member.getClient().takeSnapshot());
               }
               if (hasStoppedMember) {
                 membership.replaceStoppedMembers(member);

@@ -33,7 +33,11 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   List<String> getRejoiningAddresses();
 
-  /** Leader only: makes the nodes at {@code addresses} the voters, once new ones have caught up. */
+  /**
+   * Leader only: makes the nodes at {@code addresses} the voters, once new ones have caught up. A
+   * failure can leave the change partly done; the caller then repeats it. A leader that is not in
+   * {@code addresses} passes leadership on and fails with {@code UNAVAILABLE}.
+   */
   CompletableFuture<Void> changeVoters(List<String> addresses);
 
   @Override

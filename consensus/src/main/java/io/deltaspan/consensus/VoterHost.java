@@ -200,7 +200,7 @@ final class VoterHost {
     }
   }
 
-  synchronized void closeHost() throws IOException {
+  synchronized void closeHost() {
     closed = true;
     notifyAll();
     stopMember();
@@ -237,17 +237,14 @@ final class VoterHost {
     }
   }
 
-  private void stopMember() throws IOException {
+  private void stopMember() {
     RaftMember running = member;
     if (running != null) {
       member = null;
-      try {
-        running.stopServer();
-      } finally {
-        listener.stopLeading();
-        if (!closed) {
-          store.loadLog(running.getDirectory().path());
-        }
+      running.stopServer();
+      listener.stopLeading();
+      if (!closed) {
+        store.loadLog(running.getDirectory().path());
       }
     }
   }

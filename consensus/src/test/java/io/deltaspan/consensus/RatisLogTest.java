@@ -13,7 +13,10 @@ import io.deltaspan.consensus.TestCluster.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,8 +87,17 @@ final class RatisLogTest {
     Node leader = cluster.awaitLeader();
     IntStream.range(0, 5)
         .forEach(other -> cluster.network.cutLink(getAddress(other), getAddress(leader.index())));
-    assertFailure(leader.log().confirmLeadership(), ErrorCode.UNAVAILABLE);
-    waitUntil("the leader steps down", () -> !cluster.leadingNodes.contains(leader.index()));
+    Future<Void> confirmation = leader.log().confirmLeadership();
+    List<CompletableFuture<Void>> submissions = new ArrayList<>();
+    waitUntil(
+        "the leader steps down under load",
+        () -> {
+          submissions.add(cluster.submitCommand(leader, 8));
+          return !cluster.leadingNodes.contains(leader.index());
+        });
+    assertFailure(confirmation, ErrorCode.UNAVAILABLE);
+    // A failure with BUSY would mean that the leader stayed until its queue was full.
+    submissions.forEach(submission -> assertFailure(submission, ErrorCode.UNAVAILABLE));
     cluster.commitCommands(3);
     cluster.network.healLinks();
     cluster.awaitEqualStates(0, 1, 2, 3, 4);

@@ -221,8 +221,10 @@ record RecoveryModel(Defect defect) {
           && RecoveryRules.isSealed(next.createReport(index), start.generation())) {
         LogSummary summary =
             new LogSummary(member.get(), lineage, start, LogPosition.ORIGIN, configuration);
-        next.startServer(
-            index, new Log(summary, start.term(), state.pendingInstall.entries()), Damage.NONE);
+        List<LogPosition> entries = state.pendingInstall.entries();
+        Damage damage =
+            entries.containsAll(state.committedEntries) ? Damage.NONE : next.nodes[index].damage();
+        next.startServer(index, new Log(summary, start.term(), entries), damage);
         next.voterMask |= ModelState.computeMask(configuration.streamAllMembers());
       }
     }
