@@ -1,5 +1,7 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
@@ -12,6 +14,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -41,6 +44,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries one member's Raft messages over the node's {@link RpcEndpoint}, until it is closed. */
 final class EndpointRpc implements RaftServerRpc, ServerFactory {
+  /** Whether a member is writing to its log, and its current term. */
+  record ProbeReply(boolean writing, long term) {
+    byte[] encode() {
+      return new ByteWriter().putByte(writing ? 1 : 0).putVarLong(term).toByteArray();
+    }
+
+    static ProbeReply decode(byte[] bytes) {
+      ByteReader input = new ByteReader(bytes);
+      return new ProbeReply(input.getByte() != 0, input.getVarLong());
+    }
+  }
+
   private static final int PROBE = 0;
   private static final int REQUEST_VOTE = 1;
   private static final int APPEND_ENTRIES = 2;
@@ -95,7 +110,11 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     RaftServer target = Objects.requireNonNull(server);
     byte[] response =
         switch (message.kind()) {
-          case PROBE -> new byte[] {(byte) (appendLock.isLocked() ? 1 : 0)};
+          case PROBE ->
+              new ProbeReply(
+                      appendLock.isLocked(),
+                      target.getDivision(RatisTypes.GROUP_ID).getInfo().getCurrentTerm())
+                  .encode();
           case REQUEST_VOTE ->
               target
                   .requestVote(RequestVoteRequestProto.parseFrom(message.payload()))
@@ -168,7 +187,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
       if (kind == REQUEST_VOTE) {
         // A granted vote resets the voter's election timer, even if the response is then lost. A
         // candidate that receives nothing would thereby keep the others from standing.
-        probeMember(memberId);
+        probeMember(memberId).get();
       }
       Future<byte[]> response =
           sendMessage(memberId, kind, payload, settings.getCallTimeout(payload.length));
@@ -203,7 +222,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         return response.get(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
         checkOpen();
-        boolean writing = probeMember(memberId);
+        boolean writing = probeMember(memberId).get().writing();
         if (!writing && --remainingIdleProbes == 0) {
           throw new IOException("a message to or from member " + memberId + " was lost");
         }
@@ -215,17 +234,17 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     }
   }
 
-  /** Throws unless the member responds, and returns whether it is writing to its log. */
-  private boolean probeMember(String memberId)
-      throws IOException, InterruptedException, ExecutionException {
-    return sendMessage(memberId, PROBE, new byte[0], settings.getLeaderTimeout()).get()[0] != 0;
+  CompletableFuture<ProbeReply> probeMember(String memberId) {
+    return sendMessage(memberId, PROBE, new byte[0], settings.getLeaderTimeout())
+        .thenApply(ProbeReply::decode);
   }
 
-  private Future<byte[]> sendMessage(String memberId, int kind, byte[] payload, Duration timeout)
-      throws IOException {
+  private CompletableFuture<byte[]> sendMessage(
+      String memberId, int kind, byte[] payload, Duration timeout) {
     String address = addressesById.get(memberId);
     if (address == null) {
-      throw new IOException("member " + memberId + " has no known address");
+      return CompletableFuture.failedFuture(
+          new IOException("member " + memberId + " has no known address"));
     }
     RaftMessage message =
         new RaftMessage(endpoint.getAddress(), generation, memberId, kind, payload);

@@ -3,6 +3,7 @@ package io.deltaspan.consensus;
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 
 /** Calls a listener in order on one thread, with starts and stops strictly alternating. */
 final class LeadershipEvents implements LeadershipListener {
@@ -29,6 +30,13 @@ final class LeadershipEvents implements LeadershipListener {
     if (leading) {
       leading = false;
       executor.execute(listener::stopLeading);
+    }
+  }
+
+  /** Repairs the case in which Ratis announces a leader's readiness just after its step-down. */
+  synchronized void stopLeadingUnless(BooleanSupplier isLeader) {
+    if (!isLeader.getAsBoolean()) {
+      stopLeading();
     }
   }
 

@@ -42,10 +42,7 @@ final class LocalRaftClient {
     return submitMessage(RatisTypes.toMessage(command));
   }
 
-  /**
-   * Commits an empty entry. The linearizable read of Ratis skips its heartbeats when the commit
-   * index is unchanged, so it proves no leadership.
-   */
+  /** Commits and applies an entry that changes no state. */
   CompletableFuture<byte[]> commitBarrier() {
     return submitMessage(RatisTypes.BARRIER);
   }

@@ -42,6 +42,18 @@ final class MembershipManager {
     return conflictsByAddress.values().stream().findAny();
   }
 
+  /** Asks the node at {@code address} whether it has such a commit, and records its response. */
+  boolean checkConflict(RaftMember leader, String address) {
+    return requestJoin(leader, address)
+        .handle((_, _) -> conflictsByAddress.containsKey(address))
+        .join();
+  }
+
+  /** Forgets the conflicts when leadership ends; their nodes report them to each leader. */
+  void clearConflicts() {
+    conflictsByAddress.clear();
+  }
+
   /** Adds before it removes, so that no intermediate configuration tolerates fewer losses. */
   synchronized void changeVoters(RaftMember leader, List<String> addresses) {
     List<String> current = leader.getConfiguration().listAddresses();
@@ -84,8 +96,14 @@ final class MembershipManager {
         leader.getClient().transferLeadership(successor, settings.getLeaderTimeout()));
   }
 
+  boolean needsRepair(RaftMember leader) {
+    return !conflictsByAddress.isEmpty()
+        || leader.getConfiguration().members().stream().anyMatch(leader::isStopped);
+  }
+
   /** Gives a new id to each voter whose node responds but no longer runs its member. */
-  void replaceStoppedMembers(RaftMember leader) {
+  void repairMembers(RaftMember leader) {
+    conflictsByAddress.keySet().forEach(address -> checkConflict(leader, address));
     for (Member member : leader.getConfiguration().members()) {
       if (leader.isStopped(member)) {
         replaceMember(leader, member);

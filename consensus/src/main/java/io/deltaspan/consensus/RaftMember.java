@@ -1,6 +1,8 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
@@ -9,10 +11,14 @@ import io.deltaspan.transport.RpcEndpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -172,6 +178,55 @@ final class RaftMember {
       // The server has just closed itself; VoterHost will read the log from its files.
       return null;
     }
+  }
+
+  /**
+   * Completes once a quorum has shown, after this call, that it knows no later term, and the state
+   * has every commit (Raft's ReadIndex). The linearizable read of Ratis skips its heartbeats when
+   * the commit index is unchanged, so it proves no leadership.
+   */
+  CompletableFuture<Void> confirmLeadership() {
+    long term = division.getInfo().getCurrentTerm();
+    long commitIndex = division.getRaftLog().getLastCommittedIndex();
+    return confirmTerm(term)
+        .thenComposeAsync(
+            _ -> {
+              if (!isLeader() || division.getInfo().getCurrentTerm() != term) {
+                throw new DeltaspanException(ErrorCode.UNAVAILABLE, "term " + term + " has ended");
+              }
+              LogPosition applied = adapter.getProgress().position();
+              return applied.term() == term && applied.index() >= commitIndex
+                  ? CompletableFuture.<Void>completedFuture(null)
+                  : client.commitBarrier().thenAccept(_ -> {});
+            },
+            Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<Void> confirmTerm(long term) {
+    Configuration configuration = getConfiguration();
+    Set<Member> confirmed = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Void> quorum = new CompletableFuture<>();
+    Function<Member, CompletableFuture<Void>> probe =
+        member ->
+            rpc.probeMember(member.id())
+                .thenAccept(
+                    reply -> {
+                      if (reply.term() <= term
+                          && confirmed.add(member)
+                          && configuration.hasQuorum(confirmed)) {
+                        quorum.complete(null);
+                      }
+                    });
+    CompletableFuture<?>[] probes =
+        configuration.streamAllMembers().distinct().map(probe).toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(probes)
+            .handle(
+                (_, _) ->
+                    quorum.completeExceptionally(
+                        new DeltaspanException(
+                            ErrorCode.UNAVAILABLE, "no quorum confirmed term " + term)));
+    return quorum;
   }
 
   /** Ratis checks for a quorum only when it is idle, so it never steps down under steady load. */

@@ -88,6 +88,7 @@ public final class RatisLog implements ReplicatedLog {
     log.registerMethod(VoterMethods.INSTALL, VoterHost::handleInstall);
     log.registerMethod(VoterMethods.JOIN, VoterHost::handleJoin);
     log.registerMethod(VoterMethods.RAFT, VoterHost::handleRaftMessage);
+    log.registerMethod(VoterMethods.REPORT_CONFLICT, (_, address) -> log.checkConflict(address));
     Thread.ofPlatform()
         .name("voter")
         .daemon()
@@ -108,7 +109,7 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Void> confirmLeadership() {
-    return callLeader(leader -> leader.getClient().commitBarrier().thenAccept(_ -> {}));
+    return callLeader(RaftMember::confirmLeadership);
   }
 
   @Override
@@ -156,7 +157,8 @@ public final class RatisLog implements ReplicatedLog {
   private void runVoter(Path directory, Supplier<List<String>> seeds, ReplicatedState state) {
     VoterHost host;
     try {
-      host = new VoterHost(new VoterStore(directory), endpoint, state, events, settings);
+      VoterStore store = new VoterStore(directory, endpoint.getAddress());
+      host = new VoterHost(store, endpoint, state, events, settings);
       loadedHost.complete(host);
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       LOG.error("cannot read {}; this node cannot be a voter", directory, failure);
@@ -178,6 +180,10 @@ public final class RatisLog implements ReplicatedLog {
   private void runRound(VoterHost host, RecoveryCoordinator coordinator) {
     try {
       host.maintainMember();
+      events.stopLeadingUnless(() -> findLeader().isPresent());
+      if (findLeader().isEmpty()) {
+        membership.clearConflicts();
+      }
       RaftMember member = host.findMember().orElse(null);
       if (member != null) {
         member.stepDownWithoutQuorum();
@@ -195,19 +201,16 @@ public final class RatisLog implements ReplicatedLog {
 
   /** Runs the tasks that wait for Ratis on their own thread, so that they cannot delay surveys. */
   private void startMaintenance(RaftMember member) {
-    boolean hasStoppedMember =
-        member.isLeader()
-            && member.getConfiguration().members().stream().anyMatch(member::isStopped);
-    if ((hasStoppedMember || member.needsSnapshot())
-        && maintenanceRunning.compareAndSet(false, true)) {
+    boolean needsRepair = member.isLeader() && membership.needsRepair(member);
+    if ((needsRepair || member.needsSnapshot()) && maintenanceRunning.compareAndSet(false, true)) {
       startThread(
           () -> {
             try {
               if (member.needsSnapshot()) {
                 Futures.awaitResult(member.getClient().takeSnapshot());
               }
-              if (hasStoppedMember) {
-                membership.replaceStoppedMembers(member);
+              if (needsRepair) {
+                membership.repairMembers(member);
               }
             } catch (DeltaspanException failure) {
               LOG.warn("a snapshot failed and will be retried: {}", failure.getMessage());
@@ -218,8 +221,12 @@ public final class RatisLog implements ReplicatedLog {
     }
   }
 
+  private boolean checkConflict(String address) {
+    return findLeader().map(leader -> membership.checkConflict(leader, address)).orElse(false);
+  }
+
   private <T> CompletableFuture<T> callLeader(Function<RaftMember, CompletableFuture<T>> call) {
-    RaftMember leader = findMember().filter(RaftMember::isLeader).orElse(null);
+    RaftMember leader = findLeader().orElse(null);
     if (leader == null) {
       String reason = refusalReason;
       return createFailure(
@@ -230,6 +237,10 @@ public final class RatisLog implements ReplicatedLog {
     return conflict.isPresent()
         ? createFailure(ErrorCode.DATA_LOST, conflict.get())
         : call.apply(leader);
+  }
+
+  private Optional<RaftMember> findLeader() {
+    return findMember().filter(RaftMember::isLeader);
   }
 
   private Optional<RaftMember> findMember() {

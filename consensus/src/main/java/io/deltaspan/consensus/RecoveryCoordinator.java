@@ -71,6 +71,14 @@ final class RecoveryCoordinator {
     }
     for (ServerStatus server : RecoveryRules.streamServers(reports).toList()) {
       host.releaseIfRemoved(server);
+      if (RecoveryRules.findConflict(server.lineage(), local.logs().stream()).isPresent()) {
+        // A former voter gets no other request from the leader.
+        callNodes(
+            List.of(server.member().address()),
+            VoterMethods.REPORT_CONFLICT,
+            local.address(),
+            settings.getLeaderTimeout());
+      }
     }
     switch (RecoveryRules.decideRecovery(reports)) {
       case FollowLeader _ -> resetDelay("");

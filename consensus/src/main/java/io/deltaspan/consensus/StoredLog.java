@@ -82,14 +82,10 @@ final class StoredLog {
       if (entry.getIndex() > last.index() + 1) {
         throw new IOException("entry " + entry.getIndex() + " does not follow " + last);
       }
-      boolean diverged =
-          entry.getIndex() == last.index()
-              ? entry.getTerm() != last.term()
-              : entry.getIndex() > last.index() && entry.getTerm() < last.term();
-      if (diverged) {
-        return;
-      }
       if (entry.getIndex() > last.index()) {
+        if (entry.getTerm() < last.term()) {
+          return;
+        }
         entries.add(entry);
       }
     }

@@ -72,6 +72,10 @@ final class VoterMethods {
   static final RpcMethod<Lineage, Member> JOIN =
       RpcMethod.forJson("consensus.join", Lineage.class, Member.class);
 
+  /** Tells a server that the node at the request's address has a commit that the server lacks. */
+  static final RpcMethod<String, Boolean> REPORT_CONFLICT =
+      RpcMethod.forJson("consensus.conflict", String.class, Boolean.class);
+
   /** Fails with {@code NOT_FOUND} if the node does not run the addressed member. */
   static final RpcMethod<RaftMessage, byte[]> RAFT =
       new RpcMethod<>(

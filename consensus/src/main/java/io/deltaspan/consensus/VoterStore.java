@@ -20,12 +20,14 @@ final class VoterStore {
   private static final String MEMBER_PREFIX = "member-";
 
   private final Path root;
+  private final String address;
   private final Map<MemberDirectory, LogSummary> stoppedLogs = new LinkedHashMap<>();
   private long promisedGeneration;
 
   /** Reads every log under {@code root}. A corrupt log counts as missing. */
-  VoterStore(Path root) throws IOException {
+  VoterStore(Path root, String address) throws IOException {
     this.root = root;
+    this.address = address;
     for (Path path : listMemberPaths(root)) {
       loadLog(path);
     }
@@ -84,9 +86,12 @@ final class VoterStore {
   void loadLog(Path path) {
     try {
       MemberDirectory directory = MemberDirectory.openDirectory(path);
+      if (!directory.member().address().equals(address)) {
+        throw new IOException("it belongs to " + directory.member() + ", not to " + address);
+      }
       StoredLog.readLog(directory).ifPresent(log -> stoppedLogs.put(directory, log.summarize()));
     } catch (IOException failure) {
-      LOG.warn("ignoring the unreadable log in {}: {}", path, failure.toString());
+      LOG.warn("ignoring the log in {}: {}", path, failure.toString());
     }
   }
 

@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Seeded faults under load on real Ratis servers. The seed fixes the faults, not the thread
  * schedule. {@code -Dfault.firstSeed} and {@code -Dfault.seedCount} select other seeds.
  */
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // Any request may fail; acknowledgements are recorded.
 final class RandomFaultTest {
   private static final int NODE_COUNT = 7;
   private static final int ROUND_COUNT = 4;

@@ -88,16 +88,42 @@ final class VoterRecoveryTest {
     assertRecovered();
   }
 
-  @Test
-  void voterWithForgottenCommitStopsTheCluster() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forgottenCommitStopsTheClusterUntilItsLogIsDeleted(boolean replaced) throws IOException {
     cluster.restoreDisk(2, commitOnlyOnLastThreeVoters().getFirst());
     cluster.startNodes(0, 1, 2);
+    if (replaced) {
+      cluster.changeVoters(0, 1, 2, 5, 6);
+    }
     int leader = cluster.awaitLeader().index();
     List<Path> files = cluster.listFiles(4);
     cluster.startNodes(4);
     waitUntil("the cluster refuses requests", () -> cluster.findLeader().isEmpty());
     awaitFailure(leader, "more than two voters were absent or stale");
     assertThat(cluster.listFiles(4)).isEqualTo(files);
+    cluster.killNodes(4);
+    cluster.wipeDisk(4);
+    cluster.startNodes(4);
+    cluster.commitCommands(1);
+  }
+
+  @Test
+  void singleVoterKeepsItsCommandsWhenFormattedAgain() {
+    cluster.changeVoters(0);
+    cluster.close();
+    RatisLog.formatCluster(cluster.getDirectory(0));
+    cluster.startNodes(0);
+    cluster.commitCommands(1);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void copyOfAnotherVotersDiskDoesNotCount() throws IOException {
+    cluster.killNodes(VOTERS);
+    cluster.restoreDisk(2, cluster.backUpDisk(0));
+    cluster.startNodes(0, 1, 2);
+    awaitFailure(0, "found those of [node0:7000, node1:7000]");
   }
 
   @Test
