@@ -28,7 +28,13 @@ record Border(int[] vertices, int[] partnerCells, long[] partnerWeights, long[] 
             exchange.exchangeRecords(
                 outbox ->
                     senders.stream()
-                        .forEach(vertex -> graph.sendLabel(outbox, codec, vertex, cells[vertex])),
+                        .forEach(
+                            vertex -> {
+                              int end = graph.offsets()[vertex + 1];
+                              for (int arc = graph.offsets()[vertex]; arc < end; arc++) {
+                                graph.sendLabel(outbox, codec, arc, cells[vertex]);
+                              }
+                            }),
                 (_, records) -> {
                   while (records.hasRemaining()) {
                     int vertex = records.getVarInt();

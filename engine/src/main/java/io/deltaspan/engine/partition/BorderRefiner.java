@@ -15,11 +15,34 @@ import java.util.function.IntToLongFunction;
  * capacity is divided among its bands, so concurrent moves cannot overload it.
  */
 final class BorderRefiner {
-  private static final int ROUND_COUNT = 3;
+  /** The method that bisects the bands, with its band size and its stop rule. */
+  enum Strategy {
+    /** Local search on a coarse level, where rounds are cheap. */
+    COARSE_SEARCH(0.6, 10, 0.005),
+    /** One local search on the input graph. It moves the junctions of three cells; flows do not. */
+    FINE_SEARCH(0.15, 1, 0),
+    /** The exact minimum of boundary vertices in each band of the input graph. */
+    FINE_FLOW(0.1, 6, 0.05);
+
+    /** The bands stop growing at this share of the vertices. */
+    private final double bandShare;
+
+    private final int maxRoundCount;
+
+    /** A round that shrinks the border by a smaller share is the last. */
+    private final double minRoundGain;
+
+    Strategy(double bandShare, int maxRoundCount, double minRoundGain) {
+      this.bandShare = bandShare;
+      this.maxRoundCount = maxRoundCount;
+      this.minRoundGain = minRoundGain;
+    }
+  }
+
   private static final int MAX_BAND_DEPTH = 48;
 
-  /** The bands stop growing at this share of the vertices. */
-  private static final double BAND_SHARE = 0.2;
+  /** A larger band gets a local search instead of a flow network, which takes 72 bytes per arc. */
+  private static final int MAX_FLOW_ARCS = 1 << 19;
 
   /** With more border vertices than this share, the graph has too little locality to gain. */
   private static final double MAX_BORDER_SHARE = 0.5;
@@ -52,34 +75,41 @@ final class BorderRefiner {
    * Collective: moves vertices between the cells of the assignment. Both {@code candidates} and the
    * result contain at least one end of every cut edge.
    */
-  BitSet refineBorders(BitSet candidates) {
+  BitSet refineBorders(BitSet candidates, Strategy strategy) {
     BitSet current = candidates;
-    for (int round = 0; round < ROUND_COUNT; round++) {
+    double previousSize = Double.POSITIVE_INFINITY;
+    for (int round = 0; round < strategy.maxRoundCount; round++) {
       Border border = Border.findBorder(exchange, graph, assignment.cellOfVertex(), current);
       current = border.toBitSet();
-      long borderCount = Collectives.sumValue(exchange, border.vertices().length);
-      if (borderCount == 0 || borderCount > MAX_BORDER_SHARE * vertexCount) {
+      long[] totals = {border.vertices().length, Arrays.stream(border.cutWeights()).sum()};
+      totals = exchange.allReduce(totals, Exchange.Reducer.SUM);
+      long borderCount = totals[0];
+      long size = strategy == Strategy.FINE_FLOW ? borderCount : totals[1];
+      if (borderCount == 0
+          || borderCount > MAX_BORDER_SHARE * vertexCount
+          || size > (1 - strategy.minRoundGain) * previousSize) {
         break;
       }
-      long[] bands = findBands(border, borderCount);
-      current.or(bisectBands(border, bands, round));
+      previousSize = (double) size;
+      long[] bands = findBands(border, borderCount, strategy.bandShare);
+      current.or(bisectBands(border, bands, strategy, round));
     }
     return current;
   }
 
   /** Returns for each vertex the cells of its band, the lower above the higher. */
-  private long[] findBands(Border border, long borderCount) {
+  private long[] findBands(Border border, long borderCount, double bandShare) {
     RegionGrowth growth = new RegionGrowth(exchange, graph);
     for (int position = 0; position < border.vertices().length; position++) {
       growth.addSeed(border.vertices()[position], border.partnerCells()[position]);
     }
-    double sizeLimit = Math.max(BAND_SHARE * vertexCount, 2.0 * borderCount);
+    double sizeLimit = Math.max(bandShare * vertexCount, 2.0 * borderCount);
     long senderCount = 0;
     long frontierSize = borderCount;
     for (int depth = 0;
         depth < MAX_BAND_DEPTH && frontierSize > 0 && senderCount + frontierSize < sizeLimit;
         depth++) {
-      frontierSize = growth.growOneHop((_, _, _) -> {});
+      frontierSize = growth.growOneHop((_, _, _, _) -> {});
       senderCount += frontierSize;
     }
     long[] bands = new long[loads.length];
@@ -95,7 +125,7 @@ final class BorderRefiner {
   }
 
   /** Returns the vertices that moved. */
-  private BitSet bisectBands(Border border, long[] bands, int round) {
+  private BitSet bisectBands(Border border, long[] bands, Strategy strategy, int round) {
     int[] cells = assignment.cellOfVertex();
     byte[] sides = new byte[bands.length];
     for (int vertex = 0; vertex < bands.length; vertex++) {
@@ -124,6 +154,7 @@ final class BorderRefiner {
                     subgraph,
                     oldSides,
                     computeRange(band, subgraph, oldSides, cellLoads, bandLoads),
+                    strategy,
                     Hashing.mixBits(band) + round));
     BitSet moved = new BitSet();
     for (int vertex = 0; vertex < bands.length; vertex++) {
@@ -162,12 +193,13 @@ final class BorderRefiner {
 
   /** The biases arrive as signed weights over all arcs; those inside the band are subtracted. */
   private static byte[] bisectBand(
-      LocalGraph band, byte[] sides, Bisection.LoadRange range, long seed) {
+      LocalGraph band, byte[] sides, Bisection.LoadRange range, Strategy strategy, long seed) {
     for (int vertex = 0; vertex < sides.length; vertex++) {
       band.biases()[vertex] -= band.sumSignedWeights(vertex, sides);
     }
-    MultilevelBisector bisector = new MultilevelBisector(range, seed);
-    Bisection best = bisector.improveBisection(band, sides);
-    return best.getSides();
+    if (strategy == Strategy.FINE_FLOW && band.offsets()[sides.length] <= MAX_FLOW_ARCS) {
+      return BoundaryFlow.minimizeBoundary(band, sides, range).orElse(sides);
+    }
+    return new MultilevelBisector(range, seed).improveBisection(band, sides).getSides();
   }
 }

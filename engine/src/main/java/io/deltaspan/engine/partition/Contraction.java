@@ -41,13 +41,9 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
           growth.addSeed(vertex, codec.pack(exchange.getRank(), clusterCount++));
         }
       }
-      ByteWriter output = new ByteWriter();
-      growth.growOneHop(
-          (first, second, weight) ->
-              DistributedGraph.writeArc(
-                  output.putVarLong(first), DistributedGraph.packArc(second, weight)));
-      contacts.add(output.toByteArray());
+      contacts.add(encodeContacts(growth::growOneHop));
     }
+    contacts.add(encodeContacts(growth::reportLongArcs));
     long[] clusters = new long[fineLoads.length];
     Arrays.setAll(clusters, growth::getLabel);
     int[] loads =
@@ -66,7 +62,7 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
             sink ->
                 readContacts(
                     contacts,
-                    (first, second, _) -> {
+                    (first, second, _, _) -> {
                       sink.addValue(first, 1);
                       sink.addValue(second, 1);
                     }));
@@ -97,12 +93,21 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
         });
   }
 
+  private static byte[] encodeContacts(Consumer<DistributedGraph.EdgeSink> producer) {
+    ByteWriter output = new ByteWriter();
+    producer.accept(
+        (first, second, _, weight) ->
+            DistributedGraph.writeArc(
+                output.putVarLong(first), DistributedGraph.packArc(second, weight)));
+    return output.toByteArray();
+  }
+
   private static void readContacts(List<byte[]> contacts, DistributedGraph.EdgeSink sink) {
     for (byte[] block : contacts) {
       for (ByteReader input = new ByteReader(block); input.hasRemaining(); ) {
         long first = input.getVarLong();
         long arc = DistributedGraph.readArc(input);
-        sink.addEdge(first, DistributedGraph.getTarget(arc), DistributedGraph.getWeight(arc));
+        sink.addEdge(first, DistributedGraph.getTarget(arc), 0, DistributedGraph.getWeight(arc));
       }
     }
   }

@@ -10,16 +10,20 @@ import java.util.stream.IntStream;
 /**
  * One worker's share of an undirected graph without self-loops or parallel edges. The arcs of
  * {@code vertex} are {@code arcs[offsets[vertex]]} to {@code arcs[offsets[vertex + 1] - 1]}. An arc
- * packs the handle of its target and its weight, the number of input edges that it stands for.
+ * packs the handle of its target, a length class (the binary logarithm of the input weight, or 0
+ * between clusters) and its weight, which here is the number of input edges that it stands for.
  */
 record DistributedGraph(int[] offsets, long[] arcs) {
   /** Receives the edges of a graph under construction. */
   @FunctionalInterface
   interface EdgeSink {
-    void addEdge(long firstHandle, long secondHandle, int weight);
+    void addEdge(long firstHandle, long secondHandle, int lengthClass, int weight);
   }
 
-  private static final int WEIGHT_BITS = 20;
+  static final int MAX_LENGTH_CLASS = 63;
+
+  private static final int WEIGHT_BITS = 15;
+  private static final int TARGET_SHIFT = WEIGHT_BITS + 6;
   private static final int MAX_WEIGHT = (1 << WEIGHT_BITS) - 1;
 
   /**
@@ -38,14 +42,14 @@ record DistributedGraph(int[] offsets, long[] arcs) {
     exchange.exchangeRecords(
         outbox ->
             producer.accept(
-                (first, second, weight) -> {
-                  sendArc(outbox, codec, first, packArc(second, weight));
-                  sendArc(outbox, codec, second, packArc(first, weight));
+                (first, second, lengthClass, weight) -> {
+                  sendArc(outbox, codec, first, packArc(second, weight)).putByte(lengthClass);
+                  sendArc(outbox, codec, second, packArc(first, weight)).putByte(lengthClass);
                 }),
         (_, records) -> {
           while (records.hasRemaining()) {
             int vertex = records.getVarInt();
-            arcs[cursors[vertex]++] = readArc(records);
+            arcs[cursors[vertex]++] = readArc(records) | (long) records.getByte() << WEIGHT_BITS;
           }
         });
     mergeParallelArcs(offsets, cursors, arcs);
@@ -53,24 +57,28 @@ record DistributedGraph(int[] offsets, long[] arcs) {
   }
 
   static long packArc(long target, int weight) {
-    return target << WEIGHT_BITS | Math.min(weight, MAX_WEIGHT);
+    return target << TARGET_SHIFT | Math.min(weight, MAX_WEIGHT);
   }
 
   static long getTarget(long arc) {
-    return arc >>> WEIGHT_BITS;
+    return arc >>> TARGET_SHIFT;
+  }
+
+  /** Returns the length class, less one for each doubling of the weight. */
+  static int getLength(long arc) {
+    return ((int) (arc >>> WEIGHT_BITS) & MAX_LENGTH_CLASS)
+        + Integer.numberOfLeadingZeros(getWeight(arc));
   }
 
   static int getWeight(long arc) {
     return (int) arc & MAX_WEIGHT;
   }
 
-  /** Writes an arc; the usual weight of 1 takes one bit. */
-  static void writeArc(ByteWriter output, long arc) {
+  /** Writes an arc without its length class; the usual weight of 1 takes one bit. */
+  static ByteWriter writeArc(ByteWriter output, long arc) {
     int weight = getWeight(arc);
     output.putVarLong(getTarget(arc) << 1 | (weight == 1 ? 0 : 1));
-    if (weight != 1) {
-      output.putVarLong(weight);
-    }
+    return weight == 1 ? output : output.putVarLong(weight);
   }
 
   static long readArc(ByteReader input) {
@@ -79,8 +87,9 @@ record DistributedGraph(int[] offsets, long[] arcs) {
   }
 
   /** Sends the index of vertex {@code handle}, then {@code arc}, to the vertex's owner. */
-  static void sendArc(Exchange.Outbox outbox, HandleCodec codec, long handle, long arc) {
-    writeArc(outbox.beginRecord(codec.getOwner(handle)).putVarLong(codec.getIndex(handle)), arc);
+  static ByteWriter sendArc(Exchange.Outbox outbox, HandleCodec codec, long handle, long arc) {
+    return writeArc(
+        outbox.beginRecord(codec.getOwner(handle)).putVarLong(codec.getIndex(handle)), arc);
   }
 
   int getVertexCount() {
@@ -116,11 +125,9 @@ record DistributedGraph(int[] offsets, long[] arcs) {
     return IntStream.range(0, getVertexCount()).filter(vertex -> getDegree(vertex) > 0);
   }
 
-  /** Sends every neighbor of {@code vertex} an arc with the target {@code label}. */
-  void sendLabel(Exchange.Outbox outbox, HandleCodec codec, int vertex, long label) {
-    for (int arc = offsets[vertex]; arc < offsets[vertex + 1]; arc++) {
-      sendArc(outbox, codec, getTarget(arcs[arc]), packArc(label, getWeight(arcs[arc])));
-    }
+  /** Sends the target of arc number {@code arc} the arc's weight, with {@code label} as target. */
+  void sendLabel(Exchange.Outbox outbox, HandleCodec codec, int arc, long label) {
+    sendArc(outbox, codec, getTarget(arcs[arc]), packArc(label, getWeight(arcs[arc])));
   }
 
   private static void mergeParallelArcs(int[] offsets, int[] ends, long[] arcs) {
@@ -132,8 +139,8 @@ record DistributedGraph(int[] offsets, long[] arcs) {
       for (int arc = start; arc < ends[vertex]; arc++) {
         long target = getTarget(arcs[arc]);
         if (arc > start && target == getTarget(arcs[arcCount - 1])) {
-          arcs[arcCount - 1] =
-              packArc(target, getWeight(arcs[arcCount - 1]) + getWeight(arcs[arc]));
+          long merged = arcs[arcCount - 1];
+          arcs[arcCount - 1] += Math.min(getWeight(arcs[arc]), MAX_WEIGHT - getWeight(merged));
         } else {
           arcs[arcCount++] = arcs[arc];
         }

@@ -1,8 +1,10 @@
 package io.deltaspan.engine.partition;
 
+import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Assigns the non-hub vertices to cells with small boundaries, from the topology alone.
@@ -27,6 +29,11 @@ final class Partitioner {
   /** A contraction that keeps a larger share of the arcs has found no locality. */
   private static final double MAX_KEPT_ARC_SHARE = 0.3;
 
+  private static final List<BorderRefiner.Strategy> COARSE_STRATEGIES =
+      List.of(BorderRefiner.Strategy.COARSE_SEARCH);
+  private static final List<BorderRefiner.Strategy> FINE_STRATEGIES =
+      List.of(BorderRefiner.Strategy.FINE_SEARCH, BorderRefiner.Strategy.FINE_FLOW);
+
   /** The cells of a level, and at least one end of each of its cut edges. */
   private record Level(CellAssignment assignment, BitSet borderCandidates) {}
 
@@ -40,7 +47,11 @@ final class Partitioner {
 
   /** Collective. */
   static CellAssignment assignCells(
-      Exchange exchange, InputGraph input, HubTable hubs, PartitionOptions options) {
+      Exchange exchange,
+      InputGraph input,
+      HubTable hubs,
+      WeightFormat format,
+      PartitionOptions options) {
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     int[] degrees = new int[input.degrees().length];
     for (int vertex = 0; vertex < degrees.length; vertex++) {
@@ -54,7 +65,9 @@ final class Partitioner {
             exchange,
             degrees,
             sink ->
-                input.chunks().forEach(chunk -> hubEdgeCount[0] += addEdges(chunk, hubs, sink)));
+                input
+                    .chunks()
+                    .forEach(chunk -> hubEdgeCount[0] += addEdges(chunk, hubs, format, sink)));
     CellPlan plan =
         CellPlan.planCells(
             exchange,
@@ -70,9 +83,11 @@ final class Partitioner {
   }
 
   /** Adds the edges between distinct non-hubs, and returns the number of hub-to-hub edges. */
-  private static int addEdges(EdgeChunk chunk, HubTable hubs, DistributedGraph.EdgeSink sink) {
+  private static int addEdges(
+      EdgeChunk chunk, HubTable hubs, WeightFormat format, DistributedGraph.EdgeSink sink) {
     long[] sources = EdgeChunk.unpackColumn(chunk.sources());
     long[] targets = EdgeChunk.unpackColumn(chunk.targets());
+    long[] weights = EdgeChunk.unpackColumn(chunk.weights());
     int hubEdgeCount = 0;
     for (int edge = 0; edge < sources.length; edge++) {
       boolean sourceIsHub = hubs.findHubIndex(sources[edge]) != HubTable.NOT_A_HUB;
@@ -80,10 +95,19 @@ final class Partitioner {
       if (sourceIsHub && targetIsHub) {
         hubEdgeCount++;
       } else if (!sourceIsHub && !targetIsHub && sources[edge] != targets[edge]) {
-        sink.addEdge(sources[edge], targets[edge], 1);
+        sink.addEdge(sources[edge], targets[edge], classifyLength(weights[edge], format), 1);
       }
     }
     return hubEdgeCount;
+  }
+
+  private static int classifyLength(long weight, WeightFormat format) {
+    long exponent =
+        format.float64()
+            ? Math.getExponent(Double.longBitsToDouble(weight))
+                + DistributedGraph.MAX_LENGTH_CLASS / 2
+            : Long.SIZE - Long.numberOfLeadingZeros(weight);
+    return Math.clamp(exponent, 0, DistributedGraph.MAX_LENGTH_CLASS);
   }
 
   private Level partitionLevel(DistributedGraph graph, int[] loads, long finerArcCount) {
@@ -119,7 +143,12 @@ final class Partitioner {
     }
     BorderRefiner refiner =
         new BorderRefiner(exchange, graph, loads, level.assignment(), plan.maxCellLoad());
-    return new Level(level.assignment(), refiner.refineBorders(level.borderCandidates()));
+    BitSet candidates = level.borderCandidates();
+    for (BorderRefiner.Strategy strategy :
+        finerArcCount == Long.MAX_VALUE ? FINE_STRATEGIES : COARSE_STRATEGIES) {
+      candidates = refiner.refineBorders(candidates, strategy);
+    }
+    return new Level(level.assignment(), candidates);
   }
 
   /** Partitions the coarse graph and projects the result onto the fine one. */

@@ -4,19 +4,26 @@ import io.deltaspan.common.Hashing;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
  * A distributed breadth-first search from many labeled seeds. Each vertex takes the label of the
  * nearest seed, and sends it over each of its arcs once. Ties go to the label with the lower hash.
+ *
+ * <p>Regions do not grow over long arcs, those much longer than the median arc of their source, or
+ * one rail or sea link would join distant areas in one region.
  */
 final class RegionGrowth {
   static final long UNLABELED = -1;
 
   /** A state holds the label above the number of the round that assigned it. */
-  private static final int ROUND_BITS = 12;
+  private static final int ROUND_BITS = 8;
 
   private static final int ROUND_MASK = (1 << ROUND_BITS) - 1;
+
+  /** An arc is long if it exceeds the median by this many length classes. */
+  private static final int LONG_ARC_MARGIN = 3;
 
   private final Exchange exchange;
   private final HandleCodec codec;
@@ -24,6 +31,9 @@ final class RegionGrowth {
   private final long[] states;
   private IntArrayList frontier = new IntArrayList();
   private int round;
+
+  /** The long arcs of the vertices that have sent their label, each below its source. */
+  private final LongArrayList longArcs = new LongArrayList();
 
   RegionGrowth(Exchange exchange, DistributedGraph graph) {
     this.exchange = exchange;
@@ -46,8 +56,8 @@ final class RegionGrowth {
 
   /**
    * Collective: grows every region by one hop, and returns the number of vertices that sent their
-   * label. Over a complete search, {@code contacts} gets each edge between two regions once, on
-   * some worker, with the two labels as its ends.
+   * label. Over a complete search and {@link #reportLongArcs}, {@code contacts} gets each edge
+   * between two regions once, on some worker, with the two labels as its ends.
    */
   long growOneHop(DistributedGraph.EdgeSink contacts) {
     int[] senders = frontier.toIntArray();
@@ -58,7 +68,7 @@ final class RegionGrowth {
         .runSuperstep(
             outbox -> {
               for (int vertex : senders) {
-                graph.sendLabel(outbox, codec, vertex, getLabel(vertex));
+                sendLabel(outbox, vertex);
               }
               return new long[] {senders.length};
             },
@@ -70,19 +80,72 @@ final class RegionGrowth {
             Exchange.Reducer.SUM)[0];
   }
 
+  /** Collective: reports the contacts over long arcs, after every vertex has sent its label. */
+  void reportLongArcs(DistributedGraph.EdgeSink contacts) {
+    exchange.exchangeRecords(
+        outbox ->
+            longArcs.forEach(
+                (long arc) ->
+                    graph.sendLabel(outbox, codec, (int) arc, states[(int) (arc >>> 32)])),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            long ownState = states[records.getVarInt()];
+            long arc = DistributedGraph.readArc(records);
+            reportContact(ownState, DistributedGraph.getTarget(arc), arc, contacts);
+          }
+        });
+  }
+
+  private void sendLabel(Exchange.Outbox outbox, int vertex) {
+    int longLength = findLongLength(graph.offsets()[vertex], graph.offsets()[vertex + 1]);
+    long label = getLabel(vertex);
+    for (int arc = graph.offsets()[vertex]; arc < graph.offsets()[vertex + 1]; arc++) {
+      if (DistributedGraph.getLength(graph.arcs()[arc]) < longLength) {
+        graph.sendLabel(outbox, codec, arc, label);
+      } else {
+        longArcs.add((long) vertex << 32 | arc);
+      }
+    }
+  }
+
+  /** Returns a length that the long arcs in {@code [start, end)} reach and the others do not. */
+  private int findLongLength(int start, int end) {
+    int longest = 0;
+    for (int arc = start; arc < end; arc++) {
+      longest = Math.max(longest, DistributedGraph.getLength(graph.arcs()[arc]));
+    }
+    for (int length = longest; ; length--) {
+      int muchShorterCount = 0;
+      for (int arc = start; arc < end; arc++) {
+        int arcLength = DistributedGraph.getLength(graph.arcs()[arc]);
+        muchShorterCount += arcLength <= length - LONG_ARC_MARGIN ? 1 : 0;
+      }
+      if (2 * muchShorterCount < Math.max(1, end - start)) {
+        return length + 1;
+      }
+    }
+  }
+
   private void receiveLabel(int vertex, long arc, DistributedGraph.EdgeSink contacts) {
     long label = DistributedGraph.getTarget(arc);
-    long ownLabel = getLabel(vertex);
-    if (ownLabel == UNLABELED) {
+    long ownState = states[vertex];
+    if (ownState == UNLABELED) {
       addSeed(vertex, label);
-    } else if (ownLabel != label) {
-      int age = round - ((int) states[vertex] & ROUND_MASK);
-      if (age == 0 && Hashing.mixBits(label) < Hashing.mixBits(ownLabel)) {
-        states[vertex] = label << ROUND_BITS | round;
-      } else if (age > 1 || (age == 1 && ownLabel < label)) {
-        // The end that was labeled first reports the edge. At age 1 both ends see each other.
-        contacts.addEdge(ownLabel, label, DistributedGraph.getWeight(arc));
-      }
+    } else if ((ownState & ROUND_MASK) < round) {
+      reportContact(ownState, label << ROUND_BITS | (round - 1), arc, contacts);
+    } else if (Hashing.mixBits(label) < Hashing.mixBits(ownState >> ROUND_BITS)) {
+      states[vertex] = label << ROUND_BITS | round;
+    }
+  }
+
+  /** Of an edge's two ends, the one with the earlier round, or else the lower label, reports it. */
+  private static void reportContact(
+      long ownState, long senderState, long arc, DistributedGraph.EdgeSink contacts) {
+    long ownLabel = ownState >> ROUND_BITS;
+    long senderLabel = senderState >> ROUND_BITS;
+    long roundLead = (senderState & ROUND_MASK) - (ownState & ROUND_MASK);
+    if (ownLabel != senderLabel && (roundLead > 0 || (roundLead == 0 && ownLabel < senderLabel))) {
+      contacts.addEdge(ownLabel, senderLabel, 0, DistributedGraph.getWeight(arc));
     }
   }
 }

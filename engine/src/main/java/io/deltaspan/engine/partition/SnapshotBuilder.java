@@ -42,7 +42,7 @@ public final class SnapshotBuilder {
       WeightFormat weightFormat,
       PartitionOptions options) {
     Exchange exchange = worker.getExchange();
-    RoutedGraph graph = routeGraph(worker, batches, options);
+    RoutedGraph graph = routeGraph(worker, batches, weightFormat, options);
     int cellCount = graph.cellCount();
     DirectoryBuilder directory = new DirectoryBuilder(worker, graph.vertexCount());
     long[] vertexCounts = new long[cellCount];
@@ -78,13 +78,14 @@ public final class SnapshotBuilder {
   }
 
   private static RoutedGraph routeGraph(
-      Worker worker, List<EdgeBatch> batches, PartitionOptions options) {
+      Worker worker, List<EdgeBatch> batches, WeightFormat weightFormat, PartitionOptions options) {
     Exchange exchange = worker.getExchange();
     worker.reportProgress("numbering vertices", 0);
     InputGraph input = InputGraph.readBatches(exchange, batches);
     HubTable hubs = new HubTable(exchange, input, options.hubThreshold());
     worker.reportProgress("finding cells", 0.2);
-    CellAssignment assignment = Partitioner.assignCells(exchange, input, hubs, options);
+    CellAssignment assignment =
+        Partitioner.assignCells(exchange, input, hubs, weightFormat, options);
     worker.reportProgress("moving edges", 0.65);
     CellRouter router = new CellRouter(exchange, assignment.cellCount());
     long[] references = router.routeVertices(input.vertexIds(), assignment.cellOfVertex(), hubs);
