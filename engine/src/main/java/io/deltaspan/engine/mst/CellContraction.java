@@ -113,12 +113,18 @@ final class CellContraction {
     if (sets.getRank(ownRoot) < OPEN_RANK) {
       sets.setRanks(ownRoot, ownRoot + 1, OPEN_RANK);
     }
-    if (source < layout.getFirstGhost()) {
+    boolean isPrimary = source < layout.getFirstGhost();
+    if (isPrimary && ownRoot == topHub) {
+      cutEdges.deferEdge(cellSlot, edge, cell.edgeIds()[edge]);
+    } else if (isPrimary) {
       emitEdge(edge, getLabel(ownRoot), EdgeRun.UNRESOLVED_LABEL);
     } else if (ownRoot != topHub) {
       long sourceAddress = layout.ghostAddresses()[source - layout.getFirstGhost()];
       cutEdges.reportTarget(
-          VertexAddress.getCellIndex(sourceAddress), cell.edgeIds()[edge], getLabel(ownRoot));
+          VertexAddress.getCellIndex(sourceAddress),
+          cell.edgeIds()[edge],
+          cell.weights()[edge],
+          getLabel(ownRoot));
     }
   }
 

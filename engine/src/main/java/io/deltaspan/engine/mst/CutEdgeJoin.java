@@ -1,66 +1,103 @@
 package io.deltaspan.engine.mst;
 
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.transport.Exchange;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * Joins the two halves of the cut edges. Each end's cell knows only that end's component, so the
- * cell of the secondary copy reports the target's label to the cell of the primary copy. It reports
- * nothing if that label is hub 0's, which in a power-law graph is the case for most cut edges.
+ * cell of the secondary copy reports the target's label to the cell of the primary copy.
+ *
+ * <p>In a power-law graph both labels of most cut edges are hub 0's. So that label is not reported,
+ * and an edge whose source has it gets a row only if a report arrives.
  */
 final class CutEdgeJoin {
-  private static final int REPORT_LENGTH = 3;
-
-  /** The primary cell, edge id and target label of each report. */
+  /** The primary cell, edge id, weight and target label of each report. */
   private final LongArrayList reports = new LongArrayList();
 
-  void reportTarget(int primaryCell, long edgeId, long targetLabel) {
+  /** By cell slot: the id and index of each primary cut edge whose source has hub 0's label. */
+  private final List<LongArrayList> deferredEdges;
+
+  /** By cell slot: the edge id, weight and target label of each received report. */
+  private final List<LongArrayList> receivedReports;
+
+  private final int[] cellIndexes;
+
+  CutEdgeJoin(int[] cellIndexes) {
+    this.cellIndexes = cellIndexes;
+    deferredEdges = Stream.generate(LongArrayList::new).limit(cellIndexes.length).toList();
+    receivedReports = Stream.generate(LongArrayList::new).limit(cellIndexes.length).toList();
+  }
+
+  void reportTarget(int primaryCell, long edgeId, long weight, long targetLabel) {
     reports.add(primaryCell);
     reports.add(edgeId);
+    reports.add(weight);
     reports.add(targetLabel);
   }
 
-  /** Collective: sets the missing targets in {@code runs}, which belong to {@code cellIndexes}. */
-  void resolveTargets(
-      Exchange exchange, int[] rankOfCell, int[] cellIndexes, Collection<EdgeRun> runs) {
-    List<LongArrayList> received = Stream.generate(LongArrayList::new).limit(runs.size()).toList();
+  /** Adds a primary cut edge whose source has hub 0's label; calls follow the cell's edge order. */
+  void deferEdge(int cellSlot, int edgeIndex, long edgeId) {
+    LongArrayList edges = deferredEdges.get(cellSlot);
+    edges.add(edgeId);
+    edges.add(edgeIndex);
+  }
+
+  /** Collective: delivers the reports of all cells. */
+  void exchangeReports(Exchange exchange, int[] rankOfCell) {
     exchange.exchangeRecords(
         outbox -> {
           long[] words = reports.elements();
-          for (int offset = 0; offset < reports.size(); offset += REPORT_LENGTH) {
+          for (int offset = 0; offset < reports.size(); offset += 4) {
             int cell = (int) words[offset];
-            outbox
-                .beginRecord(rankOfCell[cell])
-                .putInt(cell)
+            ByteWriter record = outbox.beginRecord(rankOfCell[cell]).putVarLong(cell);
+            record
                 .putLong(words[offset + 1])
-                .putLong(words[offset + 2]);
+                .putVarLong(words[offset + 2])
+                .putLong(words[offset + 3]);
           }
         },
         (_, records) -> {
           while (records.hasRemaining()) {
-            LongArrayList pairs = received.get(Arrays.binarySearch(cellIndexes, records.getInt()));
-            pairs.add(records.getLong());
-            pairs.add(records.getLong());
+            LongArrayList received =
+                receivedReports.get(Arrays.binarySearch(cellIndexes, records.getVarInt()));
+            received.add(records.getLong());
+            received.add(records.getVarLong());
+            received.add(records.getLong());
           }
         });
-    Iterator<LongArrayList> pairsByCell = received.iterator();
-    for (EdgeRun run : runs) {
-      run.resolveTargets(indexByEdgeId(pairsByCell.next()));
-    }
   }
 
-  private static Long2LongOpenHashMap indexByEdgeId(LongArrayList pairs) {
-    Long2LongOpenHashMap targetLabels = new Long2LongOpenHashMap(pairs.size() / 2, 0.5f);
-    targetLabels.defaultReturnValue(CellContraction.TOP_HUB_LABEL);
-    for (int index = 0; index < pairs.size(); index += 2) {
-      targetLabels.put(pairs.getLong(index), pairs.getLong(index + 1));
+  /** Returns the cell's {@code run} with its targets resolved and its deferred edges added. */
+  EdgeRun completeRun(int cellSlot, EdgeRun run) {
+    LongArrayList received = receivedReports.get(cellSlot);
+    Long2IntOpenHashMap offsets = new Long2IntOpenHashMap(received.size() / 3, 0.3f);
+    offsets.defaultReturnValue(-1);
+    for (int offset = 0; offset < received.size(); offset += 3) {
+      offsets.put(received.getLong(offset), offset);
     }
-    return targetLabels;
+    run.resolveTargets(
+        edgeId -> {
+          int offset = offsets.get(edgeId);
+          return offset < 0 ? CellContraction.TOP_HUB_LABEL : received.getLong(offset + 2);
+        });
+    EdgeRun reported = new EdgeRun();
+    LongArrayList deferred = deferredEdges.get(cellSlot);
+    for (int index = 0; index < deferred.size(); index += 2) {
+      int offset = offsets.get(deferred.getLong(index));
+      if (offset >= 0) {
+        reported.appendEdge(
+            received.getLong(offset + 1),
+            received.getLong(offset),
+            CellContraction.TOP_HUB_LABEL,
+            received.getLong(offset + 2),
+            ForestMarks.packOrigin(cellSlot, (int) deferred.getLong(index + 1)));
+      }
+    }
+    return run.mergeWith(reported);
   }
 }

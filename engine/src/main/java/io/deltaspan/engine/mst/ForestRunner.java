@@ -72,7 +72,7 @@ public final class ForestRunner {
         options.filtersByHubs() && HubLevels.isWorthwhile(snapshot.layout())
             ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
             : HubLevels.createEmpty();
-    CutEdgeJoin cutEdges = new CutEdgeJoin();
+    CutEdgeJoin cutEdges = new CutEdgeJoin(cellIndexes);
     Deque<EdgeRun> runs = new ArrayDeque<>();
     for (int slot = 0; slot < cellIndexes.length; slot++) {
       exchange.checkAborted();
@@ -80,7 +80,10 @@ public final class ForestRunner {
       Cell cell = snapshot.parts().getDecoded(cellIndexes[slot], PartSource.CELL);
       runs.add(new CellContraction(cell, slot, marks, cutEdges).contractCell(levels));
     }
-    cutEdges.resolveTargets(exchange, snapshot.rankOfCell(), cellIndexes, runs);
+    cutEdges.exchangeReports(exchange, snapshot.rankOfCell());
+    for (int slot = 0; slot < cellIndexes.length; slot++) {
+      runs.add(cutEdges.completeRun(slot, runs.remove()));
+    }
     return EdgeRun.mergeAll(runs);
   }
 

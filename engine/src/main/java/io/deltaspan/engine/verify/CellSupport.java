@@ -33,6 +33,12 @@ final class CellSupport {
     return masks;
   }
 
+  void addSupportedVertices(long[] vertexBitmap, int lane) {
+    for (int vertex = 0; vertex < masks.length; vertex++) {
+      masks[vertex] |= (vertexBitmap[vertex >>> 6] >>> vertex & 1) << lane;
+    }
+  }
+
   void addLevelEdge(Cell cell, int edge, int lane) {
     if (levelEdgeMasks == null) {
       levelEdgeMasks = new long[cell.getEdgeCount()];

@@ -61,7 +61,8 @@ final class DistanceBatch {
       Cell cell = getCell(slot);
       for (int lane = 0; lane < laneCount; lane++) {
         exchange.checkAborted();
-        checkArcs(cell, distances[slot][lane], supports.get(slot), lane);
+        CellSupport support = supports.get(slot);
+        support.addSupportedVertices(checkArcs(cell, distances[slot][lane], support, lane), lane);
       }
       supports.get(slot).linkLevelArcs(cell, snapshot.layout().directed());
     }
@@ -113,14 +114,19 @@ final class DistanceBatch {
         : OVERFLOW;
   }
 
-  /** An undirected edge can only be violated or tight from its end with the smaller distance. */
-  private void checkArcs(Cell cell, long[] values, CellSupport support, int lane) {
+  /**
+   * Reports violated arcs, and returns a bitmap of the vertices with a tight arc from a smaller
+   * distance. An undirected edge can only be violated or tight from its end with the smaller
+   * distance.
+   */
+  private long[] checkArcs(Cell cell, long[] values, CellSupport support, int lane) {
     boolean float64 = snapshot.layout().weightFormat().float64();
     long swapsEnds = snapshot.layout().directed() ? 0 : -1;
     int[] sources = cell.edgeSources();
     int[] targets = cell.edgeTargets();
     long[] weights = cell.weights();
-    long[] masks = support.getMasks();
+    // One bit per vertex fits in the L1 cache; the support masks do not.
+    long[] tightHeads = new long[Math.ceilDiv(values.length, Long.SIZE)];
     for (int edge = 0; edge < sources.length; edge++) {
       int source = sources[edge];
       int target = targets[edge];
@@ -131,18 +137,19 @@ final class DistanceBatch {
       if (tailDistance == UNREACHABLE) {
         continue;
       }
-      int head = target ^ ((source ^ target) & (int) swap);
       // Unsigned, so a fixed-point sum cannot wrap; an infinite double exceeds every distance.
       long bound = float64 ? addDoubles(tailDistance, weights[edge]) : tailDistance + weights[edge];
       if (Long.compareUnsigned(bound, headDistance) < 0 || headDistance == UNREACHABLE) {
-        reportArc(cell, values, lane, edge, head);
+        reportArc(cell, values, lane, edge, swap == 0 ? target : source);
       } else if (difference == 0 && bound == headDistance) {
         support.addLevelEdge(cell, edge, lane);
       } else {
         long slack = bound - headDistance;
-        masks[head] |= ((slack - 1) & ~slack) >>> 63 << lane;
+        int head = target ^ ((source ^ target) & (int) swap);
+        tightHeads[head >>> 6] |= ((slack - 1) & ~slack) >>> 63 << head;
       }
     }
+    return tightHeads;
   }
 
   private static long addDoubles(long distance, long weight) {
