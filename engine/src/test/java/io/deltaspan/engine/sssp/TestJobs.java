@@ -1,0 +1,93 @@
+package io.deltaspan.engine.sssp;
+
+import java.util.Arrays;
+import io.deltaspan.engine.AssignedSnapshot;
+import java.math.BigDecimal;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.engine.WorkCounters;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.MemoryArtifact;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.TestWorkers;
+
+/** Runs waves on a test snapshot and compares the stored result with sequential Dijkstra. */
+final class TestJobs {
+  private TestJobs() {}
+
+  static long[] findAddresses(TestSnapshot snapshot, long... sourceIds) {
+    return Arrays.stream(sourceIds).map(id -> snapshot.addresses().get(id)).toArray();
+  }
+
+  /** Runs all waves of a job, checks every distance and total, and returns the summed counters. */
+  static WorkCounters runAndVerifyJob(
+      TestGraph graph,
+      TestSnapshot snapshot,
+      long[] sourceIds,
+      int workerCount,
+      long delta,
+      long orderSeed) {
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    long[] addresses = findAddresses(snapshot, sourceIds);
+    WorkCounters counters = WorkCounters.ZERO;
+    WaveOutput output = null;
+    for (int first = 0; first < sourceIds.length; first += output.sources().size()) {
+      // A slow previous wave makes the later waves as narrow as they can be.
+      WaveRequest request =
+          new WaveRequest(
+              Arrays.copyOfRange(addresses, first, addresses.length), delta, output, 3_600_000);
+      MemoryArtifact wave = new MemoryArtifact();
+      output =
+          TestWorkers.runWorkers(
+                  workerCount,
+                  orderSeed,
+                  wave,
+                  worker -> WaveRunner.runWave(worker, assigned, request))
+              .getFirst();
+      assertThat(wave.getPartCount()).isEqualTo(snapshot.layout().countCells());
+      assertThat(output.sources()).isNotEmpty();
+      for (int source = 0; source < output.sources().size(); source++) {
+        long[] expected = oracle.computeDistances(sourceIds[first + source]);
+        assertThat(readDistances(snapshot, wave, source, oracle.getVertexIds()))
+            .as("distances from %d", sourceIds[first + source])
+            .isEqualTo(expected);
+        verifyTotals(graph.weightFormat(), output.sources().get(source), expected);
+      }
+      counters = counters.add(output.counters());
+    }
+    return counters;
+  }
+
+  static long[] readDistances(
+      TestSnapshot snapshot, MemoryArtifact wave, int source, long[] vertexIds) {
+    WaveReader reader = new WaveReader(wave);
+    long[][] distancesByCell = new long[snapshot.layout().countCells()][];
+    Arrays.setAll(distancesByCell, cell -> reader.readDistances(cell, source));
+    return selectDistances(snapshot, distancesByCell, vertexIds);
+  }
+
+  static long[] selectDistances(TestSnapshot snapshot, long[][] distancesByCell, long[] vertexIds) {
+    return Arrays.stream(findAddresses(snapshot, vertexIds))
+        .map(
+            address ->
+                distancesByCell[VertexAddress.getCellIndex(address)][
+                    VertexAddress.getLocalIndex(address)])
+        .toArray();
+  }
+
+  private static void verifyTotals(WeightFormat format, SourceTotals totals, long[] distances) {
+    long[] finite =
+        Arrays.stream(distances).filter(distance -> distance != WeightFormat.UNREACHABLE).toArray();
+    assertThat(totals.reachedCount()).isEqualTo(finite.length);
+    assertThat(totals.maxDistance()).isEqualTo(Arrays.stream(finite).max().orElseThrow());
+    assertThat(totals.distanceSum())
+        .isEqualByComparingTo(
+            Arrays.stream(finite)
+                .mapToObj(format::toExactDecimal)
+                .reduce(BigDecimal.ZERO, BigDecimal::add));
+  }
+}
