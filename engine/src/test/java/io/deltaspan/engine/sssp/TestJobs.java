@@ -1,18 +1,18 @@
 package io.deltaspan.engine.sssp;
 
-import java.util.Arrays;
-import io.deltaspan.engine.AssignedSnapshot;
-import java.math.BigDecimal;
-import io.deltaspan.testing.SequentialDijkstra;
-import io.deltaspan.testing.TestGraph;
-import io.deltaspan.graph.VertexAddress;
-import io.deltaspan.graph.WeightFormat;
-import io.deltaspan.engine.WorkCounters;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.MemoryArtifact;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.TestWorkers;
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.TestGraph;
+import java.math.BigDecimal;
+import java.util.Arrays;
 
 /** Runs waves on a test snapshot and compares the stored result with sequential Dijkstra. */
 final class TestJobs {

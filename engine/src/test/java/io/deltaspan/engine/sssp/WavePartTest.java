@@ -1,16 +1,16 @@
 package io.deltaspan.engine.sssp;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import static io.deltaspan.graph.WeightFormat.OVERFLOW;
+import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.deltaspan.graph.WeightFormat.OVERFLOW;
-import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.MemoryArtifact;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class WavePartTest {
   private static final long[][] COLUMNS = {

@@ -1,29 +1,29 @@
 package io.deltaspan.engine.sssp;
 
-import java.util.Arrays;
+import static io.deltaspan.graph.WeightFormat.OVERFLOW;
+import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.deltaspan.testing.RandomGraphs;
-import io.deltaspan.testing.SequentialDijkstra;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import io.deltaspan.testing.TestGraph;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.deltaspan.graph.WeightFormat;
-import io.deltaspan.engine.WorkCounters;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.deltaspan.graph.WeightFormat.OVERFLOW;
-import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 import io.deltaspan.engine.MemoryArtifact;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.TestWorkers;
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.TestGraph;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WaveRunnerTest {
   private static final int NO_HUBS = Integer.MAX_VALUE;
