@@ -44,6 +44,20 @@ public final class ByteReader {
   }
 
   public long getVarLong() {
+    long word = limit - position < Long.BYTES ? -1 : (long) LittleEndian.LONG.get(bytes, position);
+    long stopBits = ~word & 0x8080808080808080L;
+    if (stopBits == 0) {
+      return getVarLongBytewise();
+    }
+    // Joins up to eight 7-bit groups, without a branch on the length.
+    position += (Long.numberOfTrailingZeros(stopBits) >>> 3) + 1;
+    long groups = word & (stopBits ^ (stopBits - 1));
+    groups = (groups & 0x007f007f007f007fL) | (groups & 0x7f007f007f007f00L) >>> 1;
+    groups = (groups & 0x00003fff00003fffL) | (groups & 0x3fff00003fff0000L) >>> 2;
+    return (groups & 0xfffffffL) | (groups & 0x0fffffff00000000L) >>> 4;
+  }
+
+  private long getVarLongBytewise() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       int group = getByte();

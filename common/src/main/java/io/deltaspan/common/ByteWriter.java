@@ -59,6 +59,21 @@ public final class ByteWriter {
 
   /** Writes {@code value} as an unsigned LEB128 integer of 1 to 10 bytes. */
   public ByteWriter putVarLong(long value) {
+    if (value >>> 56 != 0 || bytes.length - size < Long.BYTES) {
+      return putVarLongBytewise(value);
+    }
+    // Spreads eight 7-bit groups over eight bytes, without a branch on the length.
+    long groups = (value & 0xfffffffL) | (value & 0xfffffff0000000L) << 4;
+    groups = (groups & 0x00003fff00003fffL) | (groups & 0x0fffc0000fffc000L) << 2;
+    groups = (groups & 0x007f007f007f007fL) | (groups & 0x3f803f803f803f80L) << 1;
+    int lastByte = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) >>> 3;
+    long continuationBits = 0x8080808080808080L & ((1L << (lastByte << 3)) - 1);
+    LittleEndian.LONG.set(bytes, size, groups | continuationBits);
+    size += lastByte + 1;
+    return this;
+  }
+
+  private ByteWriter putVarLongBytewise(long value) {
     long remainder = value;
     for (; (remainder & ~0x7fL) != 0; remainder >>>= 7) {
       putByte((int) remainder | 0x80);

@@ -23,26 +23,30 @@ record Border(int[] vertices, int[] partnerCells, long[] partnerWeights, long[] 
     IntArrayList weights = new IntArrayList();
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     BitSet reached = new BitSet();
+    ArcBuffer buffer = new ArcBuffer();
     Consumer<BitSet> sendCells =
         senders ->
             exchange.exchangeRecords(
                 outbox ->
-                    senders.stream()
-                        .forEach(
-                            vertex -> {
-                              int end = graph.offsets()[vertex + 1];
-                              for (int arc = graph.offsets()[vertex]; arc < end; arc++) {
-                                graph.sendLabel(outbox, codec, arc, cells[vertex]);
-                              }
-                            }),
+                    graph.visitVertices(
+                        senders.stream().toArray(),
+                        vertex -> {
+                          int end = graph.offsets()[vertex + 1];
+                          for (int arc = graph.offsets()[vertex]; arc < end; arc++) {
+                            graph.sendLabel(outbox, codec, arc, cells[vertex]);
+                          }
+                        }),
                 (_, records) -> {
                   while (records.hasRemaining()) {
-                    int vertex = records.getVarInt();
-                    long arc = DistributedGraph.readArc(records);
-                    if (DistributedGraph.getTarget(arc) != cells[vertex]) {
-                      contacts.add((long) vertex << 32 | DistributedGraph.getTarget(arc));
-                      weights.add(DistributedGraph.getWeight(arc));
-                      reached.set(vertex);
+                    int count = buffer.readArcs(records, false);
+                    for (int arc = 0; arc < count; arc++) {
+                      int vertex = buffer.vertices[arc];
+                      long cell = DistributedGraph.getTarget(buffer.arcs[arc]);
+                      if (cell != cells[vertex]) {
+                        contacts.add((long) vertex << 32 | cell);
+                        weights.add(DistributedGraph.getWeight(buffer.arcs[arc]));
+                        reached.set(vertex);
+                      }
                     }
                   }
                 });

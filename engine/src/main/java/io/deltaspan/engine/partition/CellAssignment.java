@@ -1,6 +1,5 @@
 package io.deltaspan.engine.partition;
 
-import io.deltaspan.common.Hashing;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
@@ -53,39 +52,6 @@ record CellAssignment(int cellCount, int[] cellOfVertex) {
         }
         cellOfVertex[vertex] = cell;
         position += loads[vertex];
-      }
-    }
-  }
-
-  /**
-   * Collective: drops empty cells and splits those above the limit by hash, until none is left.
-   * Only a graph without locality, or with clusters as large as cells, produces such cells.
-   */
-  CellAssignment enforceLimits(Exchange exchange, int[] loads, CellPlan plan) {
-    CellAssignment current = this;
-    for (int pass = 0; ; pass++) {
-      long[] cellLoads = current.sumLoads(exchange, loads);
-      long[] vertexCounts = current.sumPerCell(exchange, vertex -> Integer.signum(loads[vertex]));
-      int[] firstPieces = new int[cellLoads.length + 1];
-      boolean split = false;
-      for (int cell = 0; cell < cellLoads.length; cell++) {
-        long pieceCount =
-            cellLoads[cell] <= plan.maxCellLoad() ? 1 : plan.countCellsFor(cellLoads[cell]);
-        pieceCount = Math.min(pieceCount, vertexCounts[cell]);
-        firstPieces[cell + 1] = firstPieces[cell] + (int) pieceCount;
-        split |= pieceCount > 1;
-      }
-      long salt = Hashing.mixBits((long) pass << 32 | exchange.getRank());
-      for (int vertex = 0; vertex < loads.length; vertex++) {
-        int first = firstPieces[cellOfVertex[vertex]];
-        int pieceCount = firstPieces[cellOfVertex[vertex] + 1] - first;
-        cellOfVertex[vertex] =
-            loads[vertex] == 0 ? 0 : first + Hashing.selectBucket(salt + vertex, pieceCount);
-      }
-      int pieceTotal = firstPieces[cellLoads.length];
-      current = new CellAssignment(Math.max(pieceTotal, plan.hubCellCount()), cellOfVertex);
-      if (!split) {
-        return current;
       }
     }
   }

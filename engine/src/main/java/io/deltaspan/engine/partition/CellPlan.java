@@ -9,7 +9,7 @@ import java.util.Arrays;
  * <p>Size is measured as load. A non-hub vertex has a load of its degree, but at least {@code
  * minVertexLoad}, so one limit bounds both the vertices and the edges of a cell.
  *
- * @param maxCellLoad no cell of more than one vertex exceeds this load
+ * @param maxCellLoad no cell exceeds this load
  * @param hubCellCount the fewest cells over which hubs and hub-to-hub edges may be spread
  */
 record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellCount) {
@@ -43,7 +43,11 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
         Math.clamp(Math.ceilDiv(totals[1], Math.max(1, totals[0])), 1, MAX_VERTEX_LOAD_FLOOR);
     long totalLoad =
         Collectives.sumValue(
-            exchange, Arrays.stream(computeLoads(degrees, minVertexLoad)).asLongStream().sum());
+            exchange,
+            Arrays.stream(degrees)
+                .filter(degree -> degree > 0)
+                .mapToLong(degree -> Math.max(degree, minVertexLoad))
+                .sum());
 
     boolean automatic = requestedVertices == PartitionOptions.AUTOMATIC;
     long maxVertices = automatic ? MAX_AUTOMATIC_VERTICES : requestedVertices;
@@ -73,12 +77,15 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
         Math.toIntExact(cellCount), minVertexLoad, maxLoad, Math.toIntExact(hubCellCount));
   }
 
-  /** Returns the load of each vertex; a hub, whose element of {@code degrees} is 0, has none. */
-  static int[] computeLoads(int[] degrees, int minVertexLoad) {
-    int[] loads = new int[degrees.length];
-    Arrays.setAll(
-        loads, vertex -> degrees[vertex] == 0 ? 0 : Math.max(degrees[vertex], minVertexLoad));
-    return loads;
+  /**
+   * Returns the load of each vertex. A hub, whose element of {@code degrees} is 0, has none. A
+   * vertex cannot be split, so it counts as half a cell at most.
+   */
+  int[] computeLoads(int[] degrees) {
+    int maxVertexLoad = (int) Math.max(minVertexLoad, maxCellLoad / 2);
+    return Arrays.stream(degrees)
+        .map(degree -> degree == 0 ? 0 : Math.clamp(degree, minVertexLoad, maxVertexLoad))
+        .toArray();
   }
 
   /** Returns the number of cells that hold {@code load} when filled as planned. */

@@ -72,7 +72,8 @@ final class CellRouter {
                 output
                     .putVarLong(cells[vertices[request]])
                     .putVarLong(vertexIds[vertices[request]]),
-            input -> getDraft(input.getVarInt()).addVertex(input.getVarLong()));
+            Collectives.Responder.forEachRequest(
+                input -> getDraft(input.getVarInt()).addVertex(input.getVarLong())));
     for (int request = 0; request < indexes.length; request++) {
       int vertex = vertices[request];
       references[vertex] =
@@ -150,11 +151,12 @@ final class CellRouter {
         handles.length,
         request -> getWriterRank(cellCodec.getOwner(handles[request])),
         (request, output) -> output.putVarLong(handles[request]),
-        input -> {
-          long handle = input.getVarLong();
-          return property.getValue(
-              getDraft(cellCodec.getOwner(handle)), cellCodec.getIndex(handle));
-        });
+        Collectives.Responder.forEachRequest(
+            input -> {
+              long handle = input.getVarLong();
+              return property.getValue(
+                  getDraft(cellCodec.getOwner(handle)), cellCodec.getIndex(handle));
+            }));
   }
 
   /** Returns, at {@code 2 * cell}, the cell's uncut edges, and after them its cut edges. */

@@ -21,7 +21,25 @@ final class Collectives {
     void writeRequest(int requestIndex, ByteWriter output);
   }
 
-  private static final int VALUES_PER_RECORD = 512;
+  /** Answers requests in batches, so that it can separate decoding from random accesses. */
+  @FunctionalInterface
+  interface Responder {
+    /** Consumes from 1 to {@code answers.length} requests, and returns their number. */
+    int answerRequests(ByteReader requests, long[] answers);
+
+    /** Adapts a function that consumes and answers one request. */
+    static Responder forEachRequest(ToLongFunction<ByteReader> function) {
+      return (requests, answers) -> {
+        int count = 0;
+        while (count < answers.length && requests.hasRemaining()) {
+          answers[count++] = function.applyAsLong(requests);
+        }
+        return count;
+      };
+    }
+  }
+
+  static final int VALUES_PER_RECORD = 256;
 
   private Collectives() {}
 
@@ -44,7 +62,7 @@ final class Collectives {
   }
 
   /** Runs one superstep and returns the received frames by ascending sender rank. */
-  static SortedMap<Integer, List<ByteReader>> collectFrames(
+  private static SortedMap<Integer, List<ByteReader>> collectFrames(
       Exchange exchange, Consumer<Exchange.Outbox> producer) {
     SortedMap<Integer, List<ByteReader>> frames = new TreeMap<>();
     exchange.exchangeRecords(
@@ -58,14 +76,14 @@ final class Collectives {
 
   /**
    * Sends each request to its rank and returns the answers, in two supersteps. {@code responder}
-   * consumes one request per call, by ascending sender rank and then request index.
+   * gets the requests by ascending sender rank and then request index.
    */
   static long[] queryOwners(
       Exchange exchange,
       int requestCount,
       IntUnaryOperator rankOfRequest,
       RequestWriter writer,
-      ToLongFunction<ByteReader> responder) {
+      Responder responder) {
     Grouping byRank = Grouping.groupIndexes(requestCount, exchange.getWorkerCount(), rankOfRequest);
     SortedMap<Integer, List<ByteReader>> requests =
         collectFrames(exchange, outbox -> sendRequests(outbox, exchange.getRank(), byRank, writer));
@@ -93,7 +111,16 @@ final class Collectives {
         handleCount,
         request -> codec.getOwner(handles[request]),
         (request, output) -> output.putVarLong(codec.getIndex(handles[request])),
-        input -> values.applyAsLong(input.getVarInt()));
+        (requests, answers) -> {
+          int count = 0;
+          while (count < answers.length && requests.hasRemaining()) {
+            answers[count++] = requests.getVarLong();
+          }
+          for (int request = 0; request < count; request++) {
+            answers[request] = values.applyAsLong((int) answers[request]);
+          }
+          return count;
+        });
   }
 
   private static void sendRequests(
@@ -113,15 +140,14 @@ final class Collectives {
   }
 
   private static void sendAnswers(
-      Exchange.Outbox outbox,
-      int rank,
-      List<ByteReader> frames,
-      ToLongFunction<ByteReader> responder) {
+      Exchange.Outbox outbox, int rank, List<ByteReader> frames, Responder responder) {
+    long[] answers = new long[VALUES_PER_RECORD];
     for (ByteReader frame : frames) {
       while (frame.hasRemaining()) {
+        int count = responder.answerRequests(frame, answers);
         ByteWriter output = outbox.beginRecord(rank);
-        for (int count = 0; count < VALUES_PER_RECORD && frame.hasRemaining(); count++) {
-          output.putVarLong(responder.applyAsLong(frame));
+        for (int answer = 0; answer < count; answer++) {
+          output.putVarLong(answers[answer]);
         }
       }
     }

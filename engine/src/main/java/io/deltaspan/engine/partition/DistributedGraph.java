@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +23,7 @@ record DistributedGraph(int[] offsets, long[] arcs) {
 
   static final int MAX_LENGTH_CLASS = 63;
 
+  private static final int PREFETCH_COUNT = 64;
   private static final int WEIGHT_BITS = 15;
   private static final int TARGET_SHIFT = WEIGHT_BITS + 6;
   private static final int MAX_WEIGHT = (1 << WEIGHT_BITS) - 1;
@@ -39,6 +41,7 @@ record DistributedGraph(int[] offsets, long[] arcs) {
     Grouping.accumulateCounts(offsets);
     int[] cursors = Arrays.copyOf(offsets, maxDegrees.length);
     long[] arcs = new long[offsets[maxDegrees.length]];
+    ArcBuffer buffer = new ArcBuffer();
     exchange.exchangeRecords(
         outbox ->
             producer.accept(
@@ -48,8 +51,14 @@ record DistributedGraph(int[] offsets, long[] arcs) {
                 }),
         (_, records) -> {
           while (records.hasRemaining()) {
-            int vertex = records.getVarInt();
-            arcs[cursors[vertex]++] = readArc(records) | (long) records.getByte() << WEIGHT_BITS;
+            int count = buffer.readArcs(records, true);
+            int[] positions = buffer.vertices;
+            for (int arc = 0; arc < count; arc++) {
+              positions[arc] = cursors[buffer.vertices[arc]]++;
+            }
+            for (int arc = 0; arc < count; arc++) {
+              arcs[positions[arc]] = buffer.arcs[arc];
+            }
           }
         });
     mergeParallelArcs(offsets, cursors, arcs);
@@ -58,6 +67,10 @@ record DistributedGraph(int[] offsets, long[] arcs) {
 
   static long packArc(long target, int weight) {
     return target << TARGET_SHIFT | Math.min(weight, MAX_WEIGHT);
+  }
+
+  static long addLength(long arc, int lengthClass) {
+    return arc | (long) lengthClass << WEIGHT_BITS;
   }
 
   static long getTarget(long arc) {
@@ -119,6 +132,25 @@ record DistributedGraph(int[] offsets, long[] arcs) {
 
   long sumConnectedLoads(int[] loads) {
     return selectConnected().mapToLong(vertex -> loads[vertex]).sum();
+  }
+
+  /**
+   * Calls {@code action} for each of {@code vertices}, after loading a batch's arcs into the cache.
+   */
+  void visitVertices(int[] vertices, IntConsumer action) {
+    long[] loadedArcs = new long[PREFETCH_COUNT];
+    for (int start = 0; start < vertices.length; start += PREFETCH_COUNT) {
+      int end = Math.min(vertices.length, start + PREFETCH_COUNT);
+      for (int position = start; position < end; position++) {
+        int vertex = vertices[position];
+        if (getDegree(vertex) > 0) {
+          loadedArcs[position - start] = arcs[offsets[vertex]] ^ arcs[offsets[vertex + 1] - 1];
+        }
+      }
+      for (int position = start; position < end; position++) {
+        action.accept(vertices[position]);
+      }
+    }
   }
 
   private IntStream selectConnected() {

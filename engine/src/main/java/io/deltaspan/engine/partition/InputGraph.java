@@ -41,8 +41,10 @@ record InputGraph(
     for (long offset = 0; offset < largestShare; offset += chunkEdgeCount) {
       chunks.add(dictionary.translateEdges(reader.readSlice(chunkEdgeCount)));
     }
-    long[] vertexIds = dictionary.copyVertexIds();
+    long[] vertexIds = new long[dictionary.getTable().getVertexCount()];
+    long[] degrees = new long[vertexIds.length];
+    dictionary.getTable().copyVertices(vertexIds, degrees);
     long vertexCount = Collectives.sumValue(exchange, vertexIds.length);
-    return new InputGraph(vertexCount, edgeCount, chunks, vertexIds, dictionary.copyDegrees());
+    return new InputGraph(vertexCount, edgeCount, chunks, vertexIds, degrees);
   }
 }

@@ -17,12 +17,12 @@ import java.util.List;
  * small components and the vertices whose only neighbors are hubs.
  */
 final class Partitioner {
-  private static final int CLUSTERS_PER_CELL = 1024;
+  private static final int CLUSTERS_PER_CELL = 256;
   private static final int MIN_CLUSTERS_PER_CELL = 16;
   private static final int MIN_CLUSTER_SIZE = 8;
 
   /** A graph within both limits is gathered and bisected. */
-  private static final int GATHERED_VERTICES_PER_CELL = 4 * CLUSTERS_PER_CELL;
+  private static final int GATHERED_VERTICES_PER_CELL = 2048;
 
   private static final long GATHERED_ARCS = 1 << 22;
 
@@ -75,11 +75,9 @@ final class Partitioner {
             hubs.getHubCount(),
             Collectives.sumValue(exchange, hubEdgeCount[0]),
             options.maxCellVertexCount());
-    int[] loads = CellPlan.computeLoads(degrees, plan.minVertexLoad());
-    return new Partitioner(exchange, plan)
-        .partitionLevel(graph, loads, Long.MAX_VALUE)
-        .assignment()
-        .enforceLimits(exchange, loads, plan);
+    int[] loads = plan.computeLoads(degrees);
+    Level level = new Partitioner(exchange, plan).partitionLevel(graph, loads, Long.MAX_VALUE);
+    return CellSplitter.enforceLimit(exchange, graph, loads, level.assignment(), plan);
   }
 
   /** Adds the edges between distinct non-hubs, and returns the number of hub-to-hub edges. */

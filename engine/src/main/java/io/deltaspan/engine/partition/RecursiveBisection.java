@@ -8,7 +8,11 @@ import java.util.Arrays;
  * gathers its subgraph. So consecutive cells are near each other.
  */
 final class RecursiveBisection {
-  private static final int TRIAL_COUNT = 3;
+  private static final int MAX_TRIAL_COUNT = 10;
+
+  /** The trials on one subgraph together take at most this many arcs, as other workers wait. */
+  private static final int TRIAL_ARC_BUDGET = 2500000;
+
   private static final double MIN_IMBALANCE = 0.002;
 
   private RecursiveBisection() {}
@@ -60,6 +64,8 @@ final class RecursiveBisection {
         new Bisection.LoadRange(
             totalLoad - (long) Math.ceil(loadPerCell * Math.floorDiv(cellCount, 2)),
             (long) Math.ceil(loadPerCell * Math.ceilDiv(cellCount, 2)));
-    return new MultilevelBisector(range, seed).createBisection(graph, TRIAL_COUNT).getSides();
+    int arcCount = graph.offsets()[graph.getVertexCount()];
+    int trialCount = Math.clamp(TRIAL_ARC_BUDGET / (arcCount + 1), 1, MAX_TRIAL_COUNT);
+    return new MultilevelBisector(range, seed).createBisection(graph, trialCount).getSides();
   }
 }

@@ -2,10 +2,9 @@ package io.deltaspan.engine.partition;
 
 import io.deltaspan.common.Hashing;
 import io.deltaspan.transport.Exchange;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A distributed breadth-first search from many labeled seeds. Each vertex takes the label of the
@@ -29,7 +28,9 @@ final class RegionGrowth {
   private final HandleCodec codec;
   private final DistributedGraph graph;
   private final long[] states;
-  private IntArrayList frontier = new IntArrayList();
+  private final ArcBuffer buffer = new ArcBuffer();
+  private final long[] oldLabels = new long[ArcBuffer.CAPACITY];
+  private final BitSet frontier = new BitSet();
   private int round;
 
   /** The long arcs of the vertices that have sent their label, each below its source. */
@@ -51,7 +52,7 @@ final class RegionGrowth {
   /** Labels an unlabeled vertex, which then spreads the label in the next round. */
   void addSeed(int vertex, long label) {
     states[vertex] = label << ROUND_BITS | round;
-    frontier.add(vertex);
+    frontier.set(vertex);
   }
 
   /**
@@ -60,21 +61,18 @@ final class RegionGrowth {
    * between two regions once, on some worker, with the two labels as its ends.
    */
   long growOneHop(DistributedGraph.EdgeSink contacts) {
-    int[] senders = frontier.toIntArray();
-    IntArrays.unstableSort(senders);
-    frontier = new IntArrayList();
+    int[] senders = frontier.stream().toArray();
+    frontier.clear();
     round++;
     return exchange
         .runSuperstep(
             outbox -> {
-              for (int vertex : senders) {
-                sendLabel(outbox, vertex);
-              }
+              graph.visitVertices(senders, vertex -> sendLabel(outbox, vertex));
               return new long[] {senders.length};
             },
             (_, records) -> {
               while (records.hasRemaining()) {
-                receiveLabel(records.getVarInt(), DistributedGraph.readArc(records), contacts);
+                receiveLabels(buffer.readArcs(records, false), contacts);
               }
             },
             Exchange.Reducer.SUM)[0];
@@ -123,6 +121,27 @@ final class RegionGrowth {
       if (2 * muchShorterCount < Math.max(1, end - start)) {
         return length + 1;
       }
+    }
+  }
+
+  private void receiveLabels(int count, DistributedGraph.EdgeSink contacts) {
+    int[] vertices = buffer.vertices;
+    long[] arcs = buffer.arcs;
+    for (int arc = 0; arc < count; arc++) {
+      oldLabels[arc] = getLabel(vertices[arc]);
+    }
+    // Most arcs lie inside a region and have no effect. This drops them without a branch.
+    int keptCount = 0;
+    for (int arc = 0; arc < count; arc++) {
+      vertices[keptCount] = vertices[arc];
+      arcs[keptCount] = arcs[arc];
+      keptCount +=
+          (int)
+              Math.min(
+                  1, (oldLabels[arc] ^ DistributedGraph.getTarget(arcs[arc])) & Long.MAX_VALUE);
+    }
+    for (int arc = 0; arc < keptCount; arc++) {
+      receiveLabel(vertices[arc], arcs[arc], contacts);
     }
   }
 

@@ -93,19 +93,20 @@ record SubgraphBisections(
   /** Writes the counts, the vertices' indexes as differences, and each vertex with its arcs. */
   private void writeShare(ByteWriter record, int[] vertices) {
     ByteWriter output = new ByteWriter();
-    int arcCount = 0;
     for (int position = 0; position < vertices.length; position++) {
       output.putVarLong(vertices[position] - (position == 0 ? 0L : vertices[position - 1]));
     }
-    for (int vertex : vertices) {
-      long bias = biases.applyAsLong(vertex);
-      output.putVarLong((long) loads[vertex] << 1 | sides[vertex]);
-      output.putVarLong(bias << 1 ^ bias >> 63).putVarLong(graph.getDegree(vertex));
-      for (int arc = graph.offsets()[vertex]; arc < graph.offsets()[vertex + 1]; arc++) {
-        DistributedGraph.writeArc(output, graph.arcs()[arc]);
-      }
-      arcCount += graph.getDegree(vertex);
-    }
+    graph.visitVertices(
+        vertices,
+        vertex -> {
+          long bias = biases.applyAsLong(vertex);
+          output.putVarLong((long) loads[vertex] << 1 | sides[vertex]);
+          output.putVarLong(bias << 1 ^ bias >> 63).putVarLong(graph.getDegree(vertex));
+          for (int arc = graph.offsets()[vertex]; arc < graph.offsets()[vertex + 1]; arc++) {
+            DistributedGraph.writeArc(output, graph.arcs()[arc]);
+          }
+        });
+    int arcCount = Arrays.stream(vertices).map(graph::getDegree).sum();
     record.putVarLong(vertices.length).putVarLong(arcCount).putVarLong(output.getSize());
     record.putBytes(output.getArray(), 0, output.getSize());
   }

@@ -1,20 +1,17 @@
 package io.deltaspan.engine.partition;
 
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.transport.Exchange;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 
 /** One worker's hash partition of the vertex ids. It assigns handles and counts degrees. */
 final class VertexDictionary {
   private final Exchange exchange;
   private final HandleCodec codec;
-  private final Long2IntOpenHashMap indexOfId = new Long2IntOpenHashMap();
-  private final LongArrayList vertexIds = new LongArrayList();
-  private long[] degrees = new long[0];
+  private final VertexTable table = new VertexTable();
+  private final long[] requestedIds = new long[Collectives.VALUES_PER_RECORD];
+  private final int[] multiplicities = new int[Collectives.VALUES_PER_RECORD];
 
   VertexDictionary(Exchange exchange) {
     this.exchange = exchange;
@@ -38,10 +35,7 @@ final class VertexDictionary {
                 output.putVarLong(multiplicity);
               }
             },
-            input -> {
-              long flaggedId = input.getVarLong();
-              return registerVertex(flaggedId >>> 1, (flaggedId & 1) == 0 ? 1 : input.getVarInt());
-            });
+            this::registerVertices);
     for (int key = 0; key < handles.length; key++) {
       handles[key] = codec.pack(Hashing.selectBucket(ids[key], workerCount), (int) handles[key]);
     }
@@ -52,24 +46,18 @@ final class VertexDictionary {
         EdgeChunk.packColumn(edges.edgeIds()));
   }
 
-  long[] copyVertexIds() {
-    return vertexIds.toLongArray();
+  VertexTable getTable() {
+    return table;
   }
 
-  /** Returns the number of edge ends at each vertex; a self-loop has two. */
-  long[] copyDegrees() {
-    return Arrays.copyOf(degrees, vertexIds.size());
-  }
-
-  private int registerVertex(long vertexId, int multiplicity) {
-    int index = indexOfId.getOrDefault(vertexId, -1);
-    if (index < 0) {
-      index = vertexIds.size();
-      indexOfId.put(vertexId, index);
-      vertexIds.add(vertexId);
-      degrees = LongArrays.grow(degrees, index + 1);
+  private int registerVertices(ByteReader requests, long[] indexes) {
+    int count = 0;
+    for (; count < indexes.length && requests.hasRemaining(); count++) {
+      long flaggedId = requests.getVarLong();
+      requestedIds[count] = flaggedId >>> 1;
+      multiplicities[count] = (flaggedId & 1) == 0 ? 1 : requests.getVarInt();
     }
-    degrees[index] += multiplicity;
-    return index;
+    table.addVertices(requestedIds, multiplicities, count, indexes);
+    return count;
   }
 }
