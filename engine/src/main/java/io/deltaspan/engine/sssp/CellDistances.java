@@ -18,23 +18,36 @@ final class CellDistances {
   /** The slots that were relaxed at least once. */
   final long[] relaxedBits;
 
+  /** The slots that were relaxed in the current {@link BucketSchedule#getEpoch epoch}. */
+  final long[] epochBits;
+
   /** A lower bound on the pending distances of each word of {@link #pendingBits}. */
   final long[] wordMinima;
 
   /** A lower bound on all pending distances. */
   long minimum = UNREACHABLE;
 
+  private int epoch;
+
   CellDistances(int slotCount) {
     distances = new long[slotCount];
     pendingBits = new long[Math.ceilDiv(slotCount, Long.SIZE)];
     relaxedBits = new long[pendingBits.length];
+    epochBits = new long[pendingBits.length];
     wordMinima = new long[pendingBits.length];
     Arrays.fill(distances, UNREACHABLE);
     Arrays.fill(wordMinima, UNREACHABLE);
   }
 
   static long estimateBytes(int slotCount) {
-    return 128 + 8L * slotCount + 24L * Math.ceilDiv(slotCount, Long.SIZE);
+    return 128 + 8L * slotCount + 32L * Math.ceilDiv(slotCount, Long.SIZE);
+  }
+
+  void enterEpoch(int currentEpoch) {
+    if (epoch != currentEpoch) {
+      epoch = currentEpoch;
+      Arrays.fill(epochBits, 0);
+    }
   }
 
   void offerDistance(int slot, long distance) {

@@ -28,6 +28,7 @@ final class CellSearch {
   /** Counters of the last visit. */
   long scannedArcCount;
 
+  long reachedArcCount;
   long repeatedArcCount;
   long largestDistance;
 
@@ -60,6 +61,7 @@ final class CellSearch {
     int spanBits = Long.SIZE - Long.numberOfLeadingZeros(threshold - 1 - firstBinDistance);
     binShift = Math.max(0, spanBits - Integer.numberOfTrailingZeros(BIN_COUNT));
     scannedArcCount = 0;
+    reachedArcCount = 0;
     repeatedArcCount = 0;
     largestDistance = 0;
     fillBins(state);
@@ -173,11 +175,15 @@ final class CellSearch {
   }
 
   private void countRow(CellDistances state, int slot, int arcCount) {
-    long word = state.relaxedBits[slot >>> 6];
-    state.relaxedBits[slot >>> 6] = word | 1L << slot;
-    int repeatedCount = arcCount & -((int) (word >>> slot) & 1);
     scannedArcCount += arcCount;
-    repeatedArcCount += repeatedCount;
+    reachedArcCount += arcCount & (testAndSetBit(state.relaxedBits, slot) - 1);
+    repeatedArcCount += arcCount & -testAndSetBit(state.epochBits, slot);
+  }
+
+  private static int testAndSetBit(long[] bits, int slot) {
+    long word = bits[slot >>> 6];
+    bits[slot >>> 6] = word | 1L << slot;
+    return (int) (word >>> slot) & 1;
   }
 
   private void relaxRows(SearchGraph graph, long[] distances, int rowCount) {

@@ -101,9 +101,11 @@ public final class DeltaStepping {
    */
   public WorkCounters runSearch(LongConsumer progressListener) {
     Exchange.Reducer reducer = StepReport.createReducer(schedules.length);
+    long localArcCount = Arrays.stream(graphs).mapToLong(SearchGraph::getArcCount).sum();
+    long arcCount = exchange.allReduce(new long[] {localArcCount}, Exchange.Reducer.SUM)[0];
     long busiestWork = 0;
     long totalWork = 0;
-    long repeatedWork = 0;
+    long reachedArcCount = 0;
     boolean finished = false;
     while (!finished) {
       StepReport report =
@@ -113,17 +115,16 @@ public final class DeltaStepping {
       applyHubUpdates(report);
       finished = true;
       for (int source = 0; source < schedules.length; source++) {
-        schedules[source].advanceBucket(report, source);
+        schedules[source].advanceBucket(report, source, arcCount);
         finished &= schedules[source].isFinished();
-        repeatedWork += report.getRepeatedArcCount(source);
       }
+      reachedArcCount += report.getReachedArcCount();
       busiestWork += report.getBusiestWork();
       totalWork += report.getTotalWork();
-      progressListener.accept(totalWork - repeatedWork);
+      progressListener.accept(reachedArcCount);
     }
     double meanWork = (double) totalWork / exchange.getWorkerCount();
-    return new WorkCounters(
-        0, 0, 0, (double) busiestWork, meanWork, totalWork, totalWork - repeatedWork, 0);
+    return new WorkCounters(0, 0, 0, (double) busiestWork, meanWork, totalWork, reachedArcCount, 0);
   }
 
   /**
@@ -158,6 +159,7 @@ public final class DeltaStepping {
         }
         BucketSchedule schedule = schedules[source];
         if (state.minimum < schedule.getThreshold()) {
+          state.enterEpoch(schedule.getEpoch());
           search.visitCell(graph, state, schedule.getThreshold(), schedule.getArcLimit());
           report.addVisit(source, search);
           collectImprovedHubs(graph.layout, state.distances, source);

@@ -9,11 +9,4 @@ import java.math.BigDecimal;
  * @param maxDistance the largest finite distance, encoded
  * @param distanceSum the exact sum of the finite distances, as a number
  */
-public record SourceTotals(long reachedCount, long maxDistance, BigDecimal distanceSum) {
-  SourceTotals add(SourceTotals other) {
-    return new SourceTotals(
-        reachedCount + other.reachedCount,
-        Math.max(maxDistance, other.maxDistance),
-        distanceSum.add(other.distanceSum));
-  }
-}
+public record SourceTotals(long reachedCount, long maxDistance, BigDecimal distanceSum) {}

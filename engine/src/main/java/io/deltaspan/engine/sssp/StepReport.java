@@ -15,7 +15,8 @@ import java.util.Arrays;
 final class StepReport {
   private static final int TOTAL_WORK = 0;
   private static final int BUSIEST_WORK = 1;
-  private static final int HEADER_LENGTH = 2;
+  private static final int REACHED_ARCS = 2;
+  private static final int HEADER_LENGTH = 3;
 
   private static final int MINIMUM = 0;
   private static final int LARGEST_DISTANCE = 1;
@@ -59,6 +60,7 @@ final class StepReport {
     words[offset + LARGEST_VISIT] = Math.max(words[offset + LARGEST_VISIT], visit.scannedArcCount);
     words[offset + SCANNED_ARCS] += visit.scannedArcCount;
     words[offset + REPEATED_ARCS] += visit.repeatedArcCount;
+    words[REACHED_ARCS] += visit.reachedArcCount;
     words[TOTAL_WORK] += visit.scannedArcCount;
     words[BUSIEST_WORK] += visit.scannedArcCount;
   }
@@ -78,6 +80,7 @@ final class StepReport {
   static Exchange.Reducer createReducer(int sourceCount) {
     int firstHubWord = getSourceOffset(sourceCount);
     return (left, right) -> {
+      left[REACHED_ARCS] += right[REACHED_ARCS];
       left[TOTAL_WORK] += right[TOTAL_WORK];
       left[BUSIEST_WORK] = Math.max(left[BUSIEST_WORK], right[BUSIEST_WORK]);
       for (int offset = HEADER_LENGTH; offset < firstHubWord; offset += SOURCE_LENGTH) {
@@ -117,6 +120,10 @@ final class StepReport {
 
   long getTotalWork() {
     return words[TOTAL_WORK];
+  }
+
+  long getReachedArcCount() {
+    return words[REACHED_ARCS];
   }
 
   long getBusiestWork() {

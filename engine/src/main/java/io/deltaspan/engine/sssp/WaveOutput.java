@@ -4,7 +4,7 @@ import io.deltaspan.engine.WorkCounters;
 import java.util.List;
 
 /**
- * The outcome of one wave, complete on rank 0.
+ * The outcome of one wave; the same on all workers.
  *
  * @param sources the totals of the prefix of {@link WaveRequest#sourceAddresses} that was computed
  */

@@ -19,7 +19,7 @@ public final class WaveRunner {
 
   /**
    * Collective: computes a prefix of the request's sources, and writes a {@link WavePart} for each
-   * cell as the part with the cell's index. The output is complete on rank 0.
+   * cell as the part with the cell's index.
    */
   public static WaveOutput runWave(Worker worker, AssignedSnapshot snapshot, WaveRequest request) {
     Exchange exchange = worker.getExchange();

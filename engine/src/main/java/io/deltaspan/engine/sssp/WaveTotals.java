@@ -2,21 +2,17 @@ package io.deltaspan.engine.sssp;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.engine.DecimalSums;
 import io.deltaspan.graph.ExactSum;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Accumulates one worker's share of each source's {@link SourceTotals}, and reduces the shares. */
 public final class WaveTotals {
-  private static final SourceTotals EMPTY = new SourceTotals(0, 0, BigDecimal.ZERO);
 
   private final WeightFormat format;
   private final long[] reachedCounts;
@@ -60,7 +56,7 @@ public final class WaveTotals {
   }
 
   /**
-   * Collective: returns the totals of all workers on rank 0, and an empty list on other ranks.
+   * Collective: returns the totals of all workers.
    *
    * @throws DeltaspanException on all workers, with {@code DISTANCE_OVERFLOW}, if any worker added
    *     {@link WeightFormat#OVERFLOW}
@@ -73,52 +69,17 @@ public final class WaveTotals {
           "a shortest distance exceeds the largest value of the snapshot's 64-bit weight type; "
               + "load the graph with smaller weights or fewer decimals");
     }
-    SortedMap<Integer, SourceTotals> shares = new TreeMap<>();
-    for (int source = 0; source < sums.length; source++) {
-      if (reachedCounts[source] > 0) {
-        shares.put(
-            source,
-            new SourceTotals(
-                reachedCounts[source], maxDistances[source], sums[source].toDecimal()));
-      }
-    }
-    // Two hops, so that no worker receives workerCount * sourceCount records.
-    SortedMap<Integer, SourceTotals> merged =
-        mergeAtRanks(exchange, shares, source -> source % exchange.getWorkerCount());
-    return List.copyOf(mergeAtRanks(exchange, merged, _ -> 0).values());
-  }
-
-  private static SortedMap<Integer, SourceTotals> mergeAtRanks(
-      Exchange exchange, Map<Integer, SourceTotals> shares, IntUnaryOperator rankOfSource) {
-    SortedMap<Integer, SourceTotals> merged = new TreeMap<>();
-    exchange.exchangeRecords(
-        outbox ->
-            shares.forEach(
-                (source, share) ->
-                    outbox
-                        .beginRecord(rankOfSource.applyAsInt(source))
-                        .putVarLong(source)
-                        .putVarLong(share.reachedCount())
-                        .putVarLong(share.maxDistance())
-                        .putByteArray(share.distanceSum().unscaledValue().toByteArray())
-                        .putInt(share.distanceSum().scale())),
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            int source = records.getVarInt();
-            SourceTotals share =
+    long[] counts = exchange.allReduce(reachedCounts, Exchange.Reducer.SUM);
+    List<BigDecimal> distanceSums =
+        DecimalSums.sumAcrossWorkers(
+            exchange, Arrays.stream(sums).map(ExactSum::toDecimal).toList());
+    return IntStream.range(0, sums.length)
+        .mapToObj(
+            source ->
                 new SourceTotals(
-                    records.getVarLong(),
-                    records.getVarLong(),
-                    new BigDecimal(new BigInteger(records.getByteArray()), records.getInt()));
-            merged.put(source, merged.getOrDefault(source, EMPTY).add(share));
-          }
-        });
-    merged.replaceAll(
-        (_, totals) ->
-            new SourceTotals(
-                totals.reachedCount(),
-                totals.maxDistance(),
-                totals.distanceSum().stripTrailingZeros()));
-    return merged;
+                    counts[source],
+                    largestDistances[source],
+                    distanceSums.get(source).stripTrailingZeros()))
+        .toList();
   }
 }

@@ -162,7 +162,7 @@ class WaveRunnerTest {
     TestGraph graph = createChain(100_000);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 8, NO_HUBS, 0);
     WorkCounters counters = TestJobs.runAndVerifyJob(graph, snapshot, new long[] {0}, 3, 0, 0);
-    assertThat(counters.superstepCount()).isLessThan(60);
+    assertThat(counters.superstepCount()).isLessThan(100);
     assertThat(counters.relaxationCount()).isEqualTo(counters.reachedArcCount()).isEqualTo(200_000);
   }
 
