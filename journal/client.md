@@ -1,0 +1,47 @@
+# The client: paused nodes, bulk transfers and start-up time
+
+All times are from a 32-core host that other builds and clusters kept at a load average of 20 to 55, so they are upper
+bounds, and comparable only within a table.
+
+## Telling a paused node from a slow answer
+
+A stopped process still accepts connections. A read timeout short enough to leave it quickly would also abort a node that
+is decoding a large cell, and sockets have no write timeout at all, so an upload to a stopped node blocks forever.
+
+- Fixed timeouts per kind of request: rejected for that reason, without a trial.
+- Hedged requests: rejected without a trial, since they double the work of exactly the slow requests.
+- Chosen: an attempt runs on a virtual thread, whose interruption closes its socket. After each second without a
+  response, the caller probes `/v1/health` on the same node, and moves on if that takes more than 2 s. The node is then
+  tried last for 20 s.
+
+An export of 4.2 M rows from 8 nodes took 1.6 s, and 4.1 s with one node stopped by SIGSTOP, with identical bytes.
+
+## Uploads
+
+Each of 16 threads reads its own range of the file in 256 KiB blocks, so memory does not depend on the chunk size.
+`transport-24` went from the page cache to 8 nodes at 2.0 GB/s (one run). Standard input and gzip are first copied to a
+temporary file: a lost node takes its chunks with it, and a stream cannot be read twice.
+
+## Exports
+
+Cells must be written in order, and one cell of a depot run can be a gigabyte. With bounded queues in memory, the streams
+behind the first would block after a few megabytes: the export would run at the speed of one node, and the blocked
+requests would hold memory on the others. So a cell is fetched whole, overflowing into a temporary file, and a failed
+transfer is simply repeated. 16 sources of `transport-22` (67 M rows) reached a synced file at 28.5 M rows/s (one run).
+The cost is that large cells are written twice. Splitting a cell's request by source would avoid that; it was not tried.
+
+## Start-up
+
+`mst --json` against a closed port, five runs each:
+
+| JVM options | Wall time, s | CPU time, s |
+|---|---|---|
+| Serial collector | 0.84 to 1.00 | 1.16 to 1.25 |
+| and an ahead-of-time cache | 0.54 to 0.61 | 0.91 to 1.03 |
+| and only the quick compiler (chosen, except for `load`, `export` and `generate`) | 0.51 to 0.60 | 0.68 to 0.78 |
+| Cache, no bytecode verification | 0.50 to 0.57 | 0.93 to 1.08 |
+
+A dynamic CDS archive took 0.60 to 0.70 s where the cache took 0.51 to 0.62 s. The guess that the cache would remove
+picocli's start-up was wrong: picocli ships Java 5 class files, which the JVM does not cache, and about half of the
+remaining time is spent loading 185 of them and building the command model. Only the named command's model is built.
+The script's checksum of the sources costs 0.02 s.
