@@ -34,9 +34,10 @@ public final class BlobKeeper {
     this.incarnation = incarnation;
   }
 
-  NodeProtocol.Heartbeat createHeartbeat(Map<Long, JobRecord.Progress> progress) {
+  NodeProtocol.Heartbeat createHeartbeat(
+      long referenceNanos, Map<Long, JobRecord.Progress> progress) {
     return new NodeProtocol.Heartbeat(
-        incarnation, store.getFreeBytes(), store.getLossCount(), progress);
+        incarnation, store.getFreeBytes(), store.getLossCount(), referenceNanos, progress);
   }
 
   NodeProtocol.Inventory listCopies(String expectedIncarnation) {

@@ -16,6 +16,7 @@ import io.deltaspan.transport.RpcEndpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ public final class NodeAgent {
   private volatile boolean registrationNeeded = true;
   private volatile long probedAtNanos = System.nanoTime();
   private volatile long tombstoneCount;
+  private volatile long referenceNanos;
   private volatile NodeProtocol.Directory directory =
       new NodeProtocol.Directory(List.of(), List.of());
   private long collectedTombstoneCount;
@@ -63,7 +65,7 @@ public final class NodeAgent {
   }
 
   public void start(RpcEndpoint endpoint, ReplicatedLog log, TaskGroup tasks) {
-    endpoint.register(NodeProtocol.PROBE, this::answerProbe);
+    endpoint.register(NodeProtocol.PROBE, probe -> answerProbe(endpoint, probe));
     endpoint.register(NodeProtocol.FIND_LEADER, _ -> leader.getHint(log.findLeaderAddress()));
     endpoint.register(
         NodeProtocol.RUN_STEP,
@@ -94,7 +96,7 @@ public final class NodeAgent {
     return directory.nodes();
   }
 
-  private NodeProtocol.Heartbeat answerProbe(NodeProtocol.Probe probe) {
+  private NodeProtocol.Heartbeat answerProbe(RpcEndpoint endpoint, NodeProtocol.Probe probe) {
     String clusterId = identity.getClusterId();
     if (clusterId != null && !clusterId.equals(probe.clusterId())) {
       throw new DeltaspanException(
@@ -120,7 +122,20 @@ public final class NodeAgent {
       // The node counts as live only once the cluster's id is on its disk.
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the process has not registered yet");
     }
-    return blobs.createHeartbeat(steps.getProgress());
+    measureRoundTrip(endpoint, probe.referenceAddress());
+    return blobs.createHeartbeat(referenceNanos, steps.getProgress());
+  }
+
+  private void measureRoundTrip(RpcEndpoint endpoint, @Nullable String address) {
+    if (address == null) {
+      referenceNanos = 0;
+      return;
+    }
+    long startNanos = System.nanoTime();
+    var _ =
+        endpoint
+            .call(address, NodeProtocol.FIND_LEADER, true, timings.probeTimeout())
+            .thenRun(() -> referenceNanos = System.nanoTime() - startNanos);
   }
 
   private void maintainRegistration() {

@@ -1,7 +1,6 @@
 package io.deltaspan.control.leader;
 
 import java.time.Duration;
-import java.util.Arrays;
 
 /**
  * Decides from probe outcomes whether one process is live. Not thread-safe.
@@ -11,11 +10,8 @@ import java.util.Arrays;
  */
 final class FailureDetector {
   private static final int REFUSAL_LIMIT = 2;
-  private static final int SAMPLE_COUNT = 15;
 
   private final long timeoutNanos;
-  private final long[] roundTripNanos = new long[SAMPLE_COUNT];
-  private int nextSample;
   private boolean live;
   private boolean decided;
   private int refusalCount;
@@ -28,9 +24,7 @@ final class FailureDetector {
     changedAtNanos = nowNanos;
   }
 
-  void recordAnswer(long sentAtNanos, long nowNanos) {
-    roundTripNanos[nextSample] = nowNanos - sentAtNanos;
-    nextSample = (nextSample + 1) % SAMPLE_COUNT;
+  void recordAnswer(long nowNanos) {
     answeredAtNanos = nowNanos;
     refusalCount = 0;
     setLive(true, nowNanos);
@@ -61,13 +55,6 @@ final class FailureDetector {
 
   long getDownNanos(long nowNanos) {
     return live ? 0 : nowNanos - changedAtNanos;
-  }
-
-  /** Returns a round-trip time that three quarters of the recent probes took at least. */
-  long getSustainedRoundTripNanos() {
-    long[] sorted = roundTripNanos.clone();
-    Arrays.sort(sorted);
-    return sorted[SAMPLE_COUNT / 4];
   }
 
   private void setLive(boolean nowLive, long nowNanos) {

@@ -28,8 +28,10 @@ final class Membership {
   /** The probing state of one registered process. */
   private static final class Peer {
     final FailureDetector detector;
+    final RoundTrips probeTimes = new RoundTrips();
+    final RoundTrips peerTimes = new RoundTrips();
     NodeEntry entry;
-    Heartbeat heartbeat = new Heartbeat("", 0, 0, Map.of());
+    Heartbeat heartbeat = new Heartbeat("", 0, 0, 0, Map.of());
     boolean probing;
     long nextProbeNanos;
     long liveSinceNanos;
@@ -56,9 +58,6 @@ final class Membership {
    */
   private static final long DIRECTORY_SPACING_NANOS = 10_000_000;
 
-  private static final long SLOW_ROUND_TRIP_NANOS = Duration.ofMillis(150).toNanos();
-  private static final int SLOW_FACTOR = 10;
-
   private final LeaderContext context;
   private final AttemptFences fences;
   private final Signal probeRequests = new Signal();
@@ -66,6 +65,7 @@ final class Membership {
   private volatile Map<Integer, Member> members = Map.of();
   private volatile boolean decided;
   private Directory directory = new Directory(List.of(), List.of());
+  private List<Peer> referencePeers = List.of();
   private long clockNanos;
   private long tickedAtNanos = System.nanoTime();
 
@@ -143,14 +143,15 @@ final class Membership {
   }
 
   private void publishMembers() {
-    long[] roundTrips =
-        peers.values().stream()
-            .filter(peer -> peer.detector.isLive())
-            .mapToLong(peer -> peer.detector.getSustainedRoundTripNanos())
-            .sorted()
-            .toArray();
-    long medianNanos = roundTrips.length == 0 ? 0 : roundTrips[roundTrips.length / 2];
-    long slowNanos = Math.max(SLOW_ROUND_TRIP_NANOS, SLOW_FACTOR * medianNanos);
+    List<Peer> livePeers = peers.values().stream().filter(peer -> peer.detector.isLive()).toList();
+    SlownessRule slowness =
+        SlownessRule.fromSamples(
+            livePeers.stream().map(peer -> peer.probeTimes).toList(),
+            livePeers.stream().mapToLong(peer -> peer.peerTimes.getUpperQuartile()));
+    referencePeers =
+        slowness.needsPeerSamples()
+            ? livePeers.stream().filter(peer -> !isLeader(peer)).toList()
+            : List.of();
     Map<Integer, Member> latest = new LinkedHashMap<>();
     boolean changed = !members.keySet().equals(peers.keySet());
     for (Peer peer : peers.values()) {
@@ -166,7 +167,7 @@ final class Membership {
               live,
               peer.detector.getDownNanos(clockNanos)
                   > context.timings().replacementDelay().toNanos(),
-              peer.detector.getSustainedRoundTripNanos() > slowNanos,
+              isLeader(peer) ? slowness.isLeaderSlow() : slowness.isNodeSlow(peer.probeTimes),
               peer.liveSinceNanos,
               peer.heartbeat.freeBytes(),
               peer.heartbeat.lossCount());
@@ -184,6 +185,17 @@ final class Membership {
     }
   }
 
+  private boolean isLeader(Peer peer) {
+    return peer.entry.getAddress().equals(context.endpoint().getAddress());
+  }
+
+  private @Nullable String selectReference(Peer peer) {
+    int index = referencePeers.indexOf(peer);
+    return index < 0
+        ? null
+        : referencePeers.get((index + 1) % referencePeers.size()).entry.getAddress();
+  }
+
   private Runnable prepareProbe(Peer peer, long tombstoneCount) {
     boolean sendsDirectory =
         !directory.equals(peer.acknowledgedDirectory) && clockNanos >= peer.nextDirectoryNanos;
@@ -197,7 +209,8 @@ final class Membership {
             peer.entry.registration().incarnation(),
             fences.getFence(),
             tombstoneCount,
-            sendsDirectory ? directory : null);
+            sendsDirectory ? directory : null,
+            selectReference(peer));
     peer.probing = true;
     peer.nextProbeNanos =
         clockNanos
@@ -222,7 +235,9 @@ final class Membership {
     boolean repeats = false;
     if (heartbeat != null && heartbeat.incarnation().equals(probe.incarnation())) {
       peer.heartbeat = heartbeat;
-      peer.detector.recordAnswer(sentAtNanos, clockNanos);
+      peer.detector.recordAnswer(clockNanos);
+      peer.probeTimes.addSample(clockNanos - sentAtNanos);
+      peer.peerTimes.addSample(heartbeat.referenceNanos());
       if (!wasLive) {
         peer.liveSinceNanos = System.nanoTime();
       }

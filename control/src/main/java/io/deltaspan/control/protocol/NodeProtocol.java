@@ -33,6 +33,7 @@ public final class NodeProtocol {
    *
    * @param incarnation the process that is registered at the node's address
    * @param directory present when the node has not acknowledged the current one
+   * @param referenceAddress a node to which the leader wants the round trip measured
    */
   public record Probe(
       String clusterId,
@@ -40,11 +41,21 @@ public final class NodeProtocol {
       String incarnation,
       Fence fence,
       long tombstoneCount,
-      @Nullable Directory directory) {}
+      @Nullable Directory directory,
+      @Nullable String referenceAddress) {}
 
-  /** A node's answer to a probe; {@code progress} is keyed by artifact id. */
+  /**
+   * A node's answer to a probe.
+   *
+   * @param referenceNanos the round trip that an earlier probe asked for, or 0
+   * @param progress keyed by artifact id
+   */
   public record Heartbeat(
-      String incarnation, long freeBytes, long lossCount, Map<Long, JobRecord.Progress> progress) {}
+      String incarnation,
+      long freeBytes,
+      long lossCount,
+      long referenceNanos,
+      Map<Long, JobRecord.Progress> progress) {}
 
   /** Where a node believes the leader and the voters to be. */
   public record LeaderHint(@Nullable String leaderAddress, List<String> voterAddresses) {}

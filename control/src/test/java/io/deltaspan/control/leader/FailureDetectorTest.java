@@ -11,9 +11,9 @@ class FailureDetectorTest {
   @Test
   void needsTwoConsecutiveRefusals() {
     assertThat(detector.isDecided()).isFalse();
-    detector.recordAnswer(0, 1);
+    detector.recordAnswer(1);
     assertThat(detector.recordRefusal(2)).isTrue();
-    detector.recordAnswer(2, 3);
+    detector.recordAnswer(3);
     assertThat(detector.recordRefusal(4)).isTrue();
     assertThat(detector.isLive()).isTrue();
     assertThat(detector.recordRefusal(5)).isFalse();
@@ -23,22 +23,10 @@ class FailureDetectorTest {
 
   @Test
   void declaresDownOnlyAfterTheTimeout() {
-    detector.recordAnswer(0, 50);
+    detector.recordAnswer(50);
     detector.checkSilence(150);
     assertThat(detector.isLive()).isTrue();
     detector.checkSilence(151);
     assertThat(detector.isLive()).isFalse();
-  }
-
-  @Test
-  void ignoresOccasionalSlowAnswers() {
-    for (int index = 0; index < 30; index++) {
-      detector.recordAnswer(0, index % 2 == 0 ? 90 : 1);
-    }
-    assertThat(detector.getSustainedRoundTripNanos()).isEqualTo(1);
-    for (int index = 0; index < 12; index++) {
-      detector.recordAnswer(0, 90);
-    }
-    assertThat(detector.getSustainedRoundTripNanos()).isEqualTo(90);
   }
 }
