@@ -2,6 +2,7 @@ package io.deltaspan.engine.partition;
 
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * The number and size of the cells.
@@ -19,7 +20,7 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
   private static final int MAX_AUTOMATIC_VERTICES = 1 << 18;
   private static final int MIN_AUTOMATIC_VERTICES = 1 << 14;
   private static final int MIN_AUTOMATIC_EDGES = 1 << 16;
-  private static final int MAX_VERTEX_LOAD_FLOOR = 8;
+  private static final int MAX_LOAD_FLOOR = 8;
   private static final int CELLS_PER_WORKER = 3;
 
   /** The mean load as a share of the limit. The remainder lets borders move to smaller cuts. */
@@ -33,48 +34,61 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
    */
   static CellPlan planCells(
       Exchange exchange, int[] degrees, int hubCount, long hubEdgeCount, int requestedVertices) {
-    long[] totals = {0, 0};
-    for (int degree : degrees) {
-      totals[0] += Integer.signum(degree);
-      totals[1] += degree;
-    }
-    totals = exchange.allReduce(totals, Exchange.Reducer.SUM);
-    int minVertexLoad =
-        Math.clamp(Math.ceilDiv(totals[1], Math.max(1, totals[0])), 1, MAX_VERTEX_LOAD_FLOOR);
-    long totalLoad =
-        Collectives.sumValue(
-            exchange,
-            Arrays.stream(degrees)
-                .filter(degree -> degree > 0)
-                .mapToLong(degree -> Math.max(degree, minVertexLoad))
-                .sum());
-
+    long[] loadOfFloor = sumLoadsByFloor(exchange, degrees);
+    long degreeSum = loadOfFloor[1];
+    long vertexCount =
+        Collectives.sumValue(exchange, Arrays.stream(degrees).filter(degree -> degree > 0).count());
+    int floor = Math.clamp(Math.ceilDiv(degreeSum, Math.max(1, vertexCount)), 1, MAX_LOAD_FLOOR);
     boolean automatic = requestedVertices == PartitionOptions.AUTOMATIC;
     long maxVertices = automatic ? MAX_AUTOMATIC_VERTICES : requestedVertices;
-    long maxLoad = maxVertices * minVertexLoad;
     long workerCount = exchange.getWorkerCount();
     long parallelCount = automatic ? CELLS_PER_WORKER * workerCount : 1;
+
     long hubCellCount =
-        Math.max(
-            Math.max(
-                Math.ceilDiv(hubEdgeCount, maxVertices * MAX_VERTEX_LOAD_FLOOR / 2),
-                Math.ceilDiv(hubCount, maxVertices)),
-            Math.clamp(hubEdgeCount / MIN_AUTOMATIC_EDGES, 1, parallelCount));
-    long usefulCount =
-        Math.max(totals[0] / MIN_AUTOMATIC_VERTICES, totals[1] / (2 * MIN_AUTOMATIC_EDGES));
+        LongStream.of(
+                Math.ceilDiv(hubEdgeCount, maxVertices * MAX_LOAD_FLOOR / 2),
+                Math.ceilDiv(hubCount, maxVertices),
+                Math.clamp(hubEdgeCount / MIN_AUTOMATIC_EDGES, 1, parallelCount))
+            .max()
+            .orElseThrow();
+    long maxLoad = maxVertices * floor;
     long requiredCount =
-        totalLoad <= maxLoad ? 1 : (long) Math.ceil(totalLoad / FILL_RATIO / maxLoad);
+        loadOfFloor[floor] <= maxLoad ? 1 : divideLoad(loadOfFloor[floor], maxLoad);
+    long usefulCount =
+        Math.max(vertexCount / MIN_AUTOMATIC_VERTICES, degreeSum / (2 * MIN_AUTOMATIC_EDGES));
     long cellCount =
         Math.max(Math.max(requiredCount, hubCellCount), Math.min(usefulCount, parallelCount));
-    if (automatic && cellCount > workerCount) {
-      cellCount = Math.ceilDiv(cellCount, workerCount) * workerCount;
-    }
     if (automatic && cellCount > 1) {
+      cellCount =
+          cellCount <= workerCount ? cellCount : Math.ceilDiv(cellCount, workerCount) * workerCount;
+      // The lowest floor that still bounds the vertices balances the edges best.
+      while (floor > 1
+          && divideLoad(loadOfFloor[floor - 1], cellCount) <= maxVertices * (floor - 1)) {
+        floor--;
+      }
       maxLoad =
-          Math.clamp((long) (totalLoad / FILL_RATIO / cellCount), MIN_AUTOMATIC_VERTICES, maxLoad);
+          Math.clamp(
+              divideLoad(loadOfFloor[floor], cellCount),
+              MIN_AUTOMATIC_VERTICES,
+              maxVertices * floor);
     }
-    return new CellPlan(
-        Math.toIntExact(cellCount), minVertexLoad, maxLoad, Math.toIntExact(hubCellCount));
+    return new CellPlan(Math.toIntExact(cellCount), floor, maxLoad, Math.toIntExact(hubCellCount));
+  }
+
+  /** Collective: returns, at each possible {@code minVertexLoad}, the load of the whole graph. */
+  private static long[] sumLoadsByFloor(Exchange exchange, int[] degrees) {
+    long[] sums = new long[MAX_LOAD_FLOOR + 1];
+    for (int degree : degrees) {
+      for (int floor = 1; floor <= MAX_LOAD_FLOOR && degree > 0; floor++) {
+        sums[floor] += Math.max(degree, floor);
+      }
+    }
+    return exchange.allReduce(sums, Exchange.Reducer.SUM);
+  }
+
+  /** Returns the cell count for a load limit, or the load limit for a cell count. */
+  private static long divideLoad(long totalLoad, long divisor) {
+    return (long) Math.ceil(totalLoad / (FILL_RATIO * divisor));
   }
 
   /**
@@ -90,6 +104,6 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
 
   /** Returns the number of cells that hold {@code load} when filled as planned. */
   long countCellsFor(long load) {
-    return (long) Math.ceil(load / (FILL_RATIO * maxCellLoad));
+    return divideLoad(load, maxCellLoad);
   }
 }

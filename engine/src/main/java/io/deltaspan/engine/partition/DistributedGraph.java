@@ -4,6 +4,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -13,8 +14,10 @@ import java.util.stream.IntStream;
  * {@code vertex} are {@code arcs[offsets[vertex]]} to {@code arcs[offsets[vertex + 1] - 1]}. An arc
  * packs the handle of its target, a length class (the binary logarithm of the input weight, or 0
  * between clusters) and its weight, which here is the number of input edges that it stands for.
+ *
+ * @param longArcs the positions in {@code arcs} of the {@link LongArcs}
  */
-record DistributedGraph(int[] offsets, long[] arcs) {
+record DistributedGraph(int[] offsets, long[] arcs, BitSet longArcs) {
   /** Receives the edges of a graph under construction. */
   @FunctionalInterface
   interface EdgeSink {
@@ -62,7 +65,7 @@ record DistributedGraph(int[] offsets, long[] arcs) {
           }
         });
     mergeParallelArcs(offsets, cursors, arcs);
-    return new DistributedGraph(offsets, arcs);
+    return new DistributedGraph(offsets, arcs, LongArcs.findLongArcs(exchange, offsets, arcs));
   }
 
   static long packArc(long target, int weight) {

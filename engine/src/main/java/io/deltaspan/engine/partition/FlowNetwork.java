@@ -13,7 +13,7 @@ import java.util.BitSet;
 final class FlowNetwork {
   static final int UNBOUNDED = 1 << 30;
 
-  private static final int RELABELS_PER_SEARCH_PERCENT = 50;
+  private static final int RELABELS_PER_SEARCH_PERCENT = 20;
 
   private final int nodeCount;
   private final int[] excesses;

@@ -7,6 +7,7 @@ import io.deltaspan.transport.Exchange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.DoubleConsumer;
 
 /**
  * The input after the dictionary pass.
@@ -24,8 +25,12 @@ record InputGraph(
   private static final int MIN_CHUNK_EDGES = 1 << 15;
   private static final int MAX_CHUNK_EDGES = 1 << 20;
 
-  /** Collective: consumes and clears {@code batches}. */
-  static InputGraph readBatches(Exchange exchange, List<EdgeBatch> batches) {
+  /**
+   * Collective: consumes and clears {@code batches}, and reports the share done to {@code
+   * progress}.
+   */
+  static InputGraph readBatches(
+      Exchange exchange, List<EdgeBatch> batches, DoubleConsumer progress) {
     BatchReader reader = new BatchReader(batches);
     long[] share = {reader.getRemainingCount()};
     long edgeCount = exchange.allReduce(share, Exchange.Reducer.SUM)[0];
@@ -39,6 +44,7 @@ record InputGraph(
     VertexDictionary dictionary = new VertexDictionary(exchange);
     Deque<EdgeChunk> chunks = new ArrayDeque<>();
     for (long offset = 0; offset < largestShare; offset += chunkEdgeCount) {
+      progress.accept((double) offset / largestShare);
       chunks.add(dictionary.translateEdges(reader.readSlice(chunkEdgeCount)));
     }
     long[] vertexIds = new long[dictionary.getTable().getVertexCount()];

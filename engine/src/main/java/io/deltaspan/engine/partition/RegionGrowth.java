@@ -2,7 +2,6 @@ package io.deltaspan.engine.partition;
 
 import io.deltaspan.common.Hashing;
 import io.deltaspan.transport.Exchange;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -10,8 +9,7 @@ import java.util.BitSet;
  * A distributed breadth-first search from many labeled seeds. Each vertex takes the label of the
  * nearest seed, and sends it over each of its arcs once. Ties go to the label with the lower hash.
  *
- * <p>Regions do not grow over long arcs, those much longer than the median arc of their source, or
- * one rail or sea link would join distant areas in one region.
+ * <p>Regions do not grow over {@link LongArcs}.
  */
 final class RegionGrowth {
   static final long UNLABELED = -1;
@@ -21,9 +19,6 @@ final class RegionGrowth {
 
   private static final int ROUND_MASK = (1 << ROUND_BITS) - 1;
 
-  /** An arc is long if it exceeds the median by this many length classes. */
-  private static final int LONG_ARC_MARGIN = 3;
-
   private final Exchange exchange;
   private final HandleCodec codec;
   private final DistributedGraph graph;
@@ -32,9 +27,6 @@ final class RegionGrowth {
   private final long[] oldLabels = new long[ArcBuffer.CAPACITY];
   private final BitSet frontier = new BitSet();
   private int round;
-
-  /** The long arcs of the vertices that have sent their label, each below its source. */
-  private final LongArrayList longArcs = new LongArrayList();
 
   RegionGrowth(Exchange exchange, DistributedGraph graph) {
     this.exchange = exchange;
@@ -81,45 +73,33 @@ final class RegionGrowth {
   /** Collective: reports the contacts over long arcs, after every vertex has sent its label. */
   void reportLongArcs(DistributedGraph.EdgeSink contacts) {
     exchange.exchangeRecords(
-        outbox ->
-            longArcs.forEach(
-                (long arc) ->
-                    graph.sendLabel(outbox, codec, (int) arc, states[(int) (arc >>> 32)])),
+        outbox -> {
+          int vertex = 0;
+          for (int arc = graph.longArcs().nextSetBit(0);
+              arc >= 0;
+              arc = graph.longArcs().nextSetBit(arc + 1)) {
+            while (graph.offsets()[vertex + 1] <= arc) {
+              vertex++;
+            }
+            graph.sendLabel(outbox, codec, arc, getLabel(vertex));
+          }
+        },
         (_, records) -> {
           while (records.hasRemaining()) {
-            long ownState = states[records.getVarInt()];
+            long ownLabel = getLabel(records.getVarInt());
             long arc = DistributedGraph.readArc(records);
-            reportContact(ownState, DistributedGraph.getTarget(arc), arc, contacts);
+            if (ownLabel < DistributedGraph.getTarget(arc)) {
+              reportContact(ownLabel, arc, contacts);
+            }
           }
         });
   }
 
   private void sendLabel(Exchange.Outbox outbox, int vertex) {
-    int longLength = findLongLength(graph.offsets()[vertex], graph.offsets()[vertex + 1]);
     long label = getLabel(vertex);
     for (int arc = graph.offsets()[vertex]; arc < graph.offsets()[vertex + 1]; arc++) {
-      if (DistributedGraph.getLength(graph.arcs()[arc]) < longLength) {
+      if (!graph.longArcs().get(arc)) {
         graph.sendLabel(outbox, codec, arc, label);
-      } else {
-        longArcs.add((long) vertex << 32 | arc);
-      }
-    }
-  }
-
-  /** Returns a length that the long arcs in {@code [start, end)} reach and the others do not. */
-  private int findLongLength(int start, int end) {
-    int longest = 0;
-    for (int arc = start; arc < end; arc++) {
-      longest = Math.max(longest, DistributedGraph.getLength(graph.arcs()[arc]));
-    }
-    for (int length = longest; ; length--) {
-      int muchShorterCount = 0;
-      for (int arc = start; arc < end; arc++) {
-        int arcLength = DistributedGraph.getLength(graph.arcs()[arc]);
-        muchShorterCount += arcLength <= length - LONG_ARC_MARGIN ? 1 : 0;
-      }
-      if (2 * muchShorterCount < Math.max(1, end - start)) {
-        return length + 1;
       }
     }
   }
@@ -147,24 +127,19 @@ final class RegionGrowth {
 
   private void receiveLabel(int vertex, long arc, DistributedGraph.EdgeSink contacts) {
     long label = DistributedGraph.getTarget(arc);
-    long ownState = states[vertex];
-    if (ownState == UNLABELED) {
+    long ownLabel = getLabel(vertex);
+    long age = round - (states[vertex] & ROUND_MASK);
+    if (ownLabel == UNLABELED) {
       addSeed(vertex, label);
-    } else if ((ownState & ROUND_MASK) < round) {
-      reportContact(ownState, label << ROUND_BITS | (round - 1), arc, contacts);
-    } else if (Hashing.mixBits(label) < Hashing.mixBits(ownState >> ROUND_BITS)) {
+    } else if (age == 0 && Hashing.mixBits(label) < Hashing.mixBits(ownLabel)) {
       states[vertex] = label << ROUND_BITS | round;
+    } else if (age > 1 || (age == 1 && ownLabel < label)) {
+      // The end that was labeled first reports the edge. At age 1 both ends see each other.
+      reportContact(ownLabel, arc, contacts);
     }
   }
 
-  /** Of an edge's two ends, the one with the earlier round, or else the lower label, reports it. */
-  private static void reportContact(
-      long ownState, long senderState, long arc, DistributedGraph.EdgeSink contacts) {
-    long ownLabel = ownState >> ROUND_BITS;
-    long senderLabel = senderState >> ROUND_BITS;
-    long roundLead = (senderState & ROUND_MASK) - (ownState & ROUND_MASK);
-    if (ownLabel != senderLabel && (roundLead > 0 || (roundLead == 0 && ownLabel < senderLabel))) {
-      contacts.addEdge(ownLabel, senderLabel, 0, DistributedGraph.getWeight(arc));
-    }
+  private static void reportContact(long ownLabel, long arc, DistributedGraph.EdgeSink contacts) {
+    contacts.addEdge(ownLabel, DistributedGraph.getTarget(arc), 0, DistributedGraph.getWeight(arc));
   }
 }

@@ -80,8 +80,10 @@ public final class SnapshotBuilder {
   private static RoutedGraph routeGraph(
       Worker worker, List<EdgeBatch> batches, WeightFormat weightFormat, PartitionOptions options) {
     Exchange exchange = worker.getExchange();
-    worker.reportProgress("numbering vertices", 0);
-    InputGraph input = InputGraph.readBatches(exchange, batches);
+
+    InputGraph input =
+        InputGraph.readBatches(
+            exchange, batches, done -> worker.reportProgress("numbering vertices", 0.2 * done));
     HubTable hubs = new HubTable(exchange, input, options.hubThreshold());
     worker.reportProgress("finding cells", 0.2);
     CellAssignment assignment =
@@ -89,7 +91,8 @@ public final class SnapshotBuilder {
     worker.reportProgress("moving edges", 0.65);
     CellRouter router = new CellRouter(exchange, assignment.cellCount());
     long[] references = router.routeVertices(input.vertexIds(), assignment.cellOfVertex(), hubs);
-    while (!input.chunks().isEmpty()) {
+    for (int chunk = 0, chunkCount = input.chunks().size(); chunk < chunkCount; chunk++) {
+      worker.reportProgress("moving edges", 0.65 + 0.15 * chunk / chunkCount);
       router.routeEdges(input.chunks().removeFirst(), references);
     }
     router.resolveGhosts();

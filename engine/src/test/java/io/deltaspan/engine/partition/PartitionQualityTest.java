@@ -9,6 +9,7 @@ import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.TestGraph;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,17 @@ class PartitionQualityTest {
   void longEdgesAddOnlyTheirOwnEndsToTheBoundary() {
     ShapedGraphs shape = new ShapedGraphs().addGrid(320).addRandomEdges(320 * 320, 800, 20_000);
     assertThat(loadGraph(shape, 9000).layout().boundaryVertexCount()).isLessThan(3840 + 2 * 800);
+  }
+
+  /** Most edges of an airport are long, so only their other ends can tell. */
+  @Test
+  void airportsAddOnlyTheirLinksToTheBoundary() {
+    ShapedGraphs shape = new ShapedGraphs().addGrid(320);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int link = 0; link < 800; link++) {
+      shape.addEdge(5003L * (link % 20), random.nextInt(320 * 320), 20_000);
+    }
+    assertThat(loadGraph(shape, 9000).layout().boundaryVertexCount()).isLessThan(3840 + 800);
   }
 
   @Test
