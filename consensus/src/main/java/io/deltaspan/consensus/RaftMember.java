@@ -234,7 +234,10 @@ final class RaftMember {
     Configuration configuration = getConfiguration();
     List<Member> responsive = configuration.streamAllMembers().filter(this::isResponsive).toList();
     if (isLeader() && !configuration.hasQuorum(responsive)) {
-      Futures.awaitResult(client.transferLeadership(null, settings.getLeaderTimeout()));
+      boolean steppedDown = client.transferLeadership(null, settings.getLeaderTimeout()).handle((_, failure) -> failure == null).join();
+      if (steppedDown) {
+        LOG.warn("{} stepped down: only {} responded", directory.member().address(), Configuration.of(responsive).listAddresses());
+      }
     }
   }
 
