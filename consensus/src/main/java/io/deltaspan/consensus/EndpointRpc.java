@@ -72,6 +72,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   private final ReentrantLock appendLock = new ReentrantLock();
   private volatile @Nullable RaftServer server;
   private volatile boolean closed;
+  private volatile boolean receivedWrite;
   private volatile long leaderContactNanos;
 
   EndpointRpc(
@@ -81,6 +82,10 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     this.settings = settings;
     this.storageSync = storageSync;
     recordLeaderContact();
+  }
+
+  boolean hasReceivedWrite() {
+    return receivedWrite;
   }
 
   void recordLeaderContact() {
@@ -131,6 +136,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   }
 
   private byte[] handleWrite(RaftServer target, RaftMessage message) throws IOException {
+    receivedWrite = true;
     recordLeaderContact();
     if (!appendLock.tryLock()) {
       throw new IOException("an earlier append is still in progress");

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the Ratis server in this process. It never retries. */
 final class LocalRaftClient {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
 
   private final RaftServer server;
   private final ClientId clientId = ClientId.randomId();

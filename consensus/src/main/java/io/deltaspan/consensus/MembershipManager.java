@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.transport.RpcEndpoint;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +23,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's changes of membership. Each adds one voter, removes one, or replaces a stopped id at
- * the same address, so the majorities of consecutive configurations intersect. Larger changes are
- * unsafe in Ratis: a leader elected during joint consensus drops the old configuration at once.
+ * The leader's changes of membership. Except from a single voter, each adds one voter, removes one,
+ * or replaces a stopped id at the same address, so the majorities of consecutive configurations
+ * intersect. Larger changes are unsafe in Ratis: a leader elected during joint consensus drops the
+ * old configuration at once.
  */
 final class MembershipManager {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipManager.class);
@@ -56,7 +59,8 @@ final class MembershipManager {
 
   /** Adds before it removes, so that no intermediate configuration tolerates fewer losses. */
   synchronized void changeVoters(RaftMember leader, List<String> addresses) {
-    List<String> current = leader.getConfiguration().listAddresses();
+    Configuration configuration = leader.getConfiguration();
+    List<String> current = configuration.listAddresses();
     Map<String, Future<Member>> joins = new LinkedHashMap<>();
     addresses.stream()
         .filter(address -> !current.contains(address))
@@ -67,6 +71,13 @@ final class MembershipManager {
             .filter(
                 address -> !addresses.contains(address) && !address.equals(endpoint.getAddress()))
             .collect(Collectors.toCollection(ArrayDeque::new));
+    if (current.size() == 1 && !joins.isEmpty()) {
+      // The only voter writes the joint entry itself, so the old configuration can never act alone.
+      List<Member> sole = configuration.members();
+      Stream<Member> joined = joins.values().stream().map(Futures::awaitResult);
+      commitMembers(leader, sole, Stream.concat(sole.stream(), joined).toList());
+      joins.clear();
+    }
     joins.forEach(
         (address, join) -> {
           Futures.awaitResult(join);
@@ -131,15 +142,19 @@ final class MembershipManager {
     } catch (DeltaspanException failure) {
       // The new member rejects a corrupt snapshot file, so the next attempt gets another.
       Futures.awaitResult(leader.getClient().commitBarrier());
-      Futures.awaitResult(leader.getClient().takeSnapshot());
+      awaitCompletion(leader.getClient().takeSnapshot(), settings.getLeaderTimeout());
       throw failure;
     }
   }
 
   private CompletableFuture<Member> requestJoin(RaftMember leader, String address) {
-    Lineage lineage = leader.getDirectory().lineage();
+    VoterMethods.JoinRequest request =
+        new VoterMethods.JoinRequest(
+            leader.getDirectory().lineage(),
+            leader.getTerm(),
+            leader.getConfiguration().findMember(address).orElse(null));
     return endpoint
-        .call(address, VoterMethods.JOIN, lineage, settings.getCallTimeout(0))
+        .call(address, VoterMethods.JOIN, request, settings.getCallTimeout(0))
         .whenComplete((_, failure) -> recordJoinResult(address, failure));
   }
 
@@ -156,14 +171,37 @@ final class MembershipManager {
   }
 
   /** Commits a configuration with {@code member}, or with no member, at {@code address}. */
-  private static void setMember(RaftMember leader, String address, @Nullable Member member) {
+  private void setMember(RaftMember leader, String address, @Nullable Member member) {
     List<Member> current = leader.getConfiguration().members();
     List<Member> members =
         Stream.concat(
                 current.stream().filter(other -> !other.address().equals(address)),
                 Stream.ofNullable(member))
             .toList();
-    Futures.awaitResult(leader.getClient().setMembers(current, members));
+    commitMembers(leader, current, members);
+  }
+
+  private static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+    return future
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+  }
+
+  private void commitMembers(RaftMember leader, List<Member> current, List<Member> members) {
+    CompletableFuture<byte[]> change = leader.getClient().setMembers(current, members);
+    Duration timeout = settings.getCallTimeout(leader.measureSnapshotBytes());
+    long remainingPolls = timeout.dividedBy(settings.getPollInterval());
+    while (!awaitCompletion(change, settings.getPollInterval())) {
+      if (--remainingPolls == 0) {
+        String message = "the change of voters timed out with " + leader.describeFollowers();
+        LOG.warn("{}", message);
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, message);
+      }
+      // After a repeated append, Ratis learns a new member's progress only from a further entry.
+      var _ = leader.getClient().commitBarrier();
+    }
+    Futures.awaitResult(change);
     LOG.info("committed the voters {}", Configuration.of(members).listAddresses());
   }
 }

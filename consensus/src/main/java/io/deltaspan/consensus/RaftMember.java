@@ -3,12 +3,12 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.RpcEndpoint;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +27,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.SizeInBytes;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -103,6 +104,29 @@ final class RaftMember {
   /** Returns false once Ratis has closed itself, after a storage error or its removal. */
   boolean isAlive() {
     return division.getInfo().isAlive();
+  }
+
+  long getTerm() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  /** Returns whether this member has no log and has never been sent one. */
+  boolean isUnused() {
+    return !rpc.hasReceivedWrite() && adapter.getLatestSnapshot() == null;
+  }
+
+  long measureSnapshotBytes() {
+    SnapshotInfo snapshot = adapter.getLatestSnapshot();
+    return snapshot == null ? 0 : snapshot.getFiles().getFirst().getFileSize();
+  }
+
+  /** Describes the leader's progress with each follower, for error messages. */
+  String describeFollowers() {
+    return "match indexes %s, next indexes %s, applied index %d"
+        .formatted(
+            Arrays.toString(division.getInfo().getFollowerMatchIndices()),
+            Arrays.toString(division.getInfo().getFollowerNextIndices()),
+            division.getInfo().getLastAppliedIndex());
   }
 
   boolean isLeader() {
@@ -186,12 +210,12 @@ final class RaftMember {
    * the commit index is unchanged, so it proves no leadership.
    */
   CompletableFuture<Void> confirmLeadership() {
-    long term = division.getInfo().getCurrentTerm();
+    long term = getTerm();
     long commitIndex = division.getRaftLog().getLastCommittedIndex();
     return confirmTerm(term)
         .thenComposeAsync(
             _ -> {
-              if (!isLeader() || division.getInfo().getCurrentTerm() != term) {
+              if (!isLeader() || getTerm() != term) {
                 throw new DeltaspanException(ErrorCode.UNAVAILABLE, "term " + term + " has ended");
               }
               LogPosition applied = adapter.getProgress().position();
@@ -234,9 +258,16 @@ final class RaftMember {
     Configuration configuration = getConfiguration();
     List<Member> responsive = configuration.streamAllMembers().filter(this::isResponsive).toList();
     if (isLeader() && !configuration.hasQuorum(responsive)) {
-      boolean steppedDown = client.transferLeadership(null, settings.getLeaderTimeout()).handle((_, failure) -> failure == null).join();
+      boolean steppedDown =
+          client
+              .transferLeadership(null, settings.getLeaderTimeout())
+              .handle((_, failure) -> failure == null)
+              .join();
       if (steppedDown) {
-        LOG.warn("{} stepped down: only {} responded", directory.member().address(), Configuration.of(responsive).listAddresses());
+        LOG.warn(
+            "{} stepped down: only {} responded",
+            directory.member().address(),
+            Configuration.of(responsive).listAddresses());
       }
     }
   }

@@ -207,7 +207,11 @@ public final class RatisLog implements ReplicatedLog {
           () -> {
             try {
               if (member.needsSnapshot()) {
-                Futures.awaitResult(member.getClient().takeSnapshot());
+                Futures.awaitResult(
+                    member
+                        .getClient()
+                        .takeSnapshot()
+                        .orTimeout(settings.getCallTimeout(0).toSeconds(), TimeUnit.SECONDS));
               }
               if (needsRepair) {
                 membership.repairMembers(member);

@@ -134,7 +134,7 @@ final class RecoveryRules {
         .findFirst()
         .map(
             log ->
-                ("node %s has the committed entry %s, which generation %d lacks: more than two"
+                ("node %s has the committed entry %s, which generation %d lacks: too many"
                         + " voters were absent or stale in a recovery; see docs/voter-recovery.md")
                     .formatted(
                         log.member().address(), log.committed(), lineage.computeGeneration()));

@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;
+import io.deltaspan.consensus.VoterMethods.JoinRequest;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
@@ -124,12 +125,11 @@ final class VoterHost {
     return true;
   }
 
-  synchronized Member handleJoin(Lineage lineage) throws IOException {
+  synchronized Member handleJoin(JoinRequest request) throws IOException {
+    Lineage lineage = request.lineage();
     checkCluster(lineage.clusterId());
     RaftMember running = member;
-    if (running == null
-        || !running.isAlive()
-        || !running.getDirectory().lineage().equals(lineage)) {
+    if (running == null || !isReusable(running, request)) {
       checkSuccessor(lineage);
       stopMember();
       checkSuccessor(lineage);
@@ -138,6 +138,17 @@ final class VoterHost {
     }
     running.recordLeaderContact();
     return running.getDirectory().member();
+  }
+
+  /** Ratis fails if it sends a new member's first snapshot to a log that already has entries. */
+  private static boolean isReusable(RaftMember running, JoinRequest request) {
+    if (!running.isAlive() || !running.getDirectory().lineage().equals(request.lineage())) {
+      return false;
+    }
+    if (running.getTerm() > request.term()) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, "term " + request.term() + " has ended");
+    }
+    return running.isUnused() || running.getDirectory().member().equals(request.voter());
   }
 
   /** Starts a new cluster with this node as its only voter, if the marker still asks for that. */

@@ -6,11 +6,15 @@ import io.deltaspan.common.Json;
 import io.deltaspan.transport.RpcMethod;
 import io.deltaspan.transport.RpcMethod.Codec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The remote calls between voters. */
 final class VoterMethods {
   /** Asks a node to stop its server and to promise {@code generation}. */
   record SealRequest(String clusterId, long generation) {}
+
+  /** Sent by the leader of {@code term}, whose configuration has {@code voter} at the address. */
+  record JoinRequest(Lineage lineage, long term, @Nullable Member voter) {}
 
   /** The members of a new generation. */
   record Generation(Lineage lineage, List<Member> members) {}
@@ -68,9 +72,9 @@ final class VoterMethods {
           new Codec<>(InstallRequest::encode, InstallRequest::decode),
           Codec.forJson(Boolean.class));
 
-  /** Returns the member that the node runs in a generation, after starting one if necessary. */
-  static final RpcMethod<Lineage, Member> JOIN =
-      RpcMethod.forJson("consensus.join", Lineage.class, Member.class);
+  /** Returns the leader's voter if the node runs it, and otherwise a member with an empty log. */
+  static final RpcMethod<JoinRequest, Member> JOIN =
+      RpcMethod.forJson("consensus.join", JoinRequest.class, Member.class);
 
   /** Tells a server that the node at the request's address has a commit that the server lacks. */
   static final RpcMethod<String, Boolean> REPORT_CONFLICT =

@@ -49,7 +49,7 @@ final class RandomFaultTest {
   @MethodSource("listSeeds")
   void noAcknowledgedCommandIsLost(long seed, @TempDir Path root) throws Exception {
     random = new Random(new SplittableRandom(seed).nextLong());
-    cluster = new TestCluster(root, TestCluster.FAST_SETTINGS);
+    cluster = new TestCluster(root);
     try (TestCluster _ = cluster) {
       cluster.setSeeds(IntStream.range(0, NODE_COUNT).toArray());
       cluster.formCluster(NODE_COUNT);

@@ -10,6 +10,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.TestCluster.Node;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ final class RatisLogTest {
 
   @BeforeEach
   void formCluster(@TempDir Path root) {
-    cluster = new TestCluster(root, TestCluster.FAST_SETTINGS);
+    cluster = new TestCluster(root);
     cluster.formCluster(7);
     cluster.commitCommands(3);
   }
@@ -143,8 +144,8 @@ final class RatisLogTest {
     cluster.assertNoCommandLost();
   }
 
-  private static long measureFileBytes(java.io.File file) {
-    java.io.File[] children = file.listFiles();
+  private static long measureFileBytes(File file) {
+    File[] children = file.listFiles();
     return children == null
         ? file.length()
         : Arrays.stream(children).mapToLong(RatisLogTest::measureFileBytes).sum();

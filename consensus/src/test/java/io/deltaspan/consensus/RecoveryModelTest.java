@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Checks {@link RecoveryRules} in a model. A schedule is a string of step kinds, and the search
@@ -31,7 +32,7 @@ final class RecoveryModelTest {
   }
 
   @ParameterizedTest
-  @org.junit.jupiter.params.provider.MethodSource("listSchedules")
+  @MethodSource("listSchedules")
   void noScheduleLosesCommitOrRefusesRecovery(String schedule) {
     int stateCount = exploreSchedule(new RecoveryModel(Defect.NONE), schedule);
     System.out.printf("schedule %s: %d states%n", schedule, stateCount);

@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 
 /** Nodes with real Ratis servers in one JVM. Their state is the list of applied command ids. */
 final class TestCluster implements AutoCloseable {
-  static final LogSettings FAST_SETTINGS =
+  private static final LogSettings FAST_SETTINGS =
       new LogSettings(Duration.ofMillis(200), Duration.ofMillis(400), 64, 8192);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
@@ -75,16 +75,16 @@ final class TestCluster implements AutoCloseable {
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final Set<Integer> leadingNodes = ConcurrentHashMap.newKeySet();
   private final Path root;
-  private final LogSettings settings;
+
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   private final Map<Long, Integer> acknowledgedIndexes = new ConcurrentHashMap<>();
   private final AtomicLong nextCommandId = new AtomicLong();
   private final RpcEndpoint observer = network.openEndpoint("observer:1");
+  private LogSettings settings = FAST_SETTINGS;
   private volatile List<String> seedAddresses = List.of();
 
-  TestCluster(Path root, LogSettings settings) {
+  TestCluster(Path root) {
     this.root = root;
-    this.settings = settings;
   }
 
   static String getAddress(int index) {
@@ -126,6 +126,16 @@ final class TestCluster implements AutoCloseable {
 
   void setSeeds(int... indexes) {
     seedAddresses = getAddresses(indexes);
+  }
+
+  /** Makes the nodes that start from now on wait for every voter, however slow the host is. */
+  void disallowAbsentVoters() {
+    settings =
+        new LogSettings(
+            settings.electionTimeout(),
+            TIMEOUT,
+            settings.snapshotEntryCount(),
+            settings.segmentBytes());
   }
 
   void startNodes(int... indexes) {

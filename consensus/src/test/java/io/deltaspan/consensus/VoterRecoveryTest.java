@@ -26,7 +26,7 @@ final class VoterRecoveryTest {
 
   @BeforeEach
   void formCluster(@TempDir Path root) {
-    cluster = new TestCluster(root, TestCluster.FAST_SETTINGS);
+    cluster = new TestCluster(root);
     cluster.formCluster(8);
     cluster.commitCommands(3);
   }
@@ -55,7 +55,8 @@ final class VoterRecoveryTest {
       cluster.restoreDisk(2, backups.get(0));
       cluster.restoreDisk(3, backups.get(1));
     }
-    cluster.startNodes(4, 3, 2, 1, 0);
+    cluster.disallowAbsentVoters();
+    cluster.startNodes(VOTERS);
     assertRecovered();
   }
 
@@ -100,7 +101,7 @@ final class VoterRecoveryTest {
     List<Path> files = cluster.listFiles(4);
     cluster.startNodes(4);
     waitUntil("the cluster refuses requests", () -> cluster.findLeader().isEmpty());
-    awaitFailure(leader, "more than two voters were absent or stale");
+    awaitFailure(leader, "too many voters were absent or stale");
     assertThat(cluster.listFiles(4)).isEqualTo(files);
     cluster.killNodes(4);
     cluster.wipeDisk(4);
