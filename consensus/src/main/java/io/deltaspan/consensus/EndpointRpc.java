@@ -56,6 +56,8 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     }
   }
 
+  private record Follower(LeaderState leader, FollowerInfo info) {}
+
   private static final int PROBE = 0;
   private static final int REQUEST_VOTE = 1;
   private static final int APPEND_ENTRIES = 2;
@@ -67,7 +69,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   private final LogSettings settings;
   private final StorageSync storageSync;
   private final Map<String, String> addressesById = new ConcurrentHashMap<>();
-  private final Map<String, FollowerInfo> followersById = new ConcurrentHashMap<>();
+  private final Map<String, Follower> followersById = new ConcurrentHashMap<>();
   private final Set<String> stoppedMemberIds = ConcurrentHashMap.newKeySet();
   private final ReentrantLock appendLock = new ReentrantLock();
   private volatile @Nullable RaftServer server;
@@ -93,7 +95,9 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   }
 
   Duration getTimeSinceLeaderContact() {
-    return Duration.ofNanos(System.nanoTime() - leaderContactNanos);
+    return appendLock.isLocked()
+        ? Duration.ZERO
+        : Duration.ofNanos(System.nanoTime() - leaderContactNanos);
   }
 
   /** Returns whether the node of {@code member} last responded that it does not run that id. */
@@ -103,9 +107,9 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
 
   /** Returns whether {@code member} responded to this leader within the leader timeout. */
   boolean isResponsive(Member member) {
-    FollowerInfo follower = followersById.get(member.id());
+    Follower follower = followersById.get(member.id());
     return follower != null
-        && follower.getLastRpcResponseTime().elapsedTimeMs()
+        && follower.info().getLastRpcResponseTime().elapsedTimeMs()
             < settings.getLeaderTimeout().toMillis();
   }
 
@@ -211,7 +215,20 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
       } else {
         stoppedMemberIds.remove(memberId);
       }
+      checkStaging(memberId);
       throw new IOException(cause.getMessage(), failure);
+    }
+  }
+
+  /**
+   * Ratis abandons a change of voters whose new member is dead only when the leader is idle, so
+   * under steady load no later change could start. For a new member, this call just queues that
+   * check.
+   */
+  private void checkStaging(String memberId) {
+    Follower follower = followersById.get(memberId);
+    if (follower != null && follower.leader().isFollowerBootstrapping(follower.info())) {
+      follower.leader().onFollowerSuccessAppendEntries(follower.info());
     }
   }
 
@@ -232,9 +249,9 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         if (!writing && --remainingIdleProbes == 0) {
           throw new IOException("a message to or from member " + memberId + " was lost");
         }
-        FollowerInfo follower = followersById.get(memberId);
+        Follower follower = followersById.get(memberId);
         if (follower != null) {
-          follower.updateLastRpcResponseTime();
+          follower.info().updateLastRpcResponseTime();
         }
       }
     }
@@ -272,7 +289,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
-    followersById.put(follower.getId().toString(), follower);
+    followersById.put(follower.getId().toString(), new Follower(leaderState, follower));
     return LogAppender.newLogAppenderDefault(division, leaderState, follower);
   }
 

@@ -106,6 +106,31 @@ final class RatisLogTest {
   }
 
   @Test
+  void newVoterThatDiesUnderLoadDoesNotBlockLaterChanges() {
+    cluster.network.setDeliveryHook(
+        (address, methodName) -> {
+          if (address.equals(getAddress(5)) && methodName.equals(VoterMethods.RAFT.name())) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "injected failure");
+          }
+        });
+    Future<Void> change = cluster.awaitLeader().log().changeVoters(getAddresses(0, 1, 2, 3, 4, 5));
+    waitUntil(
+        "the change ends under load",
+        () -> {
+          cluster.commitCommands(1);
+          return change.isDone();
+        });
+    assertFailure(change, ErrorCode.UNAVAILABLE);
+    waitUntil(
+        "another change succeeds under load",
+        () -> {
+          cluster.commitCommands(1);
+          return TestCluster.hasSucceeded(
+              cluster.awaitLeader().log().changeVoters(getAddresses(0, 1, 2, 3, 4, 6)));
+        });
+  }
+
+  @Test
   void votersRejoinWithIntactStaleEmptyAndCorruptDisks() throws IOException {
     cluster.killNodes(1);
     Path backup = cluster.backUpDisk(1);
