@@ -120,6 +120,8 @@ class FaultToleranceTest {
         });
     assertThat(cluster.runJob(createQuery("ana", snapshot, 2)).state())
         .isEqualTo(JobState.COMPLETE);
+    assertThat(cluster.getControlPlane().getClusterView().excludedNodeIds())
+        .contains(cluster.getNode(2).control().getNodeId());
     cluster.setHook(new StepGate(assignment -> listAddresses(assignment).contains(getAddress(3))));
     cluster.network.setDeliveryHook(
         (destination, method) -> {

@@ -28,6 +28,7 @@ final class Leader implements AutoCloseable {
   private final Catalog catalog;
   private final Membership membership;
   private final Inventories inventories;
+  private final StepPlanner planner;
   private final Scheduler scheduler;
   private volatile boolean ready;
 
@@ -38,7 +39,7 @@ final class Leader implements AutoCloseable {
     LinkFailures linkFailures = new LinkFailures(context.timings().exclusionDuration());
     membership = new Membership(context, fences);
     inventories = new Inventories(context, membership);
-    StepPlanner planner = new StepPlanner(catalog, inventories, linkFailures);
+    planner = new StepPlanner(catalog, inventories, linkFailures);
     scheduler =
         new Scheduler(
             new StepAttempt.Services(
@@ -129,6 +130,7 @@ final class Leader implements AutoCloseable {
                 view.members().values().stream()
                     .map(member -> member.entry().toRecord(member.live()))
                     .toList(),
+                planner.listExcludedIds(view.members().values()),
                 voterAddresses,
                 context.endpoint().getAddress(),
                 settings.countReplicas(),

@@ -106,12 +106,19 @@ final class StepPlanner {
     }
   }
 
+  /** Returns the nodes that are up but that a step that writes would leave out now. */
+  List<Integer> listExcludedIds(Collection<Member> members) {
+    List<Member> upNodes = members.stream().filter(Member::isUp).toList();
+    Set<Integer> selectedIds = getIds(excludeFaultyNodes(selectWritable(upNodes)));
+    return upNodes.stream().map(Member::getId).filter(id -> !selectedIds.contains(id)).toList();
+  }
+
   private List<Member> selectParticipants(JobRequest request, Collection<Member> members) {
     int replicaCount = catalog.getSettings().countReplicas();
     List<Member> candidates = members.stream().filter(Member::isUp).toList();
     checkMachineCount(candidates, replicaCount, ErrorCode.UNAVAILABLE, "are up");
     if (request.kind() != JobKind.VERIFY) {
-      candidates = candidates.stream().filter(member -> member.getUsableBytes() > 0).toList();
+      candidates = selectWritable(candidates);
       checkMachineCount(
           candidates, replicaCount, ErrorCode.INSUFFICIENT_CAPACITY, "have free disk");
     }
@@ -124,12 +131,21 @@ final class StepPlanner {
                   Admission.formatMebibytes(request.memoryBytes()),
                   Admission.formatMebibytes(memoryBytes)));
     }
+    List<Member> selected = excludeFaultyNodes(candidates);
+    return request.memoryBytes() <= Member.sumMemoryBytes(selected) ? selected : candidates;
+  }
+
+  private List<Member> excludeFaultyNodes(List<Member> candidates) {
     long nowNanos = System.nanoTime();
     candidates.stream()
         .filter(Member::slow)
         .forEach(member -> linkFailures.recordFailure(member.getId(), member.getId(), nowNanos));
-    List<Member> selected = linkFailures.excludeFailedLinks(candidates, replicaCount, nowNanos);
-    return request.memoryBytes() <= Member.sumMemoryBytes(selected) ? selected : candidates;
+    return linkFailures.excludeFailedLinks(
+        candidates, catalog.getSettings().countReplicas(), nowNanos);
+  }
+
+  private static List<Member> selectWritable(List<Member> members) {
+    return members.stream().filter(member -> member.getUsableBytes() > 0).toList();
   }
 
   private static void checkMachineCount(

@@ -6,12 +6,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's view of the cluster.
  *
+ * @param excludedNodeIds nodes that are up but that steps leave out, for a failed link, slowness or
+ *     a full disk
  * @param voterAddresses the voters, without those that have restarted and not yet caught up
  * @param underReplicatedCount parts with fewer copies on live machines than {@code replicaCount}
  * @param writeRefusal why loads and jobs are refused now, or null when they are accepted
  */
 public record ClusterView(
     List<NodeRecord> nodes,
+    List<Integer> excludedNodeIds,
     List<String> voterAddresses,
     String leaderAddress,
     int replicaCount,
