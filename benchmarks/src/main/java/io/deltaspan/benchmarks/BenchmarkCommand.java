@@ -134,7 +134,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
           }
           runner.deleteResults();
           peers
-              .timeGapbs(depots, repeatIndex)
+              .timeGapbs(depots, repeatIndex, snapshot.edgeCount())
               .ifPresent(time -> measurements.addValue(GAPBS_TIME, time));
           peers.timePbbs().ifPresent(time -> measurements.addValue(PBBS_TIME, time));
         }

@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
 /** Runs other systems' binaries, and reads the times that they report, which exclude loading. */
 final class Peers {
   private static final Pattern GAPBS_TIME = Pattern.compile("Average Time:\\s+([0-9.]+)");
+  private static final Pattern GAPBS_EDGE_COUNT = Pattern.compile("nodes and (\\d+) ");
   private static final Pattern PBBS_TIME = Pattern.compile("(?:Parlay|PBBS) time:\\s+([0-9.]+)");
 
   @Option(names = "--gapbs", paramLabel = "PATH", description = "The sssp binary of GAPBS.")
@@ -63,41 +64,50 @@ final class Peers {
   }
 
   /** Returns the mean seconds per source, over depots that differ between repeats. */
-  OptionalDouble timeGapbs(List<String> depots, int repeatIndex) {
+  OptionalDouble timeGapbs(List<String> depots, int repeatIndex, long edgeCount) {
     return IntStream.range(0, gapbsBinary == null ? 0 : gapbsSourceCount)
         .mapToObj(index -> depots.get((repeatIndex * gapbsSourceCount + index) % depots.size()))
-        .mapToDouble(
-            source ->
-                runPeer(
-                    GAPBS_TIME,
-                    gapbsBinary,
-                    "-f",
-                    gapbsGraph,
-                    "-r",
-                    source,
-                    "-n",
-                    1,
-                    "-d",
-                    gapbsDelta))
+        .mapToDouble(source -> timeGapbsSource(source, edgeCount))
         .average();
+  }
+
+  private double timeGapbsSource(String source, long edgeCount) {
+    String output = runPeer(gapbsBinary, "-f", gapbsGraph, "-r", source, "-n", 1, "-d", gapbsDelta);
+    // GAPBS drops loops and parallel edges, so it may count fewer.
+    long peerEdgeCount = (long) findNumber(GAPBS_EDGE_COUNT, output);
+    if (peerEdgeCount > edgeCount || peerEdgeCount < edgeCount / 2) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "--gapbs-graph has %d edges, but the workload has %d"
+              .formatted(peerEdgeCount, edgeCount));
+    }
+    return findNumber(GAPBS_TIME, output);
   }
 
   OptionalDouble timePbbs() {
     return pbbsBinary == null
         ? OptionalDouble.empty()
-        : OptionalDouble.of(runPeer(PBBS_TIME, pbbsBinary, "-r", 1, pbbsGraph));
+        : OptionalDouble.of(findNumber(PBBS_TIME, runPeer(pbbsBinary, "-r", 1, pbbsGraph)));
   }
 
-  private static double runPeer(Pattern timePattern, @Nullable Object... arguments) {
+  private static double findNumber(Pattern pattern, String output) {
+    Matcher matcher = pattern.matcher(output);
+    if (!matcher.find()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "the peer's output lacks '" + pattern + "':\n" + output);
+    }
+    return Double.parseDouble(matcher.group(1));
+  }
+
+  private static String runPeer(@Nullable Object... arguments) {
     List<String> command = Arrays.stream(arguments).map(String::valueOf).toList();
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
       String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-      Matcher time = timePattern.matcher(output);
-      if (Futures.awaitResult(process.onExit()).exitValue() != 0 || !time.find()) {
-        throw new IOException("it failed or printed no time:\n" + output);
+      if (Futures.awaitResult(process.onExit()).exitValue() != 0) {
+        throw new IOException("it failed:\n" + output);
       }
-      return Double.parseDouble(time.group(1));
+      return output;
     } catch (IOException failure) {
       throw LocalFiles.describeFailure("cannot run " + command, failure);
     }

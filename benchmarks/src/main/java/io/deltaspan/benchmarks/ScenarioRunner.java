@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class ScenarioRunner {
   private final Measurements measurements;
   private final List<String> jobIds = new ArrayList<>();
   private String depotJobId = "";
+  private double faultFreeSeconds;
 
   ScenarioRunner(LocalCluster cluster, AnswerChecker checker, Measurements measurements) {
     this.cluster = cluster;
@@ -75,6 +77,7 @@ final class ScenarioRunner {
         checker.checkDistances(client, job, sources);
         if (scenario == Scenario.DEPOTS) {
           depotJobId = job.jobId();
+          faultFreeSeconds = job.metrics().elapsedSeconds();
         }
       }
     }
@@ -88,7 +91,10 @@ final class ScenarioRunner {
     return job;
   }
 
-  /** Kills a machine after half of the fault-free time, and restores it after the job. */
+  /**
+   * Kills a machine after half of the latest fault-free time, and restores it after the job. A job
+   * that completes before the kill is a fault-free run, so the scenario is repeated with its time.
+   */
   private void timeWithMachineLoss(
       Scenario scenario, List<String> sources, @Nullable String delta) {
     List<ClusterStatus.Node> nodes = client.getClusterStatus().nodes();
@@ -101,22 +107,31 @@ final class ScenarioRunner {
                     node.getMachine().equals(leaderMachine) == (scenario == Scenario.KILL_LEADER))
             .toList();
     String machine = candidates.getLast().getMachine();
-    long delayMillis = (long) (500 * measurements.getMedian(Scenario.DEPOTS.getLabel() + " s"));
-    CompletableFuture<?>[] kills =
-        candidates.stream()
-            .filter(node -> node.getMachine().equals(machine))
-            .map(
-                node ->
-                    CompletableFuture.runAsync(
-                        node::kill,
-                        CompletableFuture.delayedExecutor(
-                            delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)))
-            .toArray(CompletableFuture<?>[]::new);
-    Job job =
-        timeJob(
-            scenario,
-            () -> client.submitSssp(new SsspRequest(Workload.SNAPSHOT, sources, delta, false)));
-    Futures.awaitResult(CompletableFuture.allOf(kills));
+    List<LocalNode> victims =
+        candidates.stream().filter(node -> node.getMachine().equals(machine)).toList();
+    SsspRequest request = new SsspRequest(Workload.SNAPSHOT, sources, delta, false);
+    // Whichever comes first, the kill or the job's completion, sets it.
+    AtomicBoolean decided = new AtomicBoolean();
+    CompletableFuture<Void> kill =
+        CompletableFuture.runAsync(
+            () -> {
+              if (decided.compareAndSet(false, true)) {
+                victims.parallelStream().forEach(LocalNode::kill);
+              }
+            },
+            CompletableFuture.delayedExecutor(
+                (long) (500 * faultFreeSeconds), TimeUnit.MILLISECONDS));
+    long startNanos = System.nanoTime();
+    Job job = client.awaitCompletion(client.submitSssp(request), ProgressListener.NONE);
+    double seconds = getSecondsSince(startNanos);
+    jobIds.add(job.jobId());
+    if (decided.compareAndSet(false, true)) {
+      faultFreeSeconds = seconds;
+      timeWithMachineLoss(scenario, sources, delta);
+      return;
+    }
+    measurements.addJob(scenario.getLabel(), seconds, job);
+    Futures.awaitResult(kill);
     cluster.start();
     if (!Polling.waitUntil(
         REPAIR_TIMEOUT, () -> client.getClusterStatus().underReplicatedCount() == 0)) {

@@ -29,7 +29,9 @@ class BenchmarkCommandTest {
   @Test
   void reportsCheckedJobsBesidePeer(@TempDir Path peerDirectory) throws IOException {
     Path peer =
-        Files.writeString(peerDirectory.resolve("sssp"), "#!/bin/sh\necho 'Average Time:  1.25'\n");
+        Files.writeString(
+            peerDirectory.resolve("sssp"),
+            "#!/bin/sh\necho 'Graph has 4096 nodes and 15000 undirected edges'\necho 'Average Time:  1.25'\n");
     assertThat(peer.toFile().setExecutable(true)).isTrue();
     int exitCode =
         runBenchmark(
