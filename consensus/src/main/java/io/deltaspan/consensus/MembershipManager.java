@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class MembershipManager {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipManager.class);
 
+  /** A change waits this many times longer for new members that respond. */
+  private static final int SLOW_MEMBER_FACTOR = 6;
+
   private final RpcEndpoint endpoint;
   private final LogSettings settings;
   private final Map<String, String> conflictsByAddress = new ConcurrentHashMap<>();
@@ -191,11 +194,18 @@ final class MembershipManager {
   private void commitMembers(RaftMember leader, List<Member> current, List<Member> members) {
     CompletableFuture<byte[]> change = leader.getClient().setMembers(current, members);
     Duration timeout = settings.getCallTimeout(leader.measureSnapshotBytes());
-    long remainingPolls = timeout.dividedBy(settings.getPollInterval());
+    long remainingPolls = SLOW_MEMBER_FACTOR * timeout.dividedBy(settings.getPollInterval());
     while (!awaitCompletion(change, settings.getPollInterval())) {
-      if (--remainingPolls == 0) {
+      boolean responding =
+          members.stream()
+              .allMatch(member -> current.contains(member) || leader.isResponsive(member));
+      remainingPolls -= responding ? 1 : SLOW_MEMBER_FACTOR;
+      if (remainingPolls <= 0) {
         String message = "the change of voters timed out with " + leader.describeFollowers();
-        LOG.warn("{}", message);
+        LOG.warn("stepping down: {}", message);
+        // Only the end of its term makes a Ratis leader drop a change that is stuck.
+        Futures.awaitResult(
+            leader.getClient().transferLeadership(null, settings.getLeaderTimeout()));
         throw new DeltaspanException(ErrorCode.UNAVAILABLE, message);
       }
       // After a repeated append, Ratis learns a new member's progress only from a further entry.
