@@ -57,3 +57,5 @@ job's summary equalled that of the fault-free run.
   manager took the leader for a dead voter and replaced it. It now waits for the leader's own registration.
 - A restarted voter was shown as a voter before its new member id was committed, so a test that took the next machine
   down at that moment exceeded the fault tolerance. The status now omits it until then.
+- Under random faults a client got `BUSY` from a leader that was stepping down: Ratis reports its closed request queue
+  as a full one. Every failure of the log is now `UNAVAILABLE`, which is retried.

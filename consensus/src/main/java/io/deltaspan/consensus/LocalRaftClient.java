@@ -19,7 +19,6 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
-import org.apache.ratis.protocol.exceptions.ResourceUnavailableException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
@@ -140,8 +139,8 @@ final class LocalRaftClient {
         failure instanceof CompletionException && failure.getCause() != null
             ? failure.getCause()
             : failure;
-    ErrorCode code =
-        cause instanceof ResourceUnavailableException ? ErrorCode.BUSY : ErrorCode.UNAVAILABLE;
-    return new DeltaspanException(code, "the Raft request failed: " + cause, cause);
+    // Also ResourceUnavailableException: a leader that is stepping down reports it.
+    return new DeltaspanException(
+        ErrorCode.UNAVAILABLE, "the Raft request failed: " + cause, cause);
   }
 }
