@@ -14,15 +14,33 @@ import io.deltaspan.graph.WeightFormat;
  *
  * <p>Δ grows while few arcs are relaxed repeatedly and shrinks when many are. That feedback comes
  * several supersteps late, so two limits bound the work that can be wasted meanwhile: Δ also
- * shrinks when a bucket holds more than a fixed share of the graph's arcs, and the arcs scanned in
- * one visit of a cell may at most double per superstep.
+ * shrinks when a bucket holds more than a fixed share of the arcs, and the arcs scanned in one
+ * visit of a cell may at most double per superstep. journal/adaptive-delta.md has each rule's gain.
  */
 final class BucketSchedule {
-  private static final int OPEN_BUCKET_COUNT = 4;
+  private static final int OPEN_BUCKET_COUNT = 3;
+
+  /** The tolerated share of repeated arcs in the last supersteps. */
   private static final double TARGET_REPEAT_RATIO = 0.1;
-  private static final int MIN_BUCKET_COUNT = 256;
-  private static final long MIN_BUCKET_WORK = 4096;
-  private static final long MIN_ARC_LIMIT = 512;
+
+  /** The excess of all scanned arcs over the reached ones, from which the limits tighten. */
+  private static final double TARGET_WASTE = 0.1;
+
+  private static final double MAX_TIGHTENING = 4;
+
+  /** The waste is taken relative to at least this share of the graph's arcs. */
+  private static final double MIN_WASTE_BASE_SHARE = 1.0 / 8;
+
+  /** A bucket may hold the largest of a count, a share of all arcs and one of the reached arcs. */
+  private static final double MIN_BUCKET_ARC_COUNT = 1024;
+
+  private static final double GRAPH_SHARE = 1.0 / 256;
+  private static final double REACHED_SHARE = 1.0 / 16;
+
+  /** With too many repeated arcs, Δ is at most this multiple of the minimum's recent advance. */
+  private static final double MAX_ADVANCE_MULTIPLE = 4;
+
+  private static final long MIN_ARC_LIMIT = 128;
 
   private final WeightFormat format;
   private final boolean adaptive;
@@ -32,6 +50,9 @@ final class BucketSchedule {
   private long minimum;
   private long threshold;
   private long arcLimit;
+  private double scannedArcCount;
+  private double reachedArcCount;
+  private double previousAdvance;
   private int epoch;
   private double largestEpochDelta;
 
@@ -75,7 +96,7 @@ final class BucketSchedule {
       if (delta == 0 && threshold > 0) {
         delta = toNumber(nextMinimum) - toNumber(minimum);
       } else if (adaptive && threshold > 0) {
-        adaptDelta(report, source, Math.max(MIN_BUCKET_WORK, arcCount / MIN_BUCKET_COUNT));
+        adaptDelta(report, source, arcCount);
       }
       threshold =
           Math.min(
@@ -85,22 +106,38 @@ final class BucketSchedule {
     minimum = nextMinimum;
   }
 
-  private void adaptDelta(StepReport report, int source, long maxBucketWork) {
-    double scannedCount = (double) report.getScannedArcCount(source);
-    smoothedScannedCount = smoothedScannedCount / 2 + scannedCount;
+  private void adaptDelta(StepReport report, int source, long arcCount) {
+    double bucketArcCount = (double) report.getScannedArcCount(source);
+    scannedArcCount += bucketArcCount;
+    reachedArcCount += (double) report.getReachedArcCount(source);
+    smoothedScannedCount = smoothedScannedCount / 2 + bucketArcCount;
     smoothedRepeatedCount = smoothedRepeatedCount / 2 + (double) report.getRepeatedArcCount(source);
-    double repeatRatio = smoothedRepeatedCount / Math.max(1, smoothedScannedCount);
-    double overload =
+    double tightening = computeTightening(arcCount);
+    double repeatLoad =
+        tightening
+            * smoothedRepeatedCount
+            / Math.max(1, smoothedScannedCount)
+            / TARGET_REPEAT_RATIO;
+    double maxBucketArcCount =
         Math.max(
-            repeatRatio / TARGET_REPEAT_RATIO,
-            Math.max(scannedCount, smoothedScannedCount / 2) / (double) maxBucketWork);
-    // StrictMath: all workers must compute the same threshold.
-    double factor = Math.min(2, 1 / StrictMath.cbrt(overload));
-    boolean limited = report.getLargestVisit(source) >= arcLimit;
-    if ((factor < 1 || limited) && report.getLargestDistance(source) > minimum) {
-      // Δ can exceed the range of distances in play by orders of magnitude.
-      delta = Math.min(delta, toNumber(report.getLargestDistance(source)) - toNumber(minimum));
+            Math.max(MIN_BUCKET_ARC_COUNT, GRAPH_SHARE * arcCount),
+            REACHED_SHARE * reachedArcCount / tightening);
+    double sizeLoad = Math.max(bucketArcCount, smoothedScannedCount / 2) / maxBucketArcCount;
+    double load = Math.max(repeatLoad, sizeLoad);
+
+    // Δ can exceed the distances in play by orders of magnitude: clamp it before scaling it.
+    long largestDistance = report.getLargestDistance(source);
+    if ((load > 1 || report.getLargestVisit(source) >= arcLimit) && largestDistance > minimum) {
+      delta = Math.min(delta, toNumber(largestDistance) - toNumber(minimum));
     }
+    double advance = toNumber(report.getMinimum(source)) - toNumber(minimum);
+    if (repeatLoad > 1) {
+      delta = Math.min(delta, MAX_ADVANCE_MULTIPLE * Math.max(advance, previousAdvance));
+    }
+    previousAdvance = advance;
+
+    // StrictMath: all workers must compute the same threshold.
+    double factor = Math.min(1 + 1 / tightening, 1 / StrictMath.cbrt(load));
     double smallestDelta = format.float64() ? Math.ulp(toNumber(minimum)) : 0.5;
     delta = Math.clamp(delta * factor, smallestDelta, Double.MAX_VALUE);
     arcLimit = Math.max(MIN_ARC_LIMIT, Math.max(arcLimit / 2, 2 * report.getLargestVisit(source)));
@@ -109,6 +146,13 @@ final class BucketSchedule {
       epoch++;
       largestEpochDelta = delta;
     }
+  }
+
+  /** Returns the factor, at least 1, by which the waste so far tightens the limits. */
+  private double computeTightening(long arcCount) {
+    double base = Math.max(1, Math.max(reachedArcCount, MIN_WASTE_BASE_SHARE * arcCount));
+    double excess = (scannedArcCount - reachedArcCount) / base / TARGET_WASTE;
+    return Math.clamp(excess * excess, 1, MAX_TIGHTENING);
   }
 
   /** Returns an encoded distance above {@code distance} by {@code width}, and by at least 1. */

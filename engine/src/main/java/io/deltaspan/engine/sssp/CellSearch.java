@@ -11,13 +11,17 @@ import java.util.Arrays;
  * <em>visit</em>. A worker has one instance, so the scratch arrays stay in its cache.
  *
  * <p>The interval below the threshold is divided into 64 bins that are drained in ascending order,
- * which is close to Dijkstra's order without a heap. A bin is drained in batches, and each batch in
- * separate loops (select rows, relax arcs, queue the improved targets), so that the cache misses of
- * different vertices overlap and the loop over arcs has no branch that depends on distances.
+ * which is close to Dijkstra's order without a heap. Where a bin is too wide for the weights, the
+ * next pass divides that bin. A bin is drained in batches, and each batch in separate loops (select
+ * rows, relax arcs, queue the improved targets), so that the cache misses of different vertices
+ * overlap and the loop over arcs has no branch that depends on distances.
  */
 final class CellSearch {
-  private static final int BIN_COUNT = Long.SIZE;
+  private static final int BIN_BITS = 6;
+  private static final int BIN_COUNT = 1 << BIN_BITS;
+
   private static final int BATCH_LENGTH = 64;
+  private static final int MIN_REFILL_COUNT = 16;
 
   /** Adding a 31-bit weight to a distance below this cannot overflow. */
   private static final long UNCHECKED_DISTANCE_LIMIT = 1L << 62;
@@ -41,6 +45,11 @@ final class CellSearch {
   private final int[] batchEnds = new int[BATCH_LENGTH];
   private final int[] improvedSlots = new int[BATCH_LENGTH * (CHUNK_LENGTH + 1) + 1];
   private int improvedCount;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
   private long occupiedBins;
   private long firstBinDistance;
   private int binShift;
@@ -52,23 +61,28 @@ final class CellSearch {
   }
 
   /**
-   * Relaxes the pending slots below {@code threshold}, which exceeds {@code state.minimum}. Stops
-   * early, leaving the rest pending, once {@code arcLimit} arcs are scanned.
+   * Relaxes the pending slots below {@code bucketEnd}. Stops early, leaving the rest pending, once
+   * {@code arcLimit} arcs are scanned.
    */
-  void visitCell(SearchGraph graph, CellDistances state, long threshold, long arcLimit) {
-    this.threshold = threshold;
-    firstBinDistance = state.minimum;
-    int spanBits = Long.SIZE - Long.numberOfLeadingZeros(threshold - 1 - firstBinDistance);
-    binShift = Math.max(0, spanBits - Integer.numberOfTrailingZeros(BIN_COUNT));
+  void visitCell(SearchGraph graph, CellDistances state, long bucketEnd, long arcLimit) {
     scannedArcCount = 0;
     reachedArcCount = 0;
     repeatedArcCount = 0;
     largestDistance = 0;
-    fillBins(state);
-    while (occupiedBins != 0 && scannedArcCount < arcLimit) {
-      drainBin(graph, state, Long.numberOfTrailingZeros(occupiedBins), arcLimit);
+    long span = Long.MAX_VALUE;
+    while (state.minimum < bucketEnd && scannedArcCount < arcLimit) {
+      firstBinDistance = state.minimum;
+      span = Math.min(span, bucketEnd - firstBinDistance);
+      threshold = firstBinDistance + span;
+      binShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span - 1) - BIN_BITS);
+      fillBins(state);
+      boolean drained = true;
+      while (drained && occupiedBins != 0) {
+        drained = drainBin(graph, state, Long.numberOfTrailingZeros(occupiedBins), arcLimit);
+      }
+      returnUnvisitedSlots(state);
+      span = drained ? 4 * Math.min(span, Long.MAX_VALUE / 4) : 1L << binShift;
     }
-    returnUnvisitedSlots(state);
   }
 
   /** Moves the pending slots below the threshold to the bins, and recomputes the lower bounds. */
@@ -85,15 +99,19 @@ final class CellSearch {
   }
 
   private long fillBinsFromWord(CellDistances state, int word) {
+    long[] distances = state.distances;
     long minimum = UNREACHABLE;
+    long dueBits = 0;
     for (long bits = state.pendingBits[word]; bits != 0; bits &= bits - 1) {
-      int slot = word << 6 | Long.numberOfTrailingZeros(bits);
-      long distance = state.distances[slot];
-      if (distance < threshold) {
-        appendToBin(slot, distance);
-      } else {
-        minimum = Math.min(minimum, distance);
-      }
+      long distance = distances[word << 6 | Long.numberOfTrailingZeros(bits)];
+      long dueMask = (distance - threshold) >> 63;
+      dueBits |= Long.lowestOneBit(bits) & dueMask;
+      long difference = distance - minimum;
+      minimum += difference & difference >> 63 & ~dueMask;
+    }
+    for (; dueBits != 0; dueBits &= dueBits - 1) {
+      int slot = word << 6 | Long.numberOfTrailingZeros(dueBits);
+      appendToBin(slot, distances[slot]);
     }
     return minimum;
   }
@@ -108,21 +126,28 @@ final class CellSearch {
     occupiedBins |= 1L << bin;
   }
 
-  /** Drains {@code bin} in FIFO order, the entries that it receives meanwhile included. */
-  private void drainBin(SearchGraph graph, CellDistances state, int bin, long arcLimit) {
+  /**
+   * Drains {@code bin} in FIFO order, the entries that it receives meanwhile included. Returns
+   * false if it stops at {@code arcLimit}, or because the bin keeps refilling: it is then too wide
+   * for the weights here, and FIFO order would relax arcs repeatedly.
+   */
+  private boolean drainBin(SearchGraph graph, CellDistances state, int bin, long arcLimit) {
+    int entryLimit = binShift == 0 ? Integer.MAX_VALUE : 2 * binSizes[bin] + MIN_REFILL_COUNT;
     int cursor = 0;
     while (cursor < binSizes[bin]) {
-      if (scannedArcCount >= arcLimit) {
-        return;
+      if (scannedArcCount >= arcLimit || cursor > entryLimit) {
+        return false;
       }
       int end = Math.min(binSizes[bin], cursor + BATCH_LENGTH);
       int rowCount = selectRows(graph, state, bins[bin], cursor, end);
+      prefetchRows(graph, state.distances, rowCount);
       relaxRows(graph, state.distances, rowCount);
       queueImprovedSlots(graph, state);
       cursor = end;
     }
     binSizes[bin] = 0;
     occupiedBins &= ~(1L << bin);
+    return true;
   }
 
   /** Fills the batch with the arc ranges of the entries that are still pending. */
@@ -186,6 +211,20 @@ final class CellSearch {
     return (int) (word >>> slot) & 1;
   }
 
+  /** Loads the ends of all rows in one short loop, in which their cache misses overlap. */
+  private void prefetchRows(SearchGraph graph, long[] distances, int rowCount) {
+    int[] arcs = graph.arcs;
+    int stride = graph.wide ? 3 : 2;
+    int lastOffset = arcs.length - 1;
+    long sum = 0;
+    for (int row = 0; row < rowCount && lastOffset >= 0; row++) {
+      sum += arcs[Math.min(stride * batchStarts[row], lastOffset)];
+      sum += arcs[Math.max(stride * batchEnds[row] - 1, 0)];
+      sum += distances[batchVertices[row]];
+    }
+    prefetchSink += sum;
+  }
+
   private void relaxRows(SearchGraph graph, long[] distances, int rowCount) {
     boolean unchecked = !graph.wide && !format.float64();
     int count = improvedCount;
@@ -246,7 +285,7 @@ final class CellSearch {
     }
   }
 
-  /** Empties the bins after a visit that stopped at its arc limit. */
+  /** Empties the bins after a pass that stopped early. */
   private void returnUnvisitedSlots(CellDistances state) {
     for (; occupiedBins != 0; occupiedBins &= occupiedBins - 1) {
       int bin = Long.numberOfTrailingZeros(occupiedBins);

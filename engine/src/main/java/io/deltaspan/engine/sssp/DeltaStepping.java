@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +46,7 @@ public final class DeltaStepping {
 
   private final BucketSchedule[] schedules;
   private final CellSearch search;
+  private final HubSlots hubSlots;
   private final Long2LongOpenHashMap improvedHubs = new Long2LongOpenHashMap();
 
   /**
@@ -68,12 +69,23 @@ public final class DeltaStepping {
     for (int index = 0; index < this.graphs.length; index++) {
       graphIndexOfCell.put(this.graphs[index].layout.cellIndex(), index);
     }
+    hubSlots = HubSlots.build(this.graphs);
     states = new CellDistances[graphs.size()][sourceCount];
     schedules = new BucketSchedule[sourceCount];
     Arrays.setAll(schedules, _ -> new BucketSchedule(format, options));
     search =
         new CellSearch(format, graphs.stream().mapToInt(SearchGraph::getSlotCount).max().orElse(0));
     improvedHubs.defaultReturnValue(UNREACHABLE);
+  }
+
+  /** Starts each source at distance 0 from its {@link VertexAddress}. All workers call this. */
+  public void addSources(long[] sourceAddresses) {
+    for (int source = 0; source < schedules.length; source++) {
+      int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
+      if (rankOfCell[cellIndex] == exchange.getRank()) {
+        addSeed(source, cellIndex, VertexAddress.getLocalIndex(sourceAddresses[source]), 0);
+      }
+    }
   }
 
   /**
@@ -97,9 +109,9 @@ public final class DeltaStepping {
    * Collective: runs the search. Returns cluster-wide work counters; the traffic counters are zero
    * ({@link WorkCounters#collectTraffic} has them).
    *
-   * @param progressListener receives the cluster-wide count of arcs reached so far
+   * @param progressListener receives the share of all arcs and sources reached so far
    */
-  public WorkCounters runSearch(LongConsumer progressListener) {
+  public WorkCounters runSearch(DoubleConsumer progressListener) {
     Exchange.Reducer reducer = StepReport.createReducer(schedules.length);
     long localArcCount = Arrays.stream(graphs).mapToLong(SearchGraph::getArcCount).sum();
     long arcCount = exchange.allReduce(new long[] {localArcCount}, Exchange.Reducer.SUM)[0];
@@ -117,11 +129,11 @@ public final class DeltaStepping {
       for (int source = 0; source < schedules.length; source++) {
         schedules[source].advanceBucket(report, source, arcCount);
         finished &= schedules[source].isFinished();
+        reachedArcCount += report.getReachedArcCount(source);
       }
-      reachedArcCount += report.getReachedArcCount();
       busiestWork += report.getBusiestWork();
       totalWork += report.getTotalWork();
-      progressListener.accept(reachedArcCount);
+      progressListener.accept(reachedArcCount / Math.max(1, (double) arcCount * schedules.length));
     }
     double meanWork = (double) totalWork / exchange.getWorkerCount();
     return new WorkCounters(0, 0, 0, (double) busiestWork, meanWork, totalWork, reachedArcCount, 0);
@@ -258,25 +270,16 @@ public final class DeltaStepping {
    * last reduced distance and only improved slots are proposed, so every update is an improvement.
    */
   private void applyHubUpdates(StepReport report) {
-    for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
-      for (int update = 0; update < report.getHubUpdateCount(); update++) {
-        int slot = findHubSlot(graphs[graphIndex].layout, report.getHubIndex(update));
-        if (slot >= 0) {
-          CellDistances state = getState(graphIndex, report.getHubSource(update));
-          state.distances[slot] = report.getHubDistance(update);
-          state.markPending(slot, state.distances[slot]);
-        }
+    for (int update = 0; update < report.getHubUpdateCount(); update++) {
+      int hubIndex = report.getHubIndex(update);
+      long distance = report.getHubDistance(update);
+      int end = hubSlots.getFirstEntry(hubIndex + 1);
+      for (int entry = hubSlots.getFirstEntry(hubIndex); entry < end; entry++) {
+        CellDistances state = getState(hubSlots.graphIndexes()[entry], report.getHubSource(update));
+        int slot = hubSlots.slots()[entry];
+        state.distances[slot] = distance;
+        state.markPending(slot, distance);
       }
     }
-  }
-
-  private static int findHubSlot(CellLayout layout, int hubIndex) {
-    int[] hubIndexes = layout.hubIndexes();
-    int ownedHubCount = layout.ownedCount() - layout.firstHub();
-    int index = Arrays.binarySearch(hubIndexes, ownedHubCount, hubIndexes.length, hubIndex);
-    if (index < 0) {
-      index = Arrays.binarySearch(hubIndexes, 0, ownedHubCount, hubIndex);
-    }
-    return index < 0 ? -1 : layout.firstHub() + index;
   }
 }

@@ -89,7 +89,7 @@ public final class SearchGraph {
     SearchGraph graph =
         new SearchGraph(
             layout, Arrays.copyOf(cursors, firstGhost + 1), weightBits > Integer.MAX_VALUE);
-    for (int edge : orderByWeight(weights)) {
+    for (int edge : orderByWeight(directed, sources, weights)) {
       int source = sources[edge];
       int target = targets[edge];
       if (source != target && source < firstGhost) {
@@ -144,14 +144,19 @@ public final class SearchGraph {
     }
   }
 
-  private static int[] orderByWeight(long[] weights) {
+  /** Returns an order of the edges in which the arcs of each row have ascending weights. */
+  private static int[] orderByWeight(boolean directed, int[] sources, long[] weights) {
     int[] order = new int[weights.length];
     boolean sorted = true;
+    boolean sortedByRow = directed;
     for (int edge = 1; edge < order.length; edge++) {
       order[edge] = edge;
-      sorted &= weights[edge - 1] <= weights[edge];
+      boolean ascending = weights[edge - 1] <= weights[edge];
+      sorted &= ascending;
+      sortedByRow &=
+          sources[edge - 1] < sources[edge] || (sources[edge - 1] == sources[edge] && ascending);
     }
-    if (!sorted) {
+    if (!sorted && !sortedByRow) {
       LongArrays.radixSortIndirect(order, weights, false);
     }
     return order;

@@ -15,15 +15,15 @@ import java.util.Arrays;
 final class StepReport {
   private static final int TOTAL_WORK = 0;
   private static final int BUSIEST_WORK = 1;
-  private static final int REACHED_ARCS = 2;
-  private static final int HEADER_LENGTH = 3;
+  private static final int HEADER_LENGTH = 2;
 
   private static final int MINIMUM = 0;
   private static final int LARGEST_DISTANCE = 1;
   private static final int LARGEST_VISIT = 2;
   private static final int SCANNED_ARCS = 3;
   private static final int REPEATED_ARCS = 4;
-  private static final int SOURCE_LENGTH = 5;
+  private static final int REACHED_ARCS = 5;
+  private static final int SOURCE_LENGTH = 6;
 
   /** The header, the fields of each source, then (hub key, distance) pairs in key order. */
   private final long[] words;
@@ -60,7 +60,7 @@ final class StepReport {
     words[offset + LARGEST_VISIT] = Math.max(words[offset + LARGEST_VISIT], visit.scannedArcCount);
     words[offset + SCANNED_ARCS] += visit.scannedArcCount;
     words[offset + REPEATED_ARCS] += visit.repeatedArcCount;
-    words[REACHED_ARCS] += visit.reachedArcCount;
+    words[offset + REACHED_ARCS] += visit.reachedArcCount;
     words[TOTAL_WORK] += visit.scannedArcCount;
     words[BUSIEST_WORK] += visit.scannedArcCount;
   }
@@ -80,7 +80,6 @@ final class StepReport {
   static Exchange.Reducer createReducer(int sourceCount) {
     int firstHubWord = getSourceOffset(sourceCount);
     return (left, right) -> {
-      left[REACHED_ARCS] += right[REACHED_ARCS];
       left[TOTAL_WORK] += right[TOTAL_WORK];
       left[BUSIEST_WORK] = Math.max(left[BUSIEST_WORK], right[BUSIEST_WORK]);
       for (int offset = HEADER_LENGTH; offset < firstHubWord; offset += SOURCE_LENGTH) {
@@ -88,8 +87,9 @@ final class StepReport {
         for (int field = offset + LARGEST_DISTANCE; field <= offset + LARGEST_VISIT; field++) {
           left[field] = Math.max(left[field], right[field]);
         }
-        left[offset + SCANNED_ARCS] += right[offset + SCANNED_ARCS];
-        left[offset + REPEATED_ARCS] += right[offset + REPEATED_ARCS];
+        for (int field = offset + SCANNED_ARCS; field <= offset + REACHED_ARCS; field++) {
+          left[field] += right[field];
+        }
       }
       return right.length == firstHubWord ? left : mergeHubDistances(left, right, firstHubWord);
     };
@@ -122,8 +122,8 @@ final class StepReport {
     return words[TOTAL_WORK];
   }
 
-  long getReachedArcCount() {
-    return words[REACHED_ARCS];
+  long getReachedArcCount(int source) {
+    return words[getSourceOffset(source) + REACHED_ARCS];
   }
 
   long getBusiestWork() {

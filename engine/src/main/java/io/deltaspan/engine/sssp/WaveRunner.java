@@ -5,9 +5,7 @@ import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.SnapshotLayout;
-import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.transport.Exchange;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Computes and stores one wave of sources by Δ-stepping on the whole snapshot. */
@@ -24,11 +22,9 @@ public final class WaveRunner {
   public static WaveOutput runWave(Worker worker, AssignedSnapshot snapshot, WaveRequest request) {
     Exchange exchange = worker.getExchange();
     SnapshotLayout layout = snapshot.layout();
-    List<SearchGraph> graphs = new ArrayList<>();
-    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
-      exchange.checkAborted();
-      graphs.add(SearchGraph.load(snapshot, cellIndex));
-    }
+    LandmarkPruning.Result pruning =
+        LandmarkPruning.loadGraphs(exchange, snapshot, request.sourceAddresses().length);
+    List<SearchGraph> graphs = pruning.graphs();
     int width = describeCosts(graphs).chooseWidth(worker, request);
     DeltaStepping search =
         new DeltaStepping(
@@ -38,17 +34,11 @@ public final class WaveRunner {
             layout.weightFormat(),
             width,
             SearchOptions.withInitialDelta(request.delta()));
-    for (int source = 0; source < width; source++) {
-      long address = request.sourceAddresses()[source];
-      int cellIndex = VertexAddress.getCellIndex(address);
-      if (snapshot.rankOfCell()[cellIndex] == exchange.getRank()) {
-        search.addSeed(source, cellIndex, VertexAddress.getLocalIndex(address), 0);
-      }
-    }
-    double arcCount =
-        Math.max(1, (double) layout.edgeCount() * (layout.directed() ? 1 : 2) * width);
+    search.addSources(request.sourceAddresses());
     WorkCounters work =
-        search.runSearch(reached -> worker.reportProgress("search", 0.9 * reached / arcCount));
+        search
+            .runSearch(fraction -> worker.reportProgress("search", 0.9 * fraction))
+            .add(pruning.work());
     WaveTotals totals = new WaveTotals(layout.weightFormat(), width);
     for (SearchGraph graph : graphs) {
       exchange.checkAborted();

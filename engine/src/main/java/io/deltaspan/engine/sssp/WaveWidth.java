@@ -25,7 +25,7 @@ public record WaveWidth(
 
   private static final double TARGET_NANOS = 2e9;
 
-  /** Bounds the barrier's operand, which has five words per source. */
+  /** Bounds the barrier's operand, which has six words per source. */
   private static final int MAX_WIDTH = 1024;
 
   /**

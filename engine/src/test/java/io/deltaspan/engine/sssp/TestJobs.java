@@ -7,16 +7,51 @@ import io.deltaspan.engine.MemoryArtifact;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.TestWorkers;
 import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.partition.PartitionOptions;
+import io.deltaspan.engine.partition.SnapshotBuilder;
+import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Runs waves on a test snapshot and compares the stored result with sequential Dijkstra. */
 final class TestJobs {
   private TestJobs() {}
+
+  /** Builds a snapshot with the production partitioner. */
+  static TestSnapshot partitionGraph(TestGraph graph, PartitionOptions options) {
+    MemoryArtifact parts = new MemoryArtifact();
+    SnapshotLayout layout =
+        TestWorkers.runWorkers(
+                2,
+                0,
+                parts,
+                worker ->
+                    SnapshotBuilder.buildSnapshot(
+                        worker,
+                        new ArrayList<>(
+                            List.of(graph.selectShare(worker.getExchange().getRank(), 2))),
+                        graph.directed(),
+                        graph.weightFormat(),
+                        options))
+            .getFirst();
+    Map<Long, Long> addresses = new HashMap<>();
+    for (int cellIndex = 0; cellIndex < layout.countCells(); cellIndex++) {
+      long[] ownedIds = Cell.decodeOwnedIds(parts.readPart(cellIndex));
+      for (int localIndex = 0; localIndex < ownedIds.length; localIndex++) {
+        addresses.put(ownedIds[localIndex], VertexAddress.pack(cellIndex, localIndex));
+      }
+    }
+    return new TestSnapshot(layout, parts, addresses);
+  }
 
   static long[] findAddresses(TestSnapshot snapshot, long... sourceIds) {
     return Arrays.stream(sourceIds).map(id -> snapshot.addresses().get(id)).toArray();
