@@ -58,4 +58,4 @@ job's summary equalled that of the fault-free run.
 - A restarted voter was shown as a voter before its new member id was committed, so a test that took the next machine
   down at that moment exceeded the fault tolerance. The status now omits it until then.
 - Under random faults a client got `BUSY` from a leader that was stepping down: Ratis reports its closed request queue
-  as a full one. Every failure of the log is now `UNAVAILABLE`, which is retried.
+  as a full one. The leader now turns that into `UNAVAILABLE`, which is retried.

@@ -10,7 +10,8 @@ the call at once. Aborts need no message of their own: every probe and every dis
 may run, with (term, sequence), and a node aborts whatever its newest set lacks. That one rule covers cancellation, a
 retry overtaking its abort, and a deposed leader.
 
-A one-step job costs three commits (submission, intent, step) and one more to confirm the read. With nodes in one JVM, an
+A one-step job costs three commits (submission, intent, step) and, when this was measured, one more to confirm the read.
+With nodes in one JVM, an
 in-memory network, real fsyncs and steps that only write seven small parts, on a shared host with a load average of 34:
 
 | Nodes | Until writes are accepted, s | Submit to complete, median ms | Worst ms | Jobs |

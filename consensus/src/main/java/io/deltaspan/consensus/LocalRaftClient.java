@@ -19,6 +19,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.ResourceUnavailableException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
@@ -139,8 +140,8 @@ final class LocalRaftClient {
         failure instanceof CompletionException && failure.getCause() != null
             ? failure.getCause()
             : failure;
-    // Also ResourceUnavailableException: a leader that is stepping down reports it.
-    return new DeltaspanException(
-        ErrorCode.UNAVAILABLE, "the Raft request failed: " + cause, cause);
+    ErrorCode code =
+        cause instanceof ResourceUnavailableException ? ErrorCode.BUSY : ErrorCode.UNAVAILABLE;
+    return new DeltaspanException(code, "the Raft request failed: " + cause, cause);
   }
 }

@@ -51,7 +51,14 @@ record LeaderContext(
   }
 
   <T> T awaitLog(CompletableFuture<T> operation) {
-    return Futures.awaitResult(
-        operation.copy().orTimeout(timings.callTimeout().toMillis(), TimeUnit.MILLISECONDS));
+    try {
+      return Futures.awaitResult(
+          operation.copy().orTimeout(timings.callTimeout().toMillis(), TimeUnit.MILLISECONDS));
+    } catch (DeltaspanException failure) {
+      // A leader that is stepping down reports its closed queue as full; that must be retried.
+      throw failure.getCode() == ErrorCode.BUSY
+          ? new DeltaspanException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure)
+          : failure;
+    }
   }
 }
