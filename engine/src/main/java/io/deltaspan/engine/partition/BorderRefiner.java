@@ -56,6 +56,7 @@ final class BorderRefiner {
   private final CellAssignment assignment;
   private final long maxCellLoad;
   private final long vertexCount;
+  private boolean refinable = true;
 
   BorderRefiner(
       Exchange exchange,
@@ -78,16 +79,15 @@ final class BorderRefiner {
   BitSet refineBorders(BitSet candidates, Strategy strategy) {
     BitSet current = candidates;
     double previousSize = Double.POSITIVE_INFINITY;
-    for (int round = 0; round < strategy.maxRoundCount; round++) {
+    for (int round = 0; round < strategy.maxRoundCount && refinable; round++) {
       Border border = Border.findBorder(exchange, graph, assignment.cellOfVertex(), current);
       current = border.toBitSet();
       long[] totals = {border.vertices().length, Arrays.stream(border.cutWeights()).sum()};
       totals = exchange.allReduce(totals, Exchange.Reducer.SUM);
       long borderCount = totals[0];
       long size = strategy == Strategy.FINE_FLOW ? borderCount : totals[1];
-      if (borderCount == 0
-          || borderCount > MAX_BORDER_SHARE * vertexCount
-          || size > (1 - strategy.minRoundGain) * previousSize) {
+      refinable = borderCount > 0 && borderCount <= MAX_BORDER_SHARE * vertexCount;
+      if (!refinable || size > (1 - strategy.minRoundGain) * previousSize) {
         break;
       }
       previousSize = (double) size;

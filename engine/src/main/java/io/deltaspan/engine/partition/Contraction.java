@@ -13,23 +13,26 @@ import java.util.function.Consumer;
  * One level of distributed coarsening, after Miller, Peng and Xu's low-diameter decomposition.
  *
  * <p>In each round a growing random share of the unlabeled vertices become seeds, and all clusters
- * grow by one hop. That forms clusters of hundreds of vertices with one message per arc, in a
- * number of rounds that is logarithmic in the cluster size on any graph. The worker of a seed owns
- * its cluster.
+ * grow by one hop. That forms clusters of about 100 vertices with one message per arc, in a number
+ * of rounds that is logarithmic in the cluster size on any graph. The worker of a seed owns its
+ * cluster.
  *
  * @param clusterOfVertex the handle, in {@code graph}, of each fine vertex's cluster
  * @param graph the graph of the clusters
  * @param loads the load of each cluster
  */
 record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) {
-  private static final double FIRST_SEED_SHARE = 0.25;
+
   private static final double SEED_GROWTH = 1.25;
 
-  /** Collective: contracts {@code fine} to clusters with a mean load near {@code clusterLoad}. */
+  /**
+   * Collective: contracts {@code fine}, starting with one seed per {@code loadPerSeed}. That bounds
+   * the mean cluster load. On a planar graph the later seeds keep it near 100 vertices.
+   */
   static Contraction contractGraph(
-      Exchange exchange, DistributedGraph fine, int[] fineLoads, double clusterLoad) {
+      Exchange exchange, DistributedGraph fine, int[] fineLoads, double loadPerSeed) {
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
-    Grouping seedsByRound = scheduleSeeds(exchange.getRank(), fineLoads, clusterLoad);
+    Grouping seedsByRound = scheduleSeeds(exchange.getRank(), fineLoads, loadPerSeed);
     RegionGrowth growth = new RegionGrowth(exchange, fine);
     List<byte[]> contacts = new ArrayList<>();
     int clusterCount = 0;
@@ -78,11 +81,11 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
   }
 
   /** Groups the vertices by the round in which they become seeds unless a cluster arrives first. */
-  private static Grouping scheduleSeeds(int rank, int[] loads, double clusterLoad) {
+  private static Grouping scheduleSeeds(int rank, int[] loads, double loadPerSeed) {
     double roundsPerLog = 1 / Math.log(SEED_GROWTH);
-    double firstShare = FIRST_SEED_SHARE / clusterLoad;
+    double firstShare = 1 / loadPerSeed;
     int lastRound = Math.max(0, (int) Math.ceil(-Math.log(firstShare) * roundsPerLog));
-    long salt = Hashing.mixBits(rank + Double.doubleToLongBits(clusterLoad));
+    long salt = Hashing.mixBits(rank + Double.doubleToLongBits(loadPerSeed));
     return Grouping.groupIndexes(
         loads.length,
         lastRound + 1,

@@ -11,23 +11,36 @@ import java.util.List;
  *
  * <p>This is multilevel partitioning with very few distributed levels, because the vertices are
  * spread by hash and every arc costs a message. One {@link Contraction} shrinks the graph by a
- * factor of hundreds. Once a graph is small enough, {@link RecursiveBisection} cuts it, and the
+ * factor of about 100. Once a graph is small enough, {@link RecursiveBisection} cuts it, and the
  * {@link BorderRefiner} then straightens the borders on each level. If a contraction leaves most of
  * the arcs, the graph has no locality, and its clusters are packed into cells as they are, like the
  * small components and the vertices whose only neighbors are hubs.
  */
 final class Partitioner {
-  private static final int CLUSTERS_PER_CELL = 256;
-  private static final int MIN_CLUSTERS_PER_CELL = 16;
-  private static final int MIN_CLUSTER_SIZE = 8;
+  /** The load per seed is this many mean vertices, within the bounds on the seeds per cell. */
+  private static final int VERTICES_PER_SEED = 32;
 
-  /** A graph within both limits is gathered and bisected. */
+  private static final int MAX_SEEDS_PER_CELL = 256;
+  private static final int MIN_SEEDS_PER_CELL = 16;
+
+  /** A graph with fewer vertices per cell is not contracted further. */
+  private static final int MIN_CONTRACTED_VERTICES_PER_CELL = 64;
+
+  /**
+   * A graph is gathered and bisected if it is within the vertex limit and one of the arc limits.
+   */
   private static final int GATHERED_VERTICES_PER_CELL = 2048;
 
-  private static final long GATHERED_ARCS = 1 << 22;
+  private static final int GATHERED_ARCS_PER_CELL = 768;
+  private static final int GATHERED_ARCS = 4000000;
 
-  /** A contraction that keeps a larger share of the arcs has found no locality. */
-  private static final double MAX_KEPT_ARC_SHARE = 0.3;
+  /** A contraction that exceeds either limit has found no locality. */
+  private static final double MAX_KEPT_ARC_SHARE = 0.5;
+
+  private static final int MAX_CLUSTER_DEGREE = 48;
+
+  /** The {@code finerArcCount} of the input graph. */
+  private static final long NO_FINER_LEVEL = Long.MAX_VALUE;
 
   private static final List<BorderRefiner.Strategy> COARSE_STRATEGIES =
       List.of(BorderRefiner.Strategy.COARSE_SEARCH);
@@ -76,7 +89,7 @@ final class Partitioner {
             Collectives.sumValue(exchange, hubEdgeCount[0]),
             options.maxCellVertexCount());
     int[] loads = plan.computeLoads(degrees);
-    Level level = new Partitioner(exchange, plan).partitionLevel(graph, loads, Long.MAX_VALUE);
+    Level level = new Partitioner(exchange, plan).partitionLevel(graph, loads, NO_FINER_LEVEL);
     return CellSplitter.enforceLimit(exchange, graph, loads, level.assignment(), plan);
   }
 
@@ -117,33 +130,41 @@ final class Partitioner {
             Exchange.Reducer.SUM);
     long vertexCount = totals[0];
     long arcCount = totals[1];
-    double clusterLoad =
-        Math.max(
-            (double) plan.maxCellLoad() / CLUSTERS_PER_CELL,
-            (double) MIN_CLUSTER_SIZE * totals[2] / Math.max(1, vertexCount));
-    boolean contractible = clusterLoad * MIN_CLUSTERS_PER_CELL <= plan.maxCellLoad();
-    Level level;
-    if (plan.cellCount() == 1
-        || (arcCount > MAX_KEPT_ARC_SHARE * finerArcCount && arcCount > GATHERED_ARCS)) {
+    boolean finest = finerArcCount == NO_FINER_LEVEL;
+    long cellCount = plan.cellCount();
+    boolean fewArcs = arcCount <= Math.max(GATHERED_ARCS, GATHERED_ARCS_PER_CELL * cellCount);
+    boolean gatherable = fewArcs && vertexCount <= GATHERED_VERTICES_PER_CELL * cellCount;
+    boolean withoutLocality =
+        !finest
+            && !fewArcs
+            && (arcCount > MAX_KEPT_ARC_SHARE * finerArcCount
+                || arcCount > MAX_CLUSTER_DEGREE * vertexCount);
+    double meanLoad = (double) totals[2] / Math.max(1, vertexCount);
+    boolean contractible =
+        !withoutLocality && meanLoad * MIN_CONTRACTED_VERTICES_PER_CELL <= plan.maxCellLoad();
+    if (cellCount == 1 || !(gatherable || contractible)) {
       return packVertices(loads);
-    } else if (arcCount <= GATHERED_ARCS
-        && vertexCount <= (long) GATHERED_VERTICES_PER_CELL * plan.cellCount()) {
+    }
+    Level level;
+    if (gatherable) {
       CellAssignment assignment =
           RecursiveBisection.assignConnected(exchange, graph, loads, totals[2], plan);
       assignment.packUnassigned(exchange, loads);
       level = new Level(assignment, selectAll(loads.length));
-    } else if (contractible) {
+    } else {
+      double loadPerSeed =
+          Math.clamp(
+              VERTICES_PER_SEED * meanLoad,
+              (double) plan.maxCellLoad() / MAX_SEEDS_PER_CELL,
+              (double) plan.maxCellLoad() / MIN_SEEDS_PER_CELL);
       level =
           partitionClusters(
-              Contraction.contractGraph(exchange, graph, loads, clusterLoad), arcCount);
-    } else {
-      return packVertices(loads);
+              Contraction.contractGraph(exchange, graph, loads, loadPerSeed), arcCount);
     }
     BorderRefiner refiner =
         new BorderRefiner(exchange, graph, loads, level.assignment(), plan.maxCellLoad());
     BitSet candidates = level.borderCandidates();
-    for (BorderRefiner.Strategy strategy :
-        finerArcCount == Long.MAX_VALUE ? FINE_STRATEGIES : COARSE_STRATEGIES) {
+    for (BorderRefiner.Strategy strategy : finest ? FINE_STRATEGIES : COARSE_STRATEGIES) {
       candidates = refiner.refineBorders(candidates, strategy);
     }
     return new Level(level.assignment(), candidates);

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionQualityTest {
   private static LoadedSnapshot loadGraph(ShapedGraphs shape, int maxCellVertexCount) {
@@ -53,10 +55,12 @@ class PartitionQualityTest {
     assertThat(loadGraph(shape, 9000).layout().boundaryVertexCount()).isLessThan(3840 + 800);
   }
 
-  @Test
-  void chainIsCutOnceBetweenCells() {
+  /** The larger cells take two levels of contraction. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 60_000})
+  void chainIsCutOnceBetweenCells(int maxCellVertexCount) {
     ShapedGraphs chain = new ShapedGraphs().addEdges(100_000, edge -> edge, edge -> edge + 1L);
-    SnapshotLayout layout = loadGraph(chain, 10_000).layout();
+    SnapshotLayout layout = loadGraph(chain, maxCellVertexCount).layout();
     assertThat(layout.cutEdgeCount()).isEqualTo(layout.countCells() - 1L);
     assertBalanced(layout.cellVertexCounts());
   }
