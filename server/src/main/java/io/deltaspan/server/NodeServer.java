@@ -1,25 +1,154 @@
 package io.deltaspan.server;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlNode;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.server.artifact.CatalogLocator;
+import io.deltaspan.server.artifact.PartCache;
+import io.deltaspan.server.http.ApiRoutes;
+import io.deltaspan.server.http.ApiServer;
+import io.deltaspan.server.job.JobSubmitter;
+import io.deltaspan.server.load.ImportDirectories;
+import io.deltaspan.server.load.UploadStore;
+import io.deltaspan.server.query.DistanceQuery;
+import io.deltaspan.server.query.Exporter;
+import io.deltaspan.server.query.HolderCaller;
+import io.deltaspan.server.query.ResultCatalog;
+import io.deltaspan.server.query.VertexResolver;
+import io.deltaspan.server.step.LoadInputs;
+import io.deltaspan.server.step.NodeStepDriver;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobStore;
+import io.deltaspan.storage.Scrubber;
+import io.deltaspan.transport.ClusterCredentials;
+import io.deltaspan.transport.LinkFaults;
+import io.deltaspan.transport.NettyEndpoint;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One node. */
+/** One node: wires transport, storage, the control plane, job steps and the HTTP API together. */
 public final class NodeServer implements AutoCloseable {
   /** Names a file of link faults to inject; for fault tests. */
   public static final String LINK_FAULTS_PROPERTY = "deltaspan.linkFaults";
 
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+  private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(10);
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
   private final CountDownLatch termination = new CountDownLatch(1);
 
   private NodeServer() {}
 
   /** Marks {@code dataDirectory} as the first voter of a new cluster. Call it once per cluster. */
   public static void formatCluster(Path dataDirectory) {
-    dataDirectory.toFile().mkdirs();
+    ControlNode.formatCluster(dataDirectory);
   }
 
   /** Starts a node, which joins its cluster in the background. */
   public static NodeServer start(NodeConfig config) {
-    return new NodeServer();
+    NodeServer server = new NodeServer();
+    try {
+      server.startServices(config);
+      return server;
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure instanceof DeltaspanException coded
+          ? coded
+          : new DeltaspanException(
+              ErrorCode.INTERNAL,
+              "cannot start the node at " + config.listenAddress() + ": " + failure,
+              failure);
+    }
+  }
+
+  private void startServices(NodeConfig config) throws IOException {
+    Path directory = config.dataDirectory();
+    lockDirectory(directory);
+    ClusterCredentials credentials = ClusterCredentials.read(config.credentialsFile());
+    NettyEndpoint endpoint =
+        own(
+            NettyEndpoint.start(
+                config.listenAddress(),
+                config.advertisedAddress(),
+                credentials,
+                config.tls(),
+                config.threadCount()));
+    String linkFaults = System.getProperty(LINK_FAULTS_PROPERTY);
+    if (linkFaults != null) {
+      LinkFaults.watchFile(endpoint, Path.of(linkFaults));
+    }
+    BlobStore store = new BlobStore(directory.resolve("blobs"));
+    own(new Scrubber(store, SCRUB_INTERVAL));
+    BlobClient blobs = new BlobClient(endpoint, store);
+    PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
+    LoadInputs inputs =
+        new LoadInputs(
+            new UploadStore(directory.resolve("uploads")),
+            new ImportDirectories(config.importDirectories()),
+            this::runWhenJobEnds);
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    resources.push(timer::shutdownNow);
+    var _ =
+        timer.scheduleWithFixedDelay(inputs.uploads()::deleteExpiredChunks, 1, 1, TimeUnit.HOURS);
+    ControlNode.Settings settings =
+        new ControlNode.Settings(
+            directory,
+            config.machine(),
+            toHttpAddress(config.advertisedAddress()),
+            config.joinAddresses(),
+            config.threadCount(),
+            config.memoryBytes(),
+            config.faultTolerance());
+    ControlNode node =
+        own(
+            ControlNode.start(
+                settings,
+                endpoint,
+                store,
+                blobs,
+                new NodeStepDriver(config, endpoint, blobs, cache, inputs)));
+    ControlPlane control = node.getControlPlane();
+    controlPlane.complete(control);
+
+    CatalogLocator locator = new CatalogLocator(control, node::getKnownNodes);
+    ArtifactReader artifacts = new ArtifactReader(blobs, cache, locator);
+    HolderCaller caller = new HolderCaller(endpoint, locator);
+    VertexResolver resolver = new VertexResolver(caller, artifacts);
+    ResultCatalog results = new ResultCatalog(control, artifacts);
+    ApiRoutes routes =
+        new ApiRoutes(
+            node,
+            new JobSubmitter(control, resolver, results, inputs.imports()),
+            new DistanceQuery(results, resolver, caller),
+            new Exporter(results, resolver, artifacts, locator),
+            inputs.uploads());
+    URI httpAddress = URI.create("//" + toHttpAddress(config.listenAddress()));
+    own(
+        new ApiServer(
+            new InetSocketAddress(httpAddress.getHost(), httpAddress.getPort()),
+            credentials,
+            config.tls(),
+            routes.listRoutes()));
+    LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
   }
 
   /** Returns the HTTP address of the node at {@code address}: the next port. */
@@ -28,12 +157,59 @@ public final class NodeServer implements AutoCloseable {
     return address.substring(0, portStart) + (Integer.parseInt(address.substring(portStart)) + 1);
   }
 
+  private void lockDirectory(Path directory) throws IOException {
+    DurableFiles.createDirectories(directory);
+    FileChannel channel =
+        own(
+            FileChannel.open(
+                directory.resolve("node.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE));
+    if (channel.tryLock() == null) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT, "another node is using the data directory " + directory);
+    }
+  }
+
+  private void runWhenJobEnds(String jobId, Runnable action) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            while (!controlPlane
+                .join()
+                .awaitJob(jobId, Duration.ofSeconds(30))
+                .state()
+                .isTerminal()) {
+              LOG.debug("job {} is still running", jobId);
+            }
+          } catch (DeltaspanException failure) {
+            if (failure.getCode() != ErrorCode.NOT_FOUND) {
+              LOG.info("the uploads of job {} are left to expire: {}", jobId, failure.getMessage());
+              return;
+            }
+          }
+          action.run();
+        });
+  }
+
+  private <T extends AutoCloseable> T own(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
   public void awaitTermination() throws InterruptedException {
     termination.await();
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception failure) {
+        LOG.warn("shutdown failed", failure);
+      }
+    }
     termination.countDown();
   }
 }

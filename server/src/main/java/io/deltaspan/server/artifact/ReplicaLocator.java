@@ -1,0 +1,12 @@
+package io.deltaspan.server.artifact;
+
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.StorageNode;
+import java.util.List;
+
+/** Knows where the copies of a blob are. */
+@FunctionalInterface
+public interface ReplicaLocator {
+  /** Returns the holders, live ones first; {@code refresh} asks not to use cached placements. */
+  List<StorageNode> findHolders(BlobId id, boolean refresh);
+}

@@ -1,0 +1,82 @@
+package io.deltaspan.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.server.job.Caller;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.MatchResult;
+import java.util.stream.Stream;
+
+/** One HTTP request, with the groups that its route captured from the path. */
+record ApiRequest(HttpExchange exchange, MatchResult path) {
+  private static final int MAX_JSON_BYTES = 16 << 20;
+  private static final int MAX_HEADER_LENGTH = 200;
+
+  String getPathParameter() {
+    return path.group(1);
+  }
+
+  Optional<String> findQueryParameter(String name) {
+    return Stream.ofNullable(exchange.getRequestURI().getRawQuery())
+        .flatMap(query -> Arrays.stream(query.split("&")))
+        .filter(pair -> pair.startsWith(name + "="))
+        .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), StandardCharsets.UTF_8))
+        .findFirst();
+  }
+
+  String getQueryParameter(String name) {
+    return findQueryParameter(name)
+        .orElseThrow(
+            () ->
+                new DeltaspanException(ErrorCode.INVALID_INPUT, "the query has no '" + name + "'"));
+  }
+
+  /** Parses the body; an empty one counts as an empty object. */
+  <T> T readJson(Class<T> type) throws IOException {
+    byte[] body = exchange.getRequestBody().readNBytes(MAX_JSON_BYTES + 1);
+    if (body.length > MAX_JSON_BYTES) {
+      throw new DeltaspanException(
+          ErrorCode.TOO_LARGE, "a JSON body has at most " + MAX_JSON_BYTES + " bytes");
+    }
+    JsonNode tree =
+        body.length == 0 ? Json.MAPPER.createObjectNode() : Json.decode(body, JsonNode.class);
+    if (!tree.isObject()) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the body must be a JSON object");
+    }
+    // An unknown field is refused: a misspelled filter must not select everything.
+    try {
+      return Json.MAPPER
+          .readerFor(type)
+          .with(com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(tree);
+    } catch (com.fasterxml.jackson.core.JsonProcessingException failure) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "invalid request: " + failure.getOriginalMessage(), failure);
+    }
+  }
+
+  Caller getCaller() {
+    return new Caller(
+        getHeader("Deltaspan-User", "default"),
+        getHeader("Idempotency-Key", UUID.randomUUID().toString()));
+  }
+
+  private String getHeader(String name, String defaultValue) {
+    String value =
+        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), defaultValue);
+    if (value.isEmpty() || value.length() > MAX_HEADER_LENGTH) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, name + " must have 1 to " + MAX_HEADER_LENGTH + " characters");
+    }
+    return value;
+  }
+}

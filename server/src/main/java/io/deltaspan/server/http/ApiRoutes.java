@@ -1,0 +1,145 @@
+package io.deltaspan.server.http;
+
+import io.deltaspan.api.Distance;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.Job;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.SsspRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.api.VerifyRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlNode;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.server.job.Caller;
+import io.deltaspan.server.job.CatalogViews;
+import io.deltaspan.server.job.JobSubmitter;
+import io.deltaspan.server.job.JobViews;
+import io.deltaspan.server.load.UploadStore;
+import io.deltaspan.server.query.DistanceQuery;
+import io.deltaspan.server.query.Exporter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The requests of docs/http-api.md. */
+public record ApiRoutes(
+    ControlNode node,
+    JobSubmitter submitter,
+    DistanceQuery distances,
+    Exporter exporter,
+    UploadStore uploads) {
+  static final String HEALTH_PATH = "/v1/health";
+  private static final int MAX_WAIT_MILLIS = 60_000;
+
+  private interface Submission<T> {
+    JobRecord submitJob(Caller caller, T request);
+  }
+
+  public List<Route> listRoutes() {
+    ControlPlane control = node.getControlPlane();
+    return List.of(
+        Route.create("GET", HEALTH_PATH, _ -> Map.of("status", "ok")),
+        Route.create(
+            "GET", "/v1/cluster", _ -> CatalogViews.describeCluster(control.getClusterView())),
+        createAction(
+            "POST", "/v1/nodes/{}/drain", id -> control.drainNode(parseCount("node id", id))),
+        Route.create("POST", "/v1/uploads", this::storeUpload),
+        createSubmission("load", LoadRequest.class, submitter::submitLoad),
+        createSubmission("generate", GenerateRequest.class, submitter::submitGenerate),
+        createSubmission("sssp", SsspRequest.class, submitter::submitSssp),
+        createSubmission("mst", MstRequest.class, submitter::submitMst),
+        createSubmission("verify", VerifyRequest.class, submitter::submitVerify),
+        Route.create(
+            "GET",
+            "/v1/jobs",
+            _ -> control.listJobs().stream().map(job -> JobViews.describeJob(job, false)).toList()),
+        Route.create("GET", "/v1/jobs/{}", this::awaitJob),
+        Route.create(
+            "POST",
+            "/v1/jobs/{}/cancel",
+            request -> JobViews.describeJob(control.cancelJob(request.getPathParameter()), true)),
+        createAction("DELETE", "/v1/jobs/{}", control::deleteJob),
+        Route.create("GET", "/v1/jobs/{}/distance", this::readDistance),
+        Route.create("POST", "/v1/jobs/{}/export", this::exportResult),
+        Route.create(
+            "POST",
+            "/v1/jobs/{}/export-plan",
+            request ->
+                exporter.planExport(
+                    request.getPathParameter(), request.readJson(ExportRequest.class))),
+        Route.create(
+            "GET",
+            "/v1/snapshots",
+            _ -> control.listSnapshots().stream().map(this::describeSnapshot).toList()),
+        Route.create(
+            "GET",
+            "/v1/snapshots/{}",
+            request -> describeSnapshot(control.getSnapshot(request.getPathParameter()))),
+        createAction("DELETE", "/v1/snapshots/{}", control::deleteSnapshot));
+  }
+
+  private static Route createAction(String method, String template, Consumer<String> action) {
+    return Route.create(
+        method,
+        template,
+        request -> {
+          action.accept(request.getPathParameter());
+          return Route.NO_CONTENT;
+        });
+  }
+
+  private static <T> Route createSubmission(String kind, Class<T> type, Submission<T> submission) {
+    return Route.create(
+        "POST",
+        "/v1/jobs/" + kind,
+        request ->
+            JobViews.describeJob(
+                submission.submitJob(request.getCaller(), request.readJson(type)), true));
+  }
+
+  private Snapshot describeSnapshot(SnapshotRecord snapshot) {
+    return CatalogViews.describeSnapshot(snapshot, node.getControlPlane());
+  }
+
+  private UploadedChunk storeUpload(ApiRequest request) throws IOException {
+    int nodeId = node.getNodeId();
+    return uploads.storeChunk(request.exchange().getRequestBody(), nodeId);
+  }
+
+  private Job awaitJob(ApiRequest request) {
+    int waitMillis =
+        parseCount("wait_millis", request.findQueryParameter("wait_millis").orElse("0"));
+    Duration timeout = Duration.ofMillis(Math.min(waitMillis, MAX_WAIT_MILLIS));
+    return JobViews.describeJob(
+        node.getControlPlane().awaitJob(request.getPathParameter(), timeout), true);
+  }
+
+  private Distance readDistance(ApiRequest request) {
+    return distances.readDistance(
+        request.getPathParameter(),
+        request.getQueryParameter("source"),
+        request.getQueryParameter("vertex"));
+  }
+
+  private Route.CsvBody exportResult(ApiRequest request) throws IOException {
+    ExportRequest export = request.readJson(ExportRequest.class);
+    return output -> exporter.writeExport(request.getPathParameter(), export, output);
+  }
+
+  private static int parseCount(String name, String text) {
+    if (!text.matches("\\d{1,9}")) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          name + " must be an integer from 0 to 999999999, not '" + text + "'");
+    }
+    return Integer.parseInt(text);
+  }
+}

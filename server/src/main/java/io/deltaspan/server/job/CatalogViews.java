@@ -1,0 +1,81 @@
+package io.deltaspan.server.job;
+
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.storage.StorageNode;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+
+/** Presents snapshots and nodes in the API's terms. */
+public final class CatalogViews {
+  private CatalogViews() {}
+
+  public static Snapshot describeSnapshot(SnapshotRecord snapshot, ControlPlane control) {
+    LoadDetail detail = StepOutput.decodeDetail(snapshot.load(), LoadDetail.class);
+    SnapshotLayout layout = detail.layout();
+    WeightFormat format = layout.weightFormat();
+    return new Snapshot(
+        snapshot.name(),
+        layout.vertexCount(),
+        layout.edgeCount(),
+        layout.directed(),
+        format.float64() ? "float64" : format.decimalCount() > 0 ? "decimal" : "integer",
+        layout.countCells(),
+        layout.hubCount(),
+        layout.boundaryVertexCount(),
+        layout.cutEdgeCount(),
+        StepOutput.decode(snapshot.load()).sizeBytes(),
+        getIndexState(snapshot, control),
+        snapshot.indexJobId(),
+        snapshot.index() == null ? 0 : StepOutput.decode(snapshot.index()).sizeBytes(),
+        Instant.ofEpochMilli(snapshot.createdAtMillis()).toString(),
+        detail.notes());
+  }
+
+  private static String getIndexState(SnapshotRecord snapshot, ControlPlane control) {
+    if (snapshot.index() != null || snapshot.indexJobId() == null) {
+      return snapshot.index() != null ? "ready" : "none";
+    }
+    try {
+      JobState state = control.getJob(snapshot.indexJobId()).state();
+      return state == JobState.FAILED || state == JobState.CANCELLED ? "failed" : "building";
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() == ErrorCode.NOT_FOUND) {
+        return "none";
+      }
+      throw failure;
+    }
+  }
+
+  public static ClusterStatus describeCluster(ClusterView view) {
+    List<ClusterStatus.Node> nodes =
+        view.nodes().stream().map(record -> describeNode(record, view)).toList();
+    return new ClusterStatus(nodes, view.underReplicatedCount(), view.writeRefusal());
+  }
+
+  private static ClusterStatus.Node describeNode(NodeRecord record, ClusterView view) {
+    StorageNode node = record.node();
+    return new ClusterStatus.Node(
+        node.id(),
+        node.machine(),
+        record.state() == NodeRecord.State.UP && view.excludedNodeIds().contains(node.id()) ? "excluded" : record.state().name().toLowerCase(Locale.ROOT),
+        view.voterAddresses().contains(node.address()),
+        view.leaderAddress().equals(node.address()),
+        record.pid(),
+        record.dataDirectory(),
+        node.address(),
+        record.httpAddress());
+  }
+}

@@ -1,0 +1,24 @@
+package io.deltaspan.server.job;
+
+import io.deltaspan.graph.SnapshotLayout;
+
+/** A job's estimated minimum memory over all nodes, and the size of one replica of its output. */
+record Footprint(long memoryBytes, long diskBytes) {
+  private static final long LOAD_MEMORY_PER_EDGE = 48;
+  private static final long SNAPSHOT_BYTES_PER_EDGE = 12;
+  private static final long JOB_MEMORY_PER_EDGE = 24;
+  private static final long RESULT_BYTES_PER_DISTANCE = 2;
+
+  static Footprint estimateLoad(long edgeCount) {
+    return new Footprint(LOAD_MEMORY_PER_EDGE * edgeCount, SNAPSHOT_BYTES_PER_EDGE * edgeCount);
+  }
+
+  static Footprint estimateSssp(SnapshotLayout layout, int sourceCount) {
+    return estimateJob(layout, RESULT_BYTES_PER_DISTANCE * layout.vertexCount() * sourceCount);
+  }
+
+  static Footprint estimateJob(SnapshotLayout layout, long diskBytes) {
+    return new Footprint(
+        JOB_MEMORY_PER_EDGE * (layout.edgeCount() + layout.cutEdgeCount()), diskBytes);
+  }
+}

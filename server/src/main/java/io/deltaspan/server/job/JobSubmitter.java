@@ -1,0 +1,154 @@
+package io.deltaspan.server.job;
+
+import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.SsspRequest;
+import io.deltaspan.api.VerifyRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.formats.generate.GraphGenerator;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.server.load.ImportDirectories;
+import io.deltaspan.server.load.InputReader;
+import io.deltaspan.server.query.DistanceResult;
+import io.deltaspan.server.query.ResultCatalog;
+import io.deltaspan.server.query.UserValues;
+import io.deltaspan.server.query.VertexResolver;
+import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.server.record.LoadSpec;
+import io.deltaspan.server.record.MstSpec;
+import io.deltaspan.server.record.SsspSpec;
+import io.deltaspan.server.record.VerifySpec;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Validates submissions and turns them into catalog requests. */
+public record JobSubmitter(
+    ControlPlane control,
+    VertexResolver resolver,
+    ResultCatalog results,
+    ImportDirectories imports) {
+  private static final Pattern SNAPSHOT_NAME =
+      Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}._-]{0,127}");
+  private static final int MAX_SOURCE_COUNT = 20_000;
+  private static final int ESTIMATED_ROW_BYTES = 32;
+
+  public JobRecord submitLoad(Caller caller, LoadRequest request) {
+    long inputBytes = InputReader.validateRequest(request, imports);
+    return submitLoad(
+        caller, request.name(), inputBytes / ESTIMATED_ROW_BYTES, new LoadSpec(request, null));
+  }
+
+  private JobRecord submitLoad(Caller caller, String name, long edgeCount, LoadSpec spec) {
+    if (!SNAPSHOT_NAME.matcher(requireField("name", name)).matches()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "snapshot name '"
+              + name
+              + "' must be 1 to 128 letters, digits, '_', '.' or '-', not starting with '.' or '-'");
+    }
+    Footprint footprint = Footprint.estimateLoad(edgeCount);
+    return control.submitJob(
+        new JobRequest(
+            JobKind.LOAD,
+            caller.user(),
+            caller.idempotencyKey(),
+            name,
+            0,
+            null,
+            null,
+            false,
+            footprint.memoryBytes(),
+            footprint.diskBytes(),
+            Json.toTree(spec)));
+  }
+
+  public JobRecord submitGenerate(Caller caller, GenerateRequest request) {
+    GraphGenerator generator =
+        GraphGenerator.create(
+            requireField("model", request.model()), request.scale(), request.seed());
+    return submitLoad(
+        caller, request.name(), generator.estimateEdgeCount(), new LoadSpec(null, request));
+  }
+
+  public JobRecord submitSssp(Caller caller, SsspRequest request) {
+    long[] sourceIds = UserValues.parseIds("source", requireField("sources", request.sources()));
+    if (sourceIds.length == 0 || sourceIds.length > MAX_SOURCE_COUNT) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "a job takes 1 to " + MAX_SOURCE_COUNT + " sources, not " + sourceIds.length);
+    }
+    SnapshotRecord snapshot = control.getSnapshot(requireField("snapshot", request.snapshot()));
+    SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
+    long delta =
+        request.delta() == null
+            ? 0
+            : Math.max(
+                1, UserValues.parseDistance("delta", request.delta(), layout.weightFormat()));
+    SsspSpec spec =
+        new SsspSpec(
+            layout.weightFormat(),
+            sourceIds,
+            resolver.resolveIds(snapshot, "source", sourceIds),
+            delta);
+    Footprint footprint = Footprint.estimateSssp(layout, sourceIds.length);
+    return submitOnSnapshot(
+        caller, JobKind.SSSP, snapshot, null, !request.noIndex(), footprint, spec);
+  }
+
+  public JobRecord submitMst(Caller caller, MstRequest request) {
+    SnapshotRecord snapshot = control.getSnapshot(requireField("snapshot", request.snapshot()));
+    SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
+    Footprint footprint = Footprint.estimateJob(layout, layout.edgeCount() / Byte.SIZE);
+    return submitOnSnapshot(
+        caller, JobKind.MST, snapshot, null, false, footprint, new MstSpec(layout.weightFormat()));
+  }
+
+  public JobRecord submitVerify(Caller caller, VerifyRequest request) {
+    ResultCatalog.Result result = results.openResult(requireField("job_id", request.jobId()));
+    DistanceResult distances = result.distances();
+    VerifySpec spec =
+        new VerifySpec(
+            distances == null ? new int[0] : distances.findSourceIndexes(request.sources()));
+    Footprint footprint = Footprint.estimateJob(result.layout(), 0);
+    return submitOnSnapshot(
+        caller, JobKind.VERIFY, result.snapshot(), request.jobId(), false, footprint, spec);
+  }
+
+  private JobRecord submitOnSnapshot(
+      Caller caller,
+      JobKind kind,
+      SnapshotRecord snapshot,
+      @Nullable String inputJobId,
+      boolean usesIndex,
+      Footprint footprint,
+      Object spec) {
+    return control.submitJob(
+        new JobRequest(
+            kind,
+            caller.user(),
+            caller.idempotencyKey(),
+            snapshot.name(),
+            snapshot.load().artifactId(),
+            inputJobId,
+            null,
+            usesIndex,
+            footprint.memoryBytes(),
+            footprint.diskBytes(),
+            Json.toTree(spec)));
+  }
+
+  private static <T> T requireField(String name, @Nullable T value) {
+    if (value == null) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the request has no '" + name + "'");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,127 @@
+package io.deltaspan.server.job;
+
+import io.deltaspan.api.ErrorResponse;
+import io.deltaspan.api.Job;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.mst.ForestOutput;
+import io.deltaspan.engine.sssp.SourceTotals;
+import io.deltaspan.engine.sssp.WaveOutput;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.server.record.MstSpec;
+import io.deltaspan.server.record.SsspSpec;
+import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.server.record.VerifyDetail;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Presents catalog jobs in the API's terms. */
+public final class JobViews {
+  private static final int MAX_VIOLATIONS = 20;
+
+  private JobViews() {}
+
+  public static Job describeJob(JobRecord job, boolean withSummary) {
+    JobRecord.Failure failure = job.failure();
+    return new Job(
+        job.jobId(),
+        job.request().kind().name().toLowerCase(Locale.ROOT),
+        job.state().name().toLowerCase(Locale.ROOT),
+        job.request().snapshotName(),
+        job.request().user(),
+        Instant.ofEpochMilli(job.submittedAtMillis()).toString(),
+        job.state() == JobState.RUNNING ? describeProgress(job) : null,
+        withSummary && job.state() == JobState.COMPLETE ? summarizeJob(job) : null,
+        sumMetrics(job),
+        failure == null ? null : new ErrorResponse(failure.code(), failure.message()));
+  }
+
+  private static Job.Progress describeProgress(JobRecord job) {
+    if (job.request().kind() == JobKind.SSSP) {
+      int sourceCount = SsspSpec.decode(job).sourceIds().length;
+      int doneCount = listSourceTotals(job).size();
+      return new Job.Progress(
+          doneCount + " of " + sourceCount + " sources", (double) doneCount / sourceCount);
+    }
+    JobRecord.Progress progress = job.progress();
+    return progress == null
+        ? new Job.Progress("starting", 0)
+        : new Job.Progress(progress.phase(), progress.fraction());
+  }
+
+  private static List<SourceTotals> listSourceTotals(JobRecord job) {
+    return StepOutput.decodeDetails(job, WaveOutput.class).stream()
+        .flatMap(wave -> wave.sources().stream())
+        .toList();
+  }
+
+  private static Job.@Nullable Summary summarizeJob(JobRecord job) {
+    return switch (job.request().kind()) {
+      case SSSP -> summarizeSources(job);
+      case MST -> summarizeForest(job);
+      case VERIFY -> summarizeVerification(job);
+      case LOAD, INDEX -> null;
+    };
+  }
+
+  private static Job.Summary summarizeSources(JobRecord job) {
+    SsspSpec spec = SsspSpec.decode(job);
+    List<Job.SourceSummary> sources = new ArrayList<>();
+    for (SourceTotals totals : listSourceTotals(job)) {
+      sources.add(
+          new Job.SourceSummary(
+              Long.toString(spec.sourceIds()[sources.size()]),
+              totals.reachedCount(),
+              spec.weightFormat().format(totals.maxDistance()),
+              spec.weightFormat().formatSum(totals.distanceSum())));
+    }
+    return new Job.Summary(sources, null, null, null, null, null);
+  }
+
+  private static Job.Summary summarizeForest(JobRecord job) {
+    ForestOutput forest = StepOutput.decodeDetails(job, ForestOutput.class).getFirst();
+    WeightFormat format = Json.fromTree(job.request().spec(), MstSpec.class).weightFormat();
+    return new Job.Summary(
+        null,
+        forest.edgeCount(),
+        format.formatSum(forest.totalWeight()),
+        forest.componentCount(),
+        null,
+        null);
+  }
+
+  private static Job.Summary summarizeVerification(JobRecord job) {
+    List<VerifyDetail> steps = StepOutput.decodeDetails(job, VerifyDetail.class);
+    return new Job.Summary(
+        null,
+        null,
+        null,
+        null,
+        steps.stream().allMatch(step -> step.violationCount() == 0),
+        steps.stream().flatMap(step -> step.violations().stream()).limit(MAX_VIOLATIONS).toList());
+  }
+
+  private static Job.Metrics sumMetrics(JobRecord job) {
+    List<StepOutput> outputs = job.steps().stream().map(StepOutput::decode).toList();
+    WorkCounters counters =
+        outputs.stream().map(StepOutput::counters).reduce(WorkCounters.ZERO, WorkCounters::add);
+    long endMillis = job.state().isTerminal() ? job.finishedAtMillis() : System.currentTimeMillis();
+    return new Job.Metrics(
+        counters.superstepCount(),
+        counters.bytesSent(),
+        counters.frameCount(),
+        (double) counters.relaxationCount() / Math.max(1, counters.reachedArcCount()),
+        counters.meanWork() > 0 ? counters.busiestWork() / counters.meanWork() : 1,
+        counters.receiveImbalance(),
+        job.attemptCount(),
+        outputs.size(),
+        outputs.stream().mapToLong(StepOutput::sizeBytes).sum(),
+        Math.max(0, endMillis - job.submittedAtMillis()) / 1000.0);
+  }
+}

@@ -1,0 +1,49 @@
+package io.deltaspan.server.query;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.graph.WeightFormat;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the ids and numbers of requests. */
+public final class UserValues {
+  private static final Pattern ID = Pattern.compile("0|[1-9]\\d{0,18}");
+  private static final Pattern NUMBER =
+      Pattern.compile("(\\d{1,400}\\.?\\d{0,400}|\\.\\d{1,400})([eE][-+]?\\d{1,3})?");
+
+  private UserValues() {}
+
+  /** Returns the distinct ids in the order given; {@code role} names them in errors. */
+  public static long[] parseIds(String role, List<String> texts) {
+    return texts.stream().mapToLong(text -> parseId(role, text)).distinct().toArray();
+  }
+
+  private static long parseId(String role, @Nullable String text) {
+    if (text == null || !ID.matcher(text).matches() || Long.parseUnsignedLong(text) < 0) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "unknown %s '%s': vertex ids are integers from 0 to 2^63 - 1, without leading zeros"
+              .formatted(role, text));
+    }
+    return Long.parseLong(text);
+  }
+
+  /** Returns the largest encoded distance that prints as at most {@code text}. */
+  public static long parseDistance(String name, String text, WeightFormat format) {
+    if (!NUMBER.matcher(text).matches()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, name + " must be a non-negative number, not '" + text + "'");
+    }
+    BigDecimal number = new BigDecimal(text);
+    if (format.float64()) {
+      return Double.doubleToLongBits(Math.min(number.doubleValue(), Double.MAX_VALUE));
+    }
+    return number
+        .movePointRight(format.decimalCount())
+        .min(BigDecimal.valueOf(WeightFormat.OVERFLOW - 1))
+        .longValue();
+  }
+}

@@ -1,0 +1,17 @@
+package io.deltaspan.server.record;
+
+import io.deltaspan.common.Json;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.graph.WeightFormat;
+
+/**
+ * The distinct sources of a shortest-path job, in the order given.
+ *
+ * @param delta an encoded weight, or 0 for automatic
+ */
+public record SsspSpec(
+    WeightFormat weightFormat, long[] sourceIds, long[] sourceAddresses, long delta) {
+  public static SsspSpec decode(JobRecord job) {
+    return Json.fromTree(job.request().spec(), SsspSpec.class);
+  }
+}

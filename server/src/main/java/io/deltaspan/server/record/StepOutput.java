@@ -1,0 +1,39 @@
+package io.deltaspan.server.record;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.FormatVersion;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.engine.WorkCounters;
+import java.util.List;
+
+/**
+ * What the catalog keeps of a committed step.
+ *
+ * @param sizeBytes size of one replica of the step's artifact
+ * @param detail a record that depends on the job's kind
+ */
+public record StepOutput(
+    int formatVersion, long sizeBytes, WorkCounters counters, JsonNode detail) {
+  /** Also the version of the job specs and details. */
+  private static final int FORMAT_VERSION = 1;
+
+  public static JsonNode encode(long sizeBytes, WorkCounters counters, Object detail) {
+    return Json.toTree(new StepOutput(FORMAT_VERSION, sizeBytes, counters, Json.toTree(detail)));
+  }
+
+  public static StepOutput decode(CommittedStep step) {
+    FormatVersion.check(
+        "step output", step.output().path("format_version").asInt(), FORMAT_VERSION);
+    return Json.fromTree(step.output(), StepOutput.class);
+  }
+
+  public static <T> T decodeDetail(CommittedStep step, Class<T> type) {
+    return Json.fromTree(decode(step).detail(), type);
+  }
+
+  public static <T> List<T> decodeDetails(JobRecord job, Class<T> type) {
+    return job.steps().stream().map(step -> decodeDetail(step, type)).toList();
+  }
+}

@@ -1,0 +1,60 @@
+package io.deltaspan.server.step;
+
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.Json;
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.partition.PartitionOptions;
+import io.deltaspan.engine.partition.SnapshotBuilder;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.server.load.InputReader;
+import io.deltaspan.server.load.LoadedEdges;
+import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.server.record.LoadSpec;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Reads or generates edges and partitions them into a snapshot. */
+final class LoadProgram implements StepProgram {
+  private final LoadSpec spec;
+  private final InputReader.NodeContext nodeContext;
+
+  LoadProgram(StepContext context, LoadInputs inputs) {
+    spec = Json.fromTree(context.getJob().request().spec(), LoadSpec.class);
+    nodeContext =
+        new InputReader.NodeContext(inputs.uploads(), inputs.imports(), context.getNodeIdOfRank());
+    LoadRequest files = spec.files();
+    if (files != null) {
+      List<String> chunkIds =
+          files.files().stream()
+              .flatMap(file -> Stream.ofNullable(file.chunks()).flatMap(List::stream))
+              .map(UploadedChunk::chunkId)
+              .toList();
+      inputs
+          .whenJobEnds()
+          .accept(context.getJob().jobId(), () -> inputs.uploads().deleteChunks(chunkIds));
+    }
+  }
+
+  @Override
+  public Outcome runWorker(Worker worker) {
+    LoadRequest files = spec.files();
+    LoadedEdges edges =
+        files != null
+            ? InputReader.readEdges(worker, files, nodeContext)
+            : InputReader.generateEdges(worker, Objects.requireNonNull(spec.generator()));
+    SnapshotLayout layout =
+        SnapshotBuilder.buildSnapshot(
+            worker,
+            edges.batches(),
+            edges.directed(),
+            edges.weightFormat(),
+            PartitionOptions.DEFAULT);
+    return new Outcome(
+        new LoadDetail(layout, edges.notes()),
+        WorkCounters.collectTraffic(worker.getExchange()),
+        true);
+  }
+}

@@ -1,0 +1,100 @@
+package io.deltaspan.server.step;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.server.NodeConfig;
+import io.deltaspan.server.artifact.PartCache;
+import io.deltaspan.storage.ArtifactWriter;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.transport.ExchangeService;
+import io.deltaspan.transport.GroupMember;
+import io.deltaspan.transport.NettyEndpoint;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Starts the steps that the scheduler assigns to this node. */
+public final class NodeStepDriver implements StepDriver {
+  private static final int MAX_WRITE_WINDOW_BYTES = 256 << 20;
+
+  private final NodeConfig config;
+  private final String address;
+  private final ExchangeService exchanges;
+  private final BlobClient blobs;
+  private final PartCache cache;
+  private final LoadInputs loadInputs;
+  private final Set<StepExecution> running = ConcurrentHashMap.newKeySet();
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
+
+  public NodeStepDriver(
+      NodeConfig config,
+      NettyEndpoint endpoint,
+      BlobClient blobs,
+      PartCache cache,
+      LoadInputs loadInputs) {
+    this.config = config;
+    this.address = endpoint.getAddress();
+    this.exchanges = new ExchangeService(endpoint);
+    this.blobs = blobs;
+    this.cache = cache;
+    this.loadInputs = loadInputs;
+  }
+
+  @Override
+  public RunningStep startStep(StepAssignment assignment) {
+    NodeRecord self =
+        assignment.participants().stream()
+            .filter(record -> record.node().address().equals(address))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new DeltaspanException(
+                        ErrorCode.UNAVAILABLE, address + " is not a participant"));
+    StepContext context = new StepContext(assignment, blobs, cache);
+    List<GroupMember> members =
+        assignment.participants().stream()
+            .map(record -> new GroupMember(record.node().address(), record.threadCount()))
+            .toList();
+    ArtifactWriter writer =
+        new ArtifactWriter(
+            blobs,
+            assignment.artifactId(),
+            part -> context.selectReplicas(part, self.node().id()),
+            (int) Math.min(MAX_WRITE_WINDOW_BYTES, config.memoryBytes() / 32));
+    StepExecution execution =
+        new StepExecution(
+            exchanges.openGroup(assignment.artifactId(), members),
+            writer,
+            self.threadCount(),
+            computeStepBudget(assignment.job().request().kind()));
+    running.add(execution);
+    var _ = execution.getResult().whenComplete((_, _) -> running.remove(execution));
+    threads.execute(() -> execution.runProgram(() -> createProgram(context), threads));
+    return execution;
+  }
+
+  /** A wave can be narrower, so it leaves room for a step that is already running. */
+  private long computeStepBudget(JobKind kind) {
+    return kind == JobKind.SSSP && !running.isEmpty()
+        ? config.memoryBytes() / 2
+        : config.memoryBytes();
+  }
+
+  private StepProgram createProgram(StepContext context) {
+    return switch (context.getJob().request().kind()) {
+      case LOAD -> new LoadProgram(context, loadInputs);
+      case SSSP -> new SsspProgram(context);
+      case MST -> new MstProgram(context);
+      case VERIFY -> new VerifyProgram(context);
+      case INDEX ->
+          throw new DeltaspanException(ErrorCode.INTERNAL, "this release builds no index");
+    };
+  }
+}

@@ -1,0 +1,111 @@
+package io.deltaspan.server.step;
+
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.server.artifact.PartCache;
+import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.ReplicaSelector;
+import io.deltaspan.storage.StorageNode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The inputs of one step on one node, shared by its workers. */
+final class StepContext {
+  private final StepAssignment assignment;
+  private final Map<Long, ArtifactRecord> artifacts;
+  private final Map<Integer, StorageNode> readableNodes;
+  private final List<StorageNode> participants;
+  private final ArtifactReader reader;
+
+  StepContext(StepAssignment assignment, BlobClient client, PartCache cache) {
+    this.assignment = assignment;
+    artifacts =
+        assignment.artifacts().stream()
+            .collect(Collectors.toMap(ArtifactRecord::artifactId, artifact -> artifact));
+    readableNodes =
+        assignment.readableNodes().stream()
+            .collect(Collectors.toMap(StorageNode::id, node -> node));
+    participants = assignment.participants().stream().map(NodeRecord::node).toList();
+    reader =
+        new ArtifactReader(
+            client,
+            cache,
+            (id, _) ->
+                Arrays.stream(getHolderIds(id.artifactId(), id.partIndex()))
+                    .mapToObj(readableNodes::get)
+                    .filter(Objects::nonNull)
+                    .toList());
+  }
+
+  JobRecord getJob() {
+    return assignment.job();
+  }
+
+  JobRecord getInputJob() {
+    return Objects.requireNonNull(assignment.inputJob());
+  }
+
+  SnapshotRecord getSnapshot() {
+    return Objects.requireNonNull(assignment.snapshot());
+  }
+
+  ArtifactReader getReader() {
+    return reader;
+  }
+
+  int[] getNodeIdOfRank() {
+    return assignment.participants().stream()
+        .flatMapToInt(
+            record -> IntStream.range(0, record.threadCount()).map(_ -> record.node().id()))
+        .toArray();
+  }
+
+  /** Assigns the snapshot's cells to the participants' workers. */
+  AssignedSnapshot assignSnapshot() {
+    SnapshotLayout layout = LoadDetail.decodeLayout(getSnapshot());
+    long artifactId = getSnapshot().load().artifactId();
+    Map<Integer, Integer> indexOfNode = new HashMap<>();
+    participants.forEach(node -> indexOfNode.put(node.id(), indexOfNode.size()));
+    int[] rankOfCell =
+        CellAssigner.assignCells(
+            Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray(),
+            cell ->
+                Arrays.stream(getHolderIds(artifactId, cell))
+                    .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
+                    .filter(index -> index >= 0)
+                    .toArray(),
+            assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray());
+    return new AssignedSnapshot(layout, reader.openArtifact(artifactId), rankOfCell);
+  }
+
+  /** Places a part beside the same part of the snapshot or, in a load, first on its writer. */
+  List<StorageNode> selectReplicas(int partIndex, int localNodeId) {
+    SnapshotRecord snapshot = assignment.snapshot();
+    int[] preferredIds =
+        snapshot == null
+            ? new int[] {localNodeId}
+            : getHolderIds(snapshot.load().artifactId(), partIndex);
+    long key =
+        (snapshot == null ? assignment.artifactId() : snapshot.load().artifactId()) << 32
+            | partIndex;
+    return ReplicaSelector.selectNodes(participants, preferredIds, key, assignment.replicaCount());
+  }
+
+  private int[] getHolderIds(long artifactId, int partIndex) {
+    List<PartPlacement> parts = Objects.requireNonNull(artifacts.get(artifactId)).parts();
+    return partIndex < parts.size() ? parts.get(partIndex).nodeIds() : new int[0];
+  }
+}

@@ -1,0 +1,142 @@
+package io.deltaspan.server.step;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.StepResult;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.storage.ArtifactWriter;
+import io.deltaspan.transport.Exchange;
+import io.deltaspan.transport.ExchangeGroup;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one step on this node: a thread per worker, and the replication of what they write. */
+final class StepExecution implements StepDriver.RunningStep {
+  private static final Logger LOG = LoggerFactory.getLogger(StepExecution.class);
+
+  private final ExchangeGroup group;
+  private final ArtifactWriter writer;
+  private final int threadCount;
+  private final long workerBudgetBytes;
+  private final CompletableFuture<StepResult> result = new CompletableFuture<>();
+  private final AtomicReference<@Nullable DeltaspanException> rootCause = new AtomicReference<>();
+  private volatile JobRecord.Progress progress = new JobRecord.Progress("starting", 0);
+
+  StepExecution(ExchangeGroup group, ArtifactWriter writer, int threadCount, long memoryBytes) {
+    this.group = group;
+    this.writer = writer;
+    this.threadCount = threadCount;
+    this.workerBudgetBytes = memoryBytes / threadCount;
+  }
+
+  /** Runs the program to its end. The result completes after all workers have stopped. */
+  void runProgram(Supplier<StepProgram> programFactory, ExecutorService threads) {
+    try {
+      StepProgram program = programFactory.get();
+      List<CompletableFuture<StepResult>> workers =
+          IntStream.range(0, threadCount)
+              .mapToObj(
+                  thread ->
+                      CompletableFuture.supplyAsync(() -> runWorker(program, thread), threads))
+              .toList();
+      CompletableFuture.allOf(workers.toArray(CompletableFuture<?>[]::new)).join();
+      StepResult first = workers.getFirst().join();
+      result.complete(new StepResult(writer.awaitDurable(), first.output(), first.lastStep()));
+    } catch (RuntimeException | Error failure) {
+      result.completeExceptionally(recordFailure(failure));
+    } finally {
+      group.close();
+    }
+  }
+
+  private StepResult runWorker(StepProgram program, int threadIndex) {
+    try {
+      NodeWorker worker = new NodeWorker(group.getExchange(threadIndex), threadIndex == 0);
+      StepProgram.Outcome outcome = program.runWorker(worker);
+      long[] sizeBytes =
+          worker.exchange.allReduce(new long[] {worker.writtenBytes}, Exchange.Reducer.SUM);
+      JsonNode output =
+          worker.exchange.getRank() == 0
+              ? StepOutput.encode(sizeBytes[0], outcome.counters(), outcome.detail())
+              : Json.MAPPER.createObjectNode();
+      return new StepResult(List.of(), output, outcome.lastStep());
+    } catch (RuntimeException | Error failure) {
+      throw recordFailure(failure);
+    }
+  }
+
+  /** Stops all workers, and returns the first failure, of which later ones are consequences. */
+  private DeltaspanException recordFailure(Throwable failure) {
+    DeltaspanException coded = DeltaspanException.from(failure);
+    if (rootCause.compareAndSet(null, coded)) {
+      LOG.warn("step failed: {}", coded.getMessage(), coded.getCause());
+      group.abort(coded);
+      writer.abort(coded);
+    }
+    return Objects.requireNonNull(rootCause.get());
+  }
+
+  @Override
+  public CompletableFuture<StepResult> getResult() {
+    return result;
+  }
+
+  @Override
+  public JobRecord.Progress getProgress() {
+    return progress;
+  }
+
+  @Override
+  public void abort() {
+    if (!result.isDone()) {
+      var _ = recordFailure(new DeltaspanException(ErrorCode.UNAVAILABLE, "the step was aborted"));
+    }
+  }
+
+  private final class NodeWorker implements Worker {
+    private final Exchange exchange;
+    private final boolean reportsProgress;
+    private long writtenBytes;
+
+    NodeWorker(Exchange exchange, boolean reportsProgress) {
+      this.exchange = exchange;
+      this.reportsProgress = reportsProgress;
+    }
+
+    @Override
+    public Exchange getExchange() {
+      return exchange;
+    }
+
+    @Override
+    public long getMemoryBudgetBytes() {
+      return workerBudgetBytes;
+    }
+
+    @Override
+    public void reportProgress(String phase, double fraction) {
+      if (reportsProgress) {
+        progress = new JobRecord.Progress(phase, fraction);
+      }
+    }
+
+    @Override
+    public void writePart(int partIndex, byte[] content) {
+      writer.writePart(partIndex, content);
+      writtenBytes += content.length;
+    }
+  }
+}

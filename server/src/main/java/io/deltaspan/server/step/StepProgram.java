@@ -1,0 +1,12 @@
+package io.deltaspan.server.step;
+
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.Worker;
+
+/** What every worker of a step runs. One instance serves all workers of a node. */
+interface StepProgram {
+  /** A step's result; only rank 0's is used. {@code detail} goes into {@link StepOutput}. */
+  record Outcome(Object detail, WorkCounters counters, boolean lastStep) {}
+
+  Outcome runWorker(Worker worker);
+}

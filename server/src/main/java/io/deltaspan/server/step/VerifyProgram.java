@@ -1,0 +1,108 @@
+package io.deltaspan.server.step;
+
+import io.deltaspan.common.Json;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.mst.ForestOutput;
+import io.deltaspan.engine.sssp.SourceTotals;
+import io.deltaspan.engine.verify.DistanceVerifier;
+import io.deltaspan.engine.verify.ForestVerifier;
+import io.deltaspan.engine.verify.Verdict;
+import io.deltaspan.server.query.DistanceResult;
+import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.server.record.VerifyDetail;
+import io.deltaspan.server.record.VerifySpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Checks a stored result, and its summary, by certificate: a forest, or the next group of sources.
+ */
+final class VerifyProgram implements StepProgram {
+  /** Edges times sources per worker and step, which keeps a step to a few seconds. */
+  private static final long WORK_PER_WORKER = 200_000_000;
+
+  private final StepContext context;
+  private final AssignedSnapshot snapshot;
+  private final JobRecord inputJob;
+
+  VerifyProgram(StepContext context) {
+    this.context = context;
+    snapshot = context.assignSnapshot();
+    inputJob = context.getInputJob();
+  }
+
+  @Override
+  public Outcome runWorker(Worker worker) {
+    return inputJob.request().kind() == JobKind.MST
+        ? verifyForest(worker)
+        : verifyDistances(worker);
+  }
+
+  private Outcome verifyForest(Worker worker) {
+    CommittedStep step = inputJob.steps().getFirst();
+    ForestOutput stored = StepOutput.decodeDetail(step, ForestOutput.class);
+    ForestVerifier.Result result =
+        ForestVerifier.verifyForest(
+            worker, snapshot, context.getReader().openArtifact(step.artifactId()));
+    boolean summaryMatches =
+        stored.edgeCount() == result.edgeCount()
+            && stored.totalWeight().compareTo(result.totalWeight()) == 0
+            && stored.componentCount() == snapshot.layout().vertexCount() - result.edgeCount();
+    List<String> mismatches =
+        summaryMatches ? List.of() : List.of("the summary does not match the stored forest");
+    return createOutcome(worker, 0, result.verdict(), mismatches, true);
+  }
+
+  private Outcome verifyDistances(Worker worker) {
+    int[] allIndexes =
+        Json.fromTree(context.getJob().request().spec(), VerifySpec.class).sourceIndexes();
+    int doneCount =
+        StepOutput.decodeDetails(context.getJob(), VerifyDetail.class).stream()
+            .mapToInt(VerifyDetail::sourceCount)
+            .sum();
+    long capacity =
+        WORK_PER_WORKER * worker.getExchange().getWorkerCount() / snapshot.layout().edgeCount();
+    int count = Math.clamp(Long.highestOneBit(capacity), 1, allIndexes.length - doneCount);
+    int[] indexes = Arrays.copyOfRange(allIndexes, doneCount, doneCount + count);
+    DistanceResult stored = new DistanceResult(inputJob, context.getReader());
+    DistanceVerifier.Result result =
+        DistanceVerifier.verifyDistances(
+            worker,
+            snapshot,
+            Arrays.stream(indexes)
+                .mapToLong(index -> stored.getSpec().sourceAddresses()[index])
+                .toArray(),
+            (cell, source) -> stored.readDistances(cell, indexes[source]));
+    List<String> mismatches = new ArrayList<>();
+    for (int source = 0; source < result.summaries().size(); source++) {
+      DistanceVerifier.Summary expected = result.summaries().get(source);
+      SourceTotals totals = stored.getTotals(indexes[source]);
+      if (totals.reachedCount() != expected.reachedCount()
+          || totals.maxDistance() != expected.maximum()
+          || totals.distanceSum().compareTo(expected.sum()) != 0) {
+        mismatches.add(
+            "the summary of source "
+                + stored.getSpec().sourceIds()[indexes[source]]
+                + " does not match its distances");
+      }
+    }
+    return createOutcome(
+        worker, count, result.verdict(), mismatches, doneCount + count == allIndexes.length);
+  }
+
+  private static Outcome createOutcome(
+      Worker worker, int sourceCount, Verdict verdict, List<String> mismatches, boolean lastStep) {
+    List<String> violations =
+        Stream.concat(verdict.violations().stream(), mismatches.stream()).toList();
+    VerifyDetail detail =
+        new VerifyDetail(sourceCount, verdict.violationCount() + mismatches.size(), violations);
+    return new Outcome(detail, WorkCounters.collectTraffic(worker.getExchange()), lastStep);
+  }
+}
