@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
     List<Node> nodes, long underReplicatedCount, @Nullable String writeRefusal) {
 
-  /** One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out after a failure. */
+  /**
+   * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out
+   * after a failure.
+   */
   public record Node(
       int id,
       String machine,

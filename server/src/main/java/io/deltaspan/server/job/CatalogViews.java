@@ -70,7 +70,9 @@ public final class CatalogViews {
     return new ClusterStatus.Node(
         node.id(),
         node.machine(),
-        record.state() == NodeRecord.State.UP && view.excludedNodeIds().contains(node.id()) ? "excluded" : record.state().name().toLowerCase(Locale.ROOT),
+        record.state() == NodeRecord.State.UP && view.excludedNodeIds().contains(node.id())
+            ? "excluded"
+            : record.state().name().toLowerCase(Locale.ROOT),
         view.voterAddresses().contains(node.address()),
         view.leaderAddress().equals(node.address()),
         record.pid(),
