@@ -62,7 +62,7 @@ than an axis-parallel one of the same length, but has 41% more vertices. A pictu
 mostly axis-parallel borders that meander to use missing edges. So the objective was wrong, more than
 the search. The flow minimizes boundary vertices exactly; the edge cut rises by 3%. On cities it went
 from 0.40% to 0.35%. With bands of 20%, about 5% of the minimum cuts violate the load range and are
-dropped; with 10% it is below 1%, at half the time and 1% more boundary.
+dropped; with 10% it is 1 to 2%, at half the time and 1% more boundary.
 
 Parameters, on two other seeds (1.596% and 1.635% with the settings of that time):
 
@@ -76,7 +76,7 @@ Parameters, on two other seeds (1.596% and 1.635% with the settings of that time
 | A quarter of the initial seeds | 1.581%, 1.603% | No: see Kronecker below |
 
 Wrong guess: that the initial density of seeds sets the cluster size. On a planar graph the growth
-rate of the seeds does. Densities 16 times apart gave 123 to 168 vertices per cluster.
+rate of the seeds does. Densities 16 times apart gave 125 to 168 vertices per cluster.
 
 ## Long edges
 
@@ -134,3 +134,26 @@ On the wire, `transport-26` on 32 workers takes about 71 bytes per edge: diction
 clusters 13, refinement 10, moving edges 20, vertices and directory 4.
 
 `transport-22` on 1,000 worker threads in one process gives 255 cells and 3.28%.
+
+## On a cluster
+
+`transport-26` from its text file in an import directory, on 8 node processes with 4 threads and a
+2,000 MiB heap each (63 bytes per edge), at a host load average of 34 to 44: **60.0 s** from the command
+to the acknowledgment. An earlier run, at a load average of 54 to 67 with 2,200 MiB heaps, took 70.4 s.
+Both had a timer with one all-reduce after each step. The result has 288 cells, **0.87%** boundary
+vertices (squares: about 0.79%), 0.28% cut edges and 9.9 bytes per edge on disk.
+
+| Step | Wall, s | CPU, s |
+|---|---|---|
+| Dictionary | 11.2 | 116 |
+| Arcs | 4.0 | 59 |
+| Clusters | 4.5 | 71 |
+| Recursive bisection | 5.3 | 26 |
+| Refinement | 10.1 | 162 |
+| Moving vertices and edges | 6.7 | 99 |
+| Cells and directory | 7.1 | 92 |
+| Sum, without parsing and the final replication | 49.0 | 625 |
+
+The CPU time amounts to 20 s on 32 idle cores, which has not been measured. The next gains: the first
+bisections run on one worker while the others wait, and the second flow round costs 55 CPU seconds for
+1% of the boundary.
