@@ -52,6 +52,18 @@ job's summary equalled that of the fault-free run.
 | A node sends 300 ms late | 8 | 2.5, 1.2 | 7.0, 6.4 | 2 |
 | The leader sends 300 ms late | 8 | 1.2 | 7.5 | 2 |
 
+A later run, at a load average of about 25 and with a fault-free time of 0.4 to 0.9 s for 8 sources:
+
+| Fault | With the fault, s |
+|---|---|
+| Node killed | 0.4 |
+| Leader killed; paused; wiped together with another node | 2.1, 2.3; 3.1; 2.3, 2.6 |
+| Node paused; one-way cut | 5.1; 5.1 |
+| File writes fail on a node; on the leader (`prlimit --fsize`) | 0.6; 3.1 |
+| All processes paused for 8 s | 10.0 |
+| All killed and restarted, with every blob damaged on two nodes | 5.3 |
+| All killed and restarted, with old disks on the leader and another node | 9.2 |
+
 ## Other bugs found
 - The first voter of a new cluster leads before it has registered. When another node registered first, the voter
   manager took the leader for a dead voter and replaced it. It now waits for the leader's own registration.
