@@ -74,9 +74,11 @@ final class LocalSearch {
   }
 
   private void siftUp(int index, int vertex, long key) {
-    for (int parent; index > 0 && heapKeys[parent = (index - 1) >> 1] > key; index = parent) {
+    while (index > 0 && heapKeys[(index - 1) >> 1] > key) {
+      int parent = (index - 1) >> 1;
       heapKeys[index] = heapKeys[parent];
       heapVertices[index] = heapVertices[parent];
+      index = parent;
     }
     heapKeys[index] = key;
     heapVertices[index] = vertex;

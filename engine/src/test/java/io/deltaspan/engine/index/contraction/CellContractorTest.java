@@ -2,6 +2,7 @@ package io.deltaspan.engine.index.contraction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.WeightFormat;
