@@ -23,8 +23,11 @@ final class BucketSchedule {
   /** The tolerated share of repeated arcs in the last supersteps. */
   private static final double TARGET_REPEAT_RATIO = 0.1;
 
+  /** The share of the graph's arcs that any superstep may repeat, since barriers cost too. */
+  private static final double REPEAT_SHARE = 1.0 / 1500;
+
   /** The excess of all scanned arcs over the reached ones, from which the limits tighten. */
-  private static final double TARGET_WASTE = 0.1;
+  private static final double TARGET_WASTE = 0.15;
 
   private static final double MAX_TIGHTENING = 4;
 
@@ -113,11 +116,9 @@ final class BucketSchedule {
     smoothedScannedCount = smoothedScannedCount / 2 + bucketArcCount;
     smoothedRepeatedCount = smoothedRepeatedCount / 2 + (double) report.getRepeatedArcCount(source);
     double tightening = computeTightening(arcCount);
-    double repeatLoad =
-        tightening
-            * smoothedRepeatedCount
-            / Math.max(1, smoothedScannedCount)
-            / TARGET_REPEAT_RATIO;
+    double toleratedCount =
+        Math.max(TARGET_REPEAT_RATIO * smoothedScannedCount, 2 * REPEAT_SHARE * arcCount);
+    double repeatLoad = tightening * smoothedRepeatedCount / Math.max(1, toleratedCount);
     double maxBucketArcCount =
         Math.max(
             Math.max(MIN_BUCKET_ARC_COUNT, GRAPH_SHARE * arcCount),

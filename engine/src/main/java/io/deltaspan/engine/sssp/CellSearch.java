@@ -81,7 +81,7 @@ final class CellSearch {
         drained = drainBin(graph, state, Long.numberOfTrailingZeros(occupiedBins), arcLimit);
       }
       returnUnvisitedSlots(state);
-      span = drained ? 4 * Math.min(span, Long.MAX_VALUE / 4) : 1L << binShift;
+      span = drained ? 2 * Math.min(span, Long.MAX_VALUE / 2) : Math.max(1, span / 8);
     }
   }
 
@@ -132,10 +132,12 @@ final class CellSearch {
    * for the weights here, and FIFO order would relax arcs repeatedly.
    */
   private boolean drainBin(SearchGraph graph, CellDistances state, int bin, long arcLimit) {
-    int entryLimit = binShift == 0 ? Integer.MAX_VALUE : 2 * binSizes[bin] + MIN_REFILL_COUNT;
+    int initialSize = binSizes[bin];
     int cursor = 0;
     while (cursor < binSizes[bin]) {
-      if (scannedArcCount >= arcLimit || cursor > entryLimit) {
+      int refillCount = binSizes[bin] - initialSize;
+      if (scannedArcCount >= arcLimit
+          || (binShift > 0 && refillCount > MIN_REFILL_COUNT + cursor / 4)) {
         return false;
       }
       int end = Math.min(binSizes[bin], cursor + BATCH_LENGTH);
@@ -220,6 +222,7 @@ final class CellSearch {
     for (int row = 0; row < rowCount && lastOffset >= 0; row++) {
       sum += arcs[Math.min(stride * batchStarts[row], lastOffset)];
       sum += arcs[Math.max(stride * batchEnds[row] - 1, 0)];
+      sum += arcs[Math.min(stride * (batchStarts[row] + batchEnds[row]) >>> 1, lastOffset)];
       sum += distances[batchVertices[row]];
     }
     prefetchSink += sum;

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * a vertex of low degree is scanned only once. The search is label-correcting, so none of these
  * choices, nor the order of messages, affects the result.
  */
-public final class DeltaStepping {
+public final class DeltaStepping implements WaveSearch {
   private final Exchange exchange;
   private final int[] rankOfCell;
   private final SearchGraph[] graphs;
@@ -88,13 +88,7 @@ public final class DeltaStepping {
     }
   }
 
-  /**
-   * Starts {@code source} at a vertex with an initial {@code distance}. A source may have any
-   * number of seeds, on any workers.
-   *
-   * @param cellIndex a cell of this worker
-   * @param localIndex an owned vertex or a mirror of that cell, not a ghost
-   */
+  @Override
   public void addSeed(int source, int cellIndex, int localIndex, long distance) {
     int graphIndex = graphIndexOfCell.get(cellIndex);
     CellLayout layout = graphs[graphIndex].layout;
@@ -105,12 +99,7 @@ public final class DeltaStepping {
     }
   }
 
-  /**
-   * Collective: runs the search. Returns cluster-wide work counters; the traffic counters are zero
-   * ({@link WorkCounters#collectTraffic} has them).
-   *
-   * @param progressListener receives the share of all arcs and sources reached so far
-   */
+  @Override
   public WorkCounters runSearch(DoubleConsumer progressListener) {
     Exchange.Reducer reducer = StepReport.createReducer(schedules.length);
     long localArcCount = Arrays.stream(graphs).mapToLong(SearchGraph::getArcCount).sum();
@@ -139,11 +128,7 @@ public final class DeltaStepping {
     return new WorkCounters(0, 0, 0, (double) busiestWork, meanWork, totalWork, reachedArcCount, 0);
   }
 
-  /**
-   * Returns the distances of {@code source} in a cell of this worker by local index, and releases
-   * them. Entries below {@link CellLayout#getFirstGhost} are final, mirrors included; the others
-   * are meaningless.
-   */
+  @Override
   public long[] takeDistances(int cellIndex, int source) {
     int graphIndex = graphIndexOfCell.get(cellIndex);
     long[] distances = getState(graphIndex, source).distances;

@@ -118,9 +118,7 @@ final class LandmarkPruning {
   }
 
   private static SearchGraph pruneGraph(SearchGraph graph, long[] distances, WeightFormat format) {
-    IntArrayList sources = new IntArrayList();
-    IntArrayList targets = new IntArrayList();
-    LongArrayList weights = new LongArrayList();
+    ArcColumns arcs = new ArcColumns(graph.layout.ownedCount());
     for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
       for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
         int target = graph.getTarget(arc);
@@ -128,25 +126,21 @@ final class LandmarkPruning {
         // The ends of an undirected edge are both reachable or both unreachable.
         if (distances[source] == UNREACHABLE
             || weight <= format.add(distances[source], distances[target])) {
-          sources.add(source);
-          targets.add(target);
-          weights.add(weight);
+          arcs.appendArc(source, target, weight);
         }
       }
     }
-    int[] sourceColumn = sources.toIntArray();
-    int[] targetColumn = targets.toIntArray();
-    CellLayout layout = dropUnusedCopies(graph.layout, sourceColumn, targetColumn);
-    return SearchGraph.build(layout, true, sourceColumn, targetColumn, weights.toLongArray());
+    return arcs.buildGraph(dropUnusedCopies(graph.layout, arcs.sources(), arcs.targets()));
   }
 
   /** Returns the layout without the mirrors and ghosts of no arc, and renumbers the arcs to it. */
-  private static CellLayout dropUnusedCopies(CellLayout layout, int[] sources, int[] targets) {
+  private static CellLayout dropUnusedCopies(
+      CellLayout layout, IntArrayList sources, IntArrayList targets) {
     boolean[] used = new boolean[layout.getLocalCount()];
     Arrays.fill(used, 0, layout.ownedCount(), true);
-    for (int arc = 0; arc < sources.length; arc++) {
-      used[sources[arc]] = true;
-      used[targets[arc]] = true;
+    for (int arc = 0; arc < sources.size(); arc++) {
+      used[sources.getInt(arc)] = true;
+      used[targets.getInt(arc)] = true;
     }
     int[] newIndexes = new int[used.length];
     IntArrayList hubIndexes = new IntArrayList();
@@ -162,8 +156,8 @@ final class LandmarkPruning {
         }
       }
     }
-    Arrays.setAll(sources, arc -> newIndexes[sources[arc]]);
-    Arrays.setAll(targets, arc -> newIndexes[targets[arc]]);
+    sources.replaceAll((int index) -> newIndexes[index]);
+    targets.replaceAll((int index) -> newIndexes[index]);
     return new CellLayout(
         layout.cellIndex(),
         layout.boundaryCount(),

@@ -4,7 +4,6 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.PartSource;
-import io.deltaspan.graph.WeightFormat;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -41,22 +40,7 @@ public final class WavePart {
 
   /** Appends the first {@code count} of {@code distances} as the next source's column. */
   public void appendColumn(long[] distances, int count, int checksum) {
-    long usedBits = 0;
-    long maxDistance = 0;
-    for (int index = 0; index < count; index++) {
-      long distance = distances[index] == WeightFormat.UNREACHABLE ? 0 : distances[index];
-      usedBits |= distance;
-      maxDistance = Math.max(maxDistance, distance);
-    }
-    int shift = usedBits == 0 ? 0 : Long.numberOfTrailingZeros(usedBits);
-    long unreachableCode = (maxDistance >>> shift) + 1;
-    columns.putInt(checksum).putByte(shift).putVarLong(unreachableCode);
-    columns.putPackedColumn(
-        count,
-        index ->
-            distances[index] == WeightFormat.UNREACHABLE
-                ? unreachableCode
-                : distances[index] >>> shift);
+    DistanceCodec.writeDistances(columns.putInt(checksum), distances, 0, count);
     appendOffset();
   }
 
@@ -79,14 +63,7 @@ public final class WavePart {
     ByteReader input =
         new ByteReader(waveParts.readRange(cellIndex, start, offsets.getInt() - start));
     int checksum = input.getInt();
-    int shift = input.getByte();
-    long unreachableCode = input.getVarLong();
-    long[] distances = input.getPackedLongs();
-    for (int index = 0; index < distances.length; index++) {
-      long code = distances[index];
-      distances[index] = code == unreachableCode ? WeightFormat.UNREACHABLE : code << shift;
-    }
-    return new Column(distances, checksum);
+    return new Column(DistanceCodec.readDistances(input), checksum);
   }
 
   private void appendOffset() {

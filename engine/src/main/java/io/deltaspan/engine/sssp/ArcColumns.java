@@ -1,0 +1,26 @@
+package io.deltaspan.engine.sssp;
+
+import io.deltaspan.graph.CellLayout;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** Collects directed arcs for a {@link SearchGraph}. Arcs in row order need no sorting. */
+record ArcColumns(IntArrayList sources, IntArrayList targets, LongArrayList weights) {
+  ArcColumns(int capacity) {
+    this(new IntArrayList(capacity), new IntArrayList(capacity), new LongArrayList(capacity));
+  }
+
+  void appendArc(int source, int target, long weight) {
+    sources.add(source);
+    targets.add(target);
+    weights.add(weight);
+  }
+
+  SearchGraph buildGraph(CellLayout layout) {
+    sources.trim();
+    targets.trim();
+    weights.trim();
+    return SearchGraph.build(
+        layout, true, sources.elements(), targets.elements(), weights.elements());
+  }
+}
