@@ -12,9 +12,9 @@ import java.util.Arrays;
  *
  * <p>The interval below the threshold is divided into 64 bins that are drained in ascending order,
  * which is close to Dijkstra's order without a heap. Where a bin is too wide for the weights, the
- * next pass divides that bin. A bin is drained in batches, and each batch in separate loops (select
- * rows, relax arcs, queue the improved targets), so that the cache misses of different vertices
- * overlap and the loop over arcs has no branch that depends on distances.
+ * next pass uses narrower ones. A bin is drained in batches, and each batch in separate loops
+ * (select rows, relax arcs, queue the improved targets), so that the cache misses of different
+ * vertices overlap and the loop over arcs has no branch that depends on distances.
  */
 final class CellSearch {
   private static final int BIN_BITS = 6;
@@ -213,7 +213,10 @@ final class CellSearch {
     return (int) (word >>> slot) & 1;
   }
 
-  /** Loads the ends of all rows in one short loop, in which their cache misses overlap. */
+  /**
+   * Loads the ends and the middle of all rows in one short loop, in which their cache misses
+   * overlap.
+   */
   private void prefetchRows(SearchGraph graph, long[] distances, int rowCount) {
     int[] arcs = graph.arcs;
     int stride = graph.wide ? 3 : 2;
@@ -222,7 +225,7 @@ final class CellSearch {
     for (int row = 0; row < rowCount && lastOffset >= 0; row++) {
       sum += arcs[Math.min(stride * batchStarts[row], lastOffset)];
       sum += arcs[Math.max(stride * batchEnds[row] - 1, 0)];
-      sum += arcs[Math.min(stride * (batchStarts[row] + batchEnds[row]) >>> 1, lastOffset)];
+      sum += arcs[Math.min(stride * ((batchStarts[row] + batchEnds[row]) >>> 1), lastOffset)];
       sum += distances[batchVertices[row]];
     }
     prefetchSink += sum;
