@@ -27,6 +27,8 @@ final class ChunkUploader {
 
   List<LoadRequest.InputFile> uploadFiles(
       List<InputText> inputs, List<String> nodeAddresses, ProgressListener listener) {
+    // Otherwise earlier failures could divert every chunk to a node that the load leaves out.
+    transport.forgetFailures(nodeAddresses);
     long totalBytes = inputs.stream().mapToLong(InputText::getSizeBytes).sum();
     long chunkCount = (long) CHUNKS_PER_NODE * Math.max(1, nodeAddresses.size());
     int chunkBytes = Math.clamp(totalBytes / chunkCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);

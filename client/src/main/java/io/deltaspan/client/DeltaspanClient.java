@@ -47,7 +47,12 @@ public final class DeltaspanClient {
 
   /** Gives up on a call {@code retryTimeout} after its first failed attempt. */
   public DeltaspanClient(ClientConfig config, Duration retryTimeout) {
-    transport = new FailoverTransport(config, retryTimeout);
+    this(config, retryTimeout, System.getProperty("user.name"));
+  }
+
+  /** Submits jobs as {@code userName}; the scheduler shares the cluster fairly between users. */
+  public DeltaspanClient(ClientConfig config, Duration retryTimeout, String userName) {
+    transport = new FailoverTransport(config, retryTimeout, userName);
   }
 
   public ClusterStatus getClusterStatus() {

@@ -33,10 +33,15 @@ final class FailoverTransport {
   private final Map<String, Long> failureNanosByAddress = new ConcurrentHashMap<>();
   private volatile boolean hasReachedCluster;
 
-  FailoverTransport(ClientConfig config, Duration retryTimeout) {
-    this.connector = new NodeConnector(config);
+  FailoverTransport(ClientConfig config, Duration retryTimeout, String userName) {
+    this.connector = new NodeConnector(config, userName);
     this.configuredAddresses = List.copyOf(config.addresses());
     this.retryTimeout = retryTimeout;
+  }
+
+  /** Treats {@code addresses} as responsive until they fail again. */
+  void forgetFailures(List<String> addresses) {
+    addresses.forEach(failureNanosByAddress::remove);
   }
 
   <T> T send(HttpCall<T> call) {

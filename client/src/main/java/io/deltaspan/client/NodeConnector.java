@@ -39,13 +39,12 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnector {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
 
-  /** The scheduler shares the cluster fairly between user names. */
-  private static final String USER_NAME = System.getProperty("user.name").replaceAll("[^!-~]", "_");
-
+  private final String userName;
   private final String token;
   private final @Nullable SSLSocketFactory socketFactory;
 
-  NodeConnector(ClientConfig config) {
+  NodeConnector(ClientConfig config, String userName) {
+    this.userName = userName.replaceAll("[^!-~]", "_");
     token = config.token();
     socketFactory = config.certificate() == null ? null : pinCertificate(config.certificate());
   }
@@ -94,7 +93,7 @@ final class NodeConnector {
         openConnection(address, call.path(), connectTimeout, call.readTimeout());
     connection.setRequestMethod(call.method());
     connection.setRequestProperty("Authorization", "Bearer " + token);
-    connection.setRequestProperty("Deltaspan-User", USER_NAME);
+    connection.setRequestProperty("Deltaspan-User", userName);
     if (call.idempotencyKey() != null) {
       connection.setRequestProperty("Idempotency-Key", call.idempotencyKey());
     }

@@ -75,7 +75,9 @@ class ExportDownloaderTest {
     try (StubNode node = new StubNode(this::handleRequest)) {
       FailoverTransport transport =
           new FailoverTransport(
-              new ClientConfig(List.of(node.getAddress()), "token", null), Duration.ofMinutes(1));
+              new ClientConfig(List.of(node.getAddress()), "token", null),
+              Duration.ofMinutes(1),
+              "user");
       new ExportDownloader(transport, memoryBytes)
           .download("/v1/jobs/1", ALL_ROWS, actual, directory, ProgressListener.NONE);
     }

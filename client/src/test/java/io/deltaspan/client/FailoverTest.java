@@ -105,7 +105,9 @@ class FailoverTest {
                         exchange, 200, exchange.getRequestBody().readAllBytes().length))) {
       FailoverTransport transport =
           new FailoverTransport(
-              new ClientConfig(List.of(live.getAddress()), "token", null), Duration.ofMinutes(1));
+              new ClientConfig(List.of(live.getAddress()), "token", null),
+              Duration.ofMinutes(1),
+              "user");
       assertThat(transport.send(call, List.of("127.0.0.1:" + paused.getLocalPort()), 0))
           .isEqualTo(body.length);
     }

@@ -22,6 +22,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -125,6 +127,42 @@ class LoadFilesTest {
     assertThat(file.chunks())
         .doesNotContainAnyElementsOf(submissions.getFirst().files().getFirst().chunks());
     assertThat(joinChunks(file)).isEqualTo(createRows());
+  }
+
+  @Test
+  void uploadsToNodesThatAreUpAgainRatherThanToAnExcludedOne() throws IOException {
+    // Every node fails once, and the excluded node is the first to recover.
+    AtomicBoolean hasRecovered = new AtomicBoolean();
+    AtomicInteger refusalCount = new AtomicInteger();
+    nodes.forEach(StubNode::close);
+    nodes.clear();
+    nodes.add(
+        new StubNode(
+            exchange -> {
+              if (hasRecovered.get()) {
+                StubNode.sendJson(exchange, 200, createResponse(0, exchange));
+              } else {
+                refusalCount.incrementAndGet();
+                StubNode.sendError(exchange, ErrorCode.UNAVAILABLE);
+              }
+            }));
+    try (StubNode excluded =
+        new StubNode(
+            exchange -> {
+              if (refusalCount.get() > 0) {
+                hasRecovered.set(true);
+                StubNode.sendJson(exchange, 200, createResponse(9, exchange));
+              } else {
+                StubNode.sendError(exchange, ErrorCode.UNAVAILABLE);
+              }
+            })) {
+      Path file = Files.writeString(directory.resolve("edges.csv"), "1,2,3");
+      StubNode.createClient(nodes.getFirst().getAddress(), excluded.getAddress())
+          .loadFiles(List.of(file), new LoadOptions("graph", true), ProgressListener.NONE);
+    }
+    assertThat(submissions.getLast().files().getFirst().chunks())
+        .extracting(UploadedChunk::nodeId)
+        .containsExactly(0);
   }
 
   @Test

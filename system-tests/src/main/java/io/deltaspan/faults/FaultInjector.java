@@ -1,0 +1,279 @@
+package io.deltaspan.faults;
+
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.faults.Event.Operation;
+import io.deltaspan.faults.FaultyCluster.LinkRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Injects faults in rounds. A round impairs at most two machines, each with a sequence of faults,
+ * and ends when the cluster has restored its copies and voters. Kinds are drawn without
+ * replacement, so that a run covers them evenly.
+ */
+final class FaultInjector {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+  private static final int FAULTS_PER_MACHINE = 3;
+
+  private final FaultyCluster cluster;
+  private final History history;
+  private final SplittableRandom random;
+  private final DiskFaults disks = new DiskFaults();
+  private final List<FaultKind> undrawnKinds = new ArrayList<>();
+
+  FaultInjector(FaultyCluster cluster, History history, SplittableRandom random) {
+    this.cluster = cluster;
+    this.history = history;
+    this.random = random;
+  }
+
+  /** Runs one round; returns whether the cluster recovered. */
+  boolean runRound() {
+    List<String> machines = chooseMachines();
+    for (String machine : machines) {
+      for (LocalNode node : cluster.listNodes(machine)) {
+        if (random.nextBoolean() || !DiskFaults.hasBackup(node)) {
+          DiskFaults.createBackup(node);
+        }
+      }
+    }
+    List<FaultKind> kinds = Stream.generate(this::drawKind).limit(2 * FAULTS_PER_MACHINE).toList();
+    List<FaultKind> machineKinds =
+        kinds.stream()
+            .filter(kind -> !kind.affectsWholeCluster() && kind != FaultKind.ADD_AND_DRAIN)
+            .toList();
+    List<Runnable> sequences = new ArrayList<>();
+    for (int index = 0; index < machines.size(); index++) {
+      String machine = machines.get(index);
+      List<FaultKind> sequence =
+          machineKinds.subList(
+              index * machineKinds.size() / 2, (index + 1) * machineKinds.size() / 2);
+      boolean drain = index == 0 && kinds.contains(FaultKind.ADD_AND_DRAIN);
+      SplittableRandom sequenceRandom = random.split();
+      sequences.add(
+          () -> {
+            sequence.forEach(kind -> injectFault(kind, machine, sequenceRandom));
+            if (drain) {
+              injectFault(FaultKind.ADD_AND_DRAIN, machine, sequenceRandom);
+            }
+          });
+    }
+    Threads.runInParallel(sequences);
+    kinds.stream()
+        .filter(FaultKind::affectsWholeCluster)
+        .forEach(kind -> restartCluster(kind, machines));
+    return awaitRecovery();
+  }
+
+  /** Returns two machines; in half of the rounds the leader's is one of them. */
+  private List<String> chooseMachines() {
+    List<String> machines = new ArrayList<>(listMachines(entry -> true));
+    Collections.shuffle(machines, random);
+    if (random.nextBoolean()) {
+      machines.addAll(random.nextInt(2), listMachines(ClusterStatus.Node::leader));
+    }
+    return machines.stream().distinct().limit(2).toList();
+  }
+
+  private List<String> listMachines(Predicate<ClusterStatus.Node> filter) {
+    ClusterStatus status = awaitValue("a leader", cluster::findStatus);
+    Set<String> addresses =
+        status.nodes().stream()
+            .filter(filter)
+            .map(ClusterStatus.Node::address)
+            .collect(Collectors.toSet());
+    return cluster.listNodes().stream()
+        .filter(node -> addresses.contains(node.getAddress()))
+        .map(LocalNode::getMachine)
+        .distinct()
+        .toList();
+  }
+
+  private FaultKind drawKind() {
+    if (undrawnKinds.isEmpty()) {
+      undrawnKinds.addAll(List.of(FaultKind.values()));
+    }
+    return undrawnKinds.remove(random.nextInt(undrawnKinds.size()));
+  }
+
+  private void injectFault(FaultKind kind, String machine, SplittableRandom faultRandom) {
+    Threads.sleepMillis(faultRandom.nextInt(2000));
+    List<LocalNode> nodes = cluster.listNodes(machine);
+    List<LocalNode> others =
+        cluster.listNodes().stream().filter(node -> !nodes.contains(node)).toList();
+    // Below the probe timeout, above it, or above the delay after which copies are replaced.
+    int[] durationBounds = {1000, 1000, 3000, 3000, 7000, 7000, 16_000};
+    int boundMillis = durationBounds[faultRandom.nextInt(durationBounds.length)];
+    int durationMillis = faultRandom.nextInt(boundMillis * 2 / 3, boundMillis);
+    Runnable sustainFault = () -> Threads.sleepMillis(durationMillis);
+    history.recordMarker(Operation.FAULT, kind.name(), machine + " for " + durationMillis + " ms");
+    switch (kind) {
+      case RESTART -> restartNodes(nodes, node -> {}, sustainFault);
+      case RESTART_OLD_DISK -> restartNodes(nodes, DiskFaults::restoreBackup, sustainFault);
+      case RESTART_EMPTY_DISK -> restartNodes(nodes, DiskFaults::wipeDisk, sustainFault);
+      case RESTART_CORRUPTED_DISK ->
+          restartNodes(nodes, node -> disks.corruptDisk(node, faultRandom), sustainFault);
+      case DAMAGED_BLOBS, DELETED_BLOBS ->
+          nodes.forEach(
+              node -> disks.damageBlobs(node, kind == FaultKind.DELETED_BLOBS, faultRandom));
+      case UNWRITABLE_DISK -> {
+        awaitJoin(nodes.getFirst());
+        DiskFaults.runWithUnwritableDisk(nodes.getFirst(), sustainFault);
+      }
+      case PAUSE -> {
+        nodes.forEach(node -> FaultyCluster.sendSignal(node, "STOP"));
+        sustainFault.run();
+        nodes.forEach(node -> FaultyCluster.sendSignal(node, "CONT"));
+      }
+      case SLOW_LINKS ->
+          impairLinks(createRules(nodes, others, 50 + faultRandom.nextInt(900)), sustainFault);
+      case ONE_WAY_CUT ->
+          impairLinks(
+              faultRandom.nextBoolean()
+                  ? createRules(nodes, others, 0)
+                  : createRules(others, nodes, 0),
+              sustainFault);
+      case PAIR_CUT ->
+          cutLinks(
+              nodes.subList(0, 1),
+              List.of(others.get(faultRandom.nextInt(others.size()))),
+              sustainFault);
+      case ISOLATION -> cutLinks(nodes, others, sustainFault);
+      case ADD_AND_DRAIN -> replaceNode(nodes.getFirst());
+      case CLUSTER_RESTART, CLUSTER_RESTART_OLD_DISKS ->
+          throw new IllegalArgumentException(kind + " is not a fault of one machine");
+    }
+  }
+
+  private void restartNodes(
+      List<LocalNode> nodes, Consumer<LocalNode> changeDisk, Runnable sustainFault) {
+    nodes.forEach(LocalNode::kill);
+    nodes.forEach(changeDisk);
+    sustainFault.run();
+    nodes.forEach(cluster::startNode);
+  }
+
+  /** Only the round's two machines get old disks, since their damage may be unrepaired. */
+  private void restartCluster(FaultKind kind, List<String> machines) {
+    Threads.sleepMillis(random.nextInt(3000));
+    history.recordMarker(Operation.FAULT, kind.name(), machines.toString());
+    cluster.killAllNodes();
+    if (kind == FaultKind.CLUSTER_RESTART_OLD_DISKS) {
+      machines.stream()
+          .flatMap(machine -> cluster.listNodes(machine).stream())
+          .filter(DiskFaults::hasBackup)
+          .forEach(DiskFaults::restoreBackup);
+    }
+    cluster.listNodes().forEach(cluster::startNode);
+    awaitValue("a leader after the restart of all nodes", cluster::findStatus);
+  }
+
+  private void cutLinks(
+      List<LocalNode> firstSide, List<LocalNode> secondSide, Runnable sustainFault) {
+    impairLinks(
+        createRules(firstSide, secondSide, 0),
+        () -> impairLinks(createRules(secondSide, firstSide, 0), sustainFault));
+  }
+
+  private void impairLinks(List<LinkRule> rules, Runnable sustainFault) {
+    cluster.addLinkRules(rules);
+    sustainFault.run();
+    cluster.removeLinkRules(rules);
+  }
+
+  private static List<LinkRule> createRules(
+      List<LocalNode> sources, List<LocalNode> targets, int delayMillis) {
+    return sources.stream()
+        .flatMap(
+            source -> targets.stream().map(target -> new LinkRule(source, target, delayMillis)))
+        .toList();
+  }
+
+  /** Adds the spare node, drains {@code node}, and destroys its disk. */
+  private void replaceNode(LocalNode node) {
+    cluster.startNode(cluster.getSpareNode());
+    int nodeId = awaitJoin(node).id();
+    cluster.createClient("operator", RECOVERY_TIMEOUT).drainNode(nodeId);
+    awaitValue(
+        "the drain of node-" + node.getIndex(),
+        () -> findEntry(node).filter(entry -> entry.state().equals("drained")));
+    cluster.setSpareNode(node);
+    node.kill();
+    DiskFaults.wipeDisk(node);
+    DiskFaults.deleteBackup(node);
+  }
+
+  private ClusterStatus.Node awaitJoin(LocalNode node) {
+    return awaitValue("the registration of node-" + node.getIndex(), () -> findEntry(node));
+  }
+
+  private Optional<ClusterStatus.Node> findEntry(LocalNode node) {
+    return cluster.findStatus().flatMap(status -> FaultyCluster.findEntry(status, node));
+  }
+
+  /** Waits for five voters and three copies of everything; returns whether they were restored. */
+  boolean awaitRecovery() {
+    return history
+        .recordCall(
+            "harness",
+            Operation.RECOVERY,
+            "",
+            "",
+            () -> {
+              long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+              while (true) {
+                Optional<String> deficit =
+                    disks.findUnrepairedBlob(cluster.listNodes()).or(cluster::findDeficit);
+                if (deficit.isEmpty()) {
+                  return "";
+                }
+                if (System.nanoTime() > deadlineNanos) {
+                  throw new TimeoutException(deficit.get() + " after " + RECOVERY_TIMEOUT);
+                }
+                Threads.sleepMillis(300);
+              }
+            })
+        .hasSucceeded();
+  }
+
+  /** Destroys all machines but {@code survivorCount} of those with a voter. */
+  void destroyMachines(int survivorCount, List<String> voterMachines) {
+    List<String> survivors = voterMachines.subList(0, survivorCount);
+    history.recordMarker(Operation.EXCESS_LOSS, "", "all machines but " + survivors);
+    List<LocalNode> nodes =
+        cluster.listNodes().stream()
+            .filter(node -> !survivors.contains(node.getMachine()))
+            .toList();
+    nodes.forEach(LocalNode::kill);
+    nodes.forEach(DiskFaults::wipeDisk);
+  }
+
+  List<String> listVoterMachines() {
+    return listMachines(ClusterStatus.Node::voter);
+  }
+
+  private static <T> T awaitValue(String description, Supplier<Optional<T>> supplier) {
+    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (System.nanoTime() < deadlineNanos) {
+      Optional<T> value = supplier.get();
+      if (value.isPresent()) {
+        return value.get();
+      }
+      Threads.sleepMillis(300);
+    }
+    throw new IllegalStateException(
+        "timeout of " + RECOVERY_TIMEOUT + " while waiting for " + description);
+  }
+}

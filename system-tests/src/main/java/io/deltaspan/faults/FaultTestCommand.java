@@ -1,0 +1,91 @@
+package io.deltaspan.faults;
+
+import io.deltaspan.faults.Event.Operation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code bin/fault-test}. */
+@Command(
+    name = "fault-test",
+    showDefaultValues = true,
+    description =
+        "Injects faults into a local cluster under load, and checks the clients' history.")
+public final class FaultTestCommand implements Callable<Integer> {
+  private static final int MAX_LINE_LENGTH = 700;
+
+  @Option(names = "--seed", description = "Selects the faults, graphs and requests.")
+  long seed = 1;
+
+  @Option(names = "--rounds", description = "Rounds of six faults.")
+  int roundCount = 90;
+
+  @Option(names = "--minutes", description = "Starts no round after this time.")
+  double minutes = 120;
+
+  @Option(names = "--clients", description = "Concurrent clients.")
+  int clientCount = 40;
+
+  @Option(names = "--threads-per-node", description = "Workers of each node.")
+  int threadCount = 1;
+
+  @Option(names = "--output-dir", description = "A new directory for the history, logs and disks.")
+  Path outputDirectory = Path.of("target", "fault-test-" + Instant.now().getEpochSecond());
+
+  @Option(
+      names = "--check-only",
+      description = "Checks the history in --output-dir; starts nothing.")
+  boolean checkOnly;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Shows this help.")
+  boolean help;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new FaultTestCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Path historyFile = outputDirectory.resolve(FaultCampaign.HISTORY_FILE_NAME);
+    System.out.println("history: " + historyFile);
+    Duration duration = Duration.ofSeconds((long) (60 * minutes));
+    List<Event> events =
+        checkOnly
+            ? History.readEvents(historyFile)
+            : new FaultCampaign(
+                    outputDirectory, seed, clientCount, threadCount, roundCount, duration)
+                .recordHistory();
+    events.stream()
+        .collect(
+            Collectors.groupingBy(
+                FaultTestCommand::classifyEvent, TreeMap::new, Collectors.counting()))
+        .forEach((label, count) -> System.out.printf("%7d %s%n", count, label));
+    List<HistoryChecker.Violation> violations = HistoryChecker.findViolations(events);
+    for (HistoryChecker.Violation violation : violations) {
+      String line = violation.toString();
+      System.out.println(line.substring(0, Math.min(line.length(), MAX_LINE_LENGTH)));
+    }
+    long faultCount = events.stream().filter(event -> event.operation() == Operation.FAULT).count();
+    System.out.printf(
+        "%d faults, %d events, %d violations%n", faultCount, events.size(), violations.size());
+    return violations.isEmpty() ? 0 : 1;
+  }
+
+  private static String classifyEvent(Event event) {
+    if (event.operation() == Operation.FAULT) {
+      return "FAULT " + event.subject();
+    }
+    return event.operation() + (event.error() == null ? "" : " " + event.error().code());
+  }
+}

@@ -1,0 +1,188 @@
+package io.deltaspan.faults;
+
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.cli.launcher.ClusterOptions;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.server.NodeServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** A local cluster whose processes and links can be impaired. One node is a stopped spare. */
+final class FaultyCluster implements AutoCloseable {
+  private static final int NODE_COUNT = 9;
+  private static final int MACHINE_COUNT = 8;
+  private static final int VOTER_COUNT = 5;
+  private static final long HEAP_BYTES = 512L << 20;
+
+  /** Delays what {@code source} sends to {@code target}, or blocks it if the delay is 0. */
+  record LinkRule(LocalNode source, LocalNode target, int delayMillis) {}
+
+  private final LocalCluster cluster;
+  private final DeltaspanClient statusClient;
+  private final List<LinkRule> linkRules = new ArrayList<>();
+  private final Thread shutdownHook;
+  private volatile LocalNode spareNode;
+
+  FaultyCluster(Path directory, int threadCount) {
+    cluster =
+        LocalCluster.configure(
+            directory,
+            new ClusterOptions()
+                .setNodeCount(NODE_COUNT)
+                .setMachineCount(MACHINE_COUNT)
+                .setHeapBytes(HEAP_BYTES)
+                .setThreadCount(threadCount));
+    statusClient = createClient("harness", Duration.ofSeconds(2));
+    spareNode = cluster.getNodes().get(MACHINE_COUNT - 1);
+    shutdownHook = new Thread(cluster::kill);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  DeltaspanClient createClient(String userName, Duration retryTimeout) {
+    return new DeltaspanClient(
+        ClientConfig.read(cluster.getClientConfigFile()), retryTimeout, userName);
+  }
+
+  /** Returns all nodes but the spare. */
+  List<LocalNode> listNodes() {
+    return cluster.getNodes().stream().filter(node -> !node.equals(spareNode)).toList();
+  }
+
+  List<LocalNode> listNodes(String machine) {
+    return listNodes().stream().filter(node -> node.getMachine().equals(machine)).toList();
+  }
+
+  LocalNode getSpareNode() {
+    return spareNode;
+  }
+
+  void setSpareNode(LocalNode node) {
+    spareNode = node;
+  }
+
+  synchronized void startNode(LocalNode node) {
+    // Short-lived processes would spend most of their CPU time in the optimizing compiler.
+    cluster.setExtraJavaOptions(
+        List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-D" + NodeServer.LINK_FAULTS_PROPERTY + "=" + getLinkFile(node)));
+    cluster.startNode(node);
+  }
+
+  void killAllNodes() {
+    cluster.kill();
+  }
+
+  /** Sends {@code signal}, such as STOP or CONT, to the process of {@code node}. */
+  static void sendSignal(LocalNode node, String signal) {
+    long pid =
+        node.findPid()
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "node-" + node.getIndex() + " has exited; see " + node.getLogFile()));
+    try {
+      new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().onExit().join();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  synchronized void addLinkRules(List<LinkRule> rules) {
+    linkRules.addAll(rules);
+    writeLinkFiles();
+  }
+
+  synchronized void removeLinkRules(List<LinkRule> rules) {
+    rules.forEach(linkRules::remove);
+    writeLinkFiles();
+  }
+
+  private void writeLinkFiles() {
+    for (LocalNode node : cluster.getNodes()) {
+      List<String> lines =
+          linkRules.stream()
+              .filter(rule -> rule.source().equals(node))
+              .map(
+                  rule ->
+                      rule.target().getAddress()
+                          + (rule.delayMillis() > 0 ? " " + rule.delayMillis() : ""))
+              .toList();
+      try {
+        Path temporaryFile = Files.write(cluster.getDirectory().resolve("links.tmp"), lines);
+        Files.move(temporaryFile, getLinkFile(node), StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  private Path getLinkFile(LocalNode node) {
+    return cluster.getDirectory().resolve("links-" + node.getIndex() + ".txt");
+  }
+
+  /** Returns the leader's view, or nothing while there is no leader. */
+  Optional<ClusterStatus> findStatus() {
+    try {
+      return Optional.of(statusClient.getClusterStatus());
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the status entry of the current process of {@code node}. */
+  static Optional<ClusterStatus.Node> findEntry(ClusterStatus status, LocalNode node) {
+    long pid = node.findPid().orElse(-1);
+    return status.nodes().stream()
+        .filter(entry -> entry.pid() == pid && !entry.state().equals("down"))
+        .findFirst();
+  }
+
+  /** Returns why the cluster lacks its full redundancy, or nothing if it has it. */
+  Optional<String> findDeficit() {
+    ClusterStatus status = findStatus().orElse(null);
+    if (status == null) {
+      return Optional.of("no leader");
+    }
+    Set<String> voterMachines = new HashSet<>();
+    for (LocalNode node : listNodes()) {
+      Optional<ClusterStatus.Node> entry = findEntry(status, node);
+      if (entry.isEmpty()) {
+        return Optional.of(
+            "node-" + node.getIndex() + (node.isRunning() ? " has not joined" : " has exited"));
+      }
+      if (entry.get().voter()) {
+        voterMachines.add(node.getMachine());
+      }
+    }
+    if (voterMachines.size() != VOTER_COUNT) {
+      return Optional.of("the voters are on " + voterMachines);
+    }
+    return status.underReplicatedCount() > 0
+        ? Optional.of("under_replicated_count is " + status.underReplicatedCount())
+        : Optional.ofNullable(status.writeRefusal());
+  }
+
+  @Override
+  public void close() {
+    cluster.kill();
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+}

@@ -1,0 +1,130 @@
+package io.deltaspan.faults;
+
+import io.deltaspan.api.Distance;
+import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SequentialKruskal;
+import io.deltaspan.testing.TestGraph;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The expected replies about one graph, from sequential Dijkstra and Kruskal. */
+final class GraphOracle {
+  private final TestGraph graph;
+  private final WeightFormat format;
+  private final SequentialDijkstra dijkstra;
+  private final Map<String, Job.SourceSummary> sourceSummaries = new HashMap<>();
+  private final Map<List<String>, ExportDigest> exportDigests = new HashMap<>();
+
+  GraphOracle(GraphSpec spec) {
+    graph = spec.createGraph();
+    format = graph.weightFormat();
+    dijkstra = new SequentialDijkstra(graph);
+  }
+
+  boolean matchesSnapshot(Snapshot snapshot) {
+    return snapshot.vertexCount() == dijkstra.getVertexIds().length
+        && snapshot.edgeCount() == graph.edges().getEdgeCount()
+        && snapshot.directed() == graph.directed();
+  }
+
+  /** Returns the summary of a search from {@code sources}, or of the forest if there are none. */
+  Job.Summary computeSummary(List<String> sources) {
+    if (sources.isEmpty()) {
+      SequentialKruskal.Forest forest = SequentialKruskal.computeForest(graph);
+      return new Job.Summary(
+          null,
+          (long) forest.edgeIds().length,
+          format.formatSum(forest.totalWeight()),
+          forest.componentCount(),
+          null,
+          null);
+    }
+    List<Job.SourceSummary> summaries =
+        sources.stream()
+            .map(source -> sourceSummaries.computeIfAbsent(source, this::summarizeSource))
+            .toList();
+    return new Job.Summary(summaries, null, null, null, null, null);
+  }
+
+  private Job.SourceSummary summarizeSource(String source) {
+    long[] distances =
+        Arrays.stream(computeDistances(source))
+            .filter(distance -> distance != WeightFormat.UNREACHABLE)
+            .toArray();
+    BigDecimal sum =
+        Arrays.stream(distances)
+            .mapToObj(format::toExactDecimal)
+            .reduce(BigDecimal.ZERO, BigDecimal::add);
+    return new Job.SourceSummary(
+        source,
+        distances.length,
+        format.format(Arrays.stream(distances).max().orElseThrow()),
+        format.formatSum(sum));
+  }
+
+  Distance computeDistance(String source, String vertex) {
+    long distance =
+        computeDistances(source)[
+            Arrays.binarySearch(dijkstra.getVertexIds(), Long.parseLong(vertex))];
+    return new Distance(
+        source, vertex, distance == WeightFormat.UNREACHABLE ? null : format.format(distance));
+  }
+
+  /** Returns the digest of the rows of {@code sources}, or of the forest if there are none. */
+  ExportDigest computeExport(List<String> sources) {
+    return exportDigests.computeIfAbsent(
+        sources,
+        _ ->
+            ExportDigest.digestLines(
+                sources.isEmpty() ? listForestLines() : listDistanceLines(sources)));
+  }
+
+  private List<String> listDistanceLines(List<String> sources) {
+    List<String> lines = new ArrayList<>(List.of("source,vertex,distance"));
+    for (String source : sources) {
+      long[] distances = computeDistances(source);
+      for (int vertex = 0; vertex < distances.length; vertex++) {
+        if (distances[vertex] != WeightFormat.UNREACHABLE) {
+          lines.add(
+              source
+                  + ","
+                  + dijkstra.getVertexIds()[vertex]
+                  + ","
+                  + format.format(distances[vertex]));
+        }
+      }
+    }
+    return lines;
+  }
+
+  private List<String> listForestLines() {
+    long[] edgeIds = SequentialKruskal.computeForest(graph).edgeIds();
+    EdgeBatch edges = graph.edges();
+    List<String> lines = new ArrayList<>(List.of("edge_id,source,target,weight"));
+    for (int row = 0; row < edges.getEdgeCount(); row++) {
+      if (Arrays.binarySearch(edgeIds, edges.edgeIds()[row]) >= 0) {
+        lines.add(
+            edges.edgeIds()[row]
+                + ","
+                + edges.sources()[row]
+                + ","
+                + edges.targets()[row]
+                + ","
+                + format.format(edges.weights()[row]));
+      }
+    }
+    return lines;
+  }
+
+  private long[] computeDistances(String source) {
+    return dijkstra.computeDistances(Long.parseLong(source));
+  }
+}

@@ -1,0 +1,257 @@
+package io.deltaspan.faults;
+
+import io.deltaspan.api.Job;
+import io.deltaspan.cli.launcher.Polling;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.faults.Event.Query;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * What the clients do. Traffic is uneven: client i pauses i + 1 times as long as client 0, and most
+ * jobs use the first of a few shared snapshots. A client deletes only what it created, but reads
+ * the results of all.
+ */
+final class Workload {
+  private static final int SMALL_VERTEX_COUNT = 400;
+  private static final int MEDIUM_VERTEX_COUNT = 60_000;
+  private static final int MAX_EXPORT_ROW_COUNT = 60_000;
+  private static final int MAX_SNAPSHOTS_PER_CLIENT = 2;
+  private static final int MAX_JOBS_PER_CLIENT = 4;
+  private static final int BASE_PAUSE_MILLIS = 500;
+
+  /** More than the 64 unfinished jobs that one user may have. */
+  private static final int BURST_JOB_COUNT = 80;
+
+  private record LoadedGraph(String name, List<String> sampleVertexIds, int vertexCount) {}
+
+  private record SubmittedJob(String jobId, String actor, Query query, LoadedGraph graph) {}
+
+  private final List<LoadedGraph> sharedGraphs = new ArrayList<>();
+  private final Set<LoadedGraph> liveGraphs = ConcurrentHashMap.newKeySet();
+  private final Set<SubmittedJob> liveJobs = ConcurrentHashMap.newKeySet();
+  private final AtomicLong nameCounter = new AtomicLong();
+  private volatile boolean stopped;
+
+  void loadSharedGraphs(RecordingClient client, SplittableRandom random) {
+    for (int maxVertexCount :
+        List.of(SMALL_VERTEX_COUNT, MEDIUM_VERTEX_COUNT, 5000, SMALL_VERTEX_COUNT)) {
+      sharedGraphs.add(loadGraph(client, random, maxVertexCount).orElseThrow());
+    }
+  }
+
+  /** Sends requests until {@link #stopClients} is called. */
+  void runClient(RecordingClient client, int clientIndex, SplittableRandom random) {
+    List<LoadedGraph> ownGraphs = new ArrayList<>();
+    while (pauseClient(random.nextLong(2L * BASE_PAUSE_MILLIS * (clientIndex + 1)))) {
+      int choice = random.nextInt(100);
+      if (choice < 12) {
+        if (ownGraphs.size() == MAX_SNAPSHOTS_PER_CLIENT) {
+          deleteGraph(client, ownGraphs.removeFirst());
+        }
+        int maxVertexCount = random.nextInt(6) == 0 ? MEDIUM_VERTEX_COUNT : SMALL_VERTEX_COUNT;
+        loadGraph(client, random, maxVertexCount).ifPresent(ownGraphs::add);
+      } else if (choice < 55) {
+        boolean useOwnGraph = !ownGraphs.isEmpty() && random.nextBoolean();
+        runJob(
+            client,
+            useOwnGraph ? chooseSkewed(ownGraphs, random) : chooseSkewed(sharedGraphs, random),
+            random);
+        List<SubmittedJob> ownJobs = listJobs(job -> job.actor().equals(client.getActor()));
+        if (ownJobs.size() > MAX_JOBS_PER_CLIENT) {
+          deleteJob(client, ownJobs.get(random.nextInt(ownJobs.size())));
+        }
+      } else {
+        List<SubmittedJob> jobs = listJobs(job -> true);
+        if (!jobs.isEmpty()) {
+          readResult(client, chooseSkewed(jobs, random), random);
+        }
+      }
+    }
+  }
+
+  /** Submits more jobs at once than the queue admits for one user, and deletes them when done. */
+  void runBurst(RecordingClient client) {
+    LoadedGraph graph = sharedGraphs.getFirst();
+    Query query = new Query(graph.name(), graph.sampleVertexIds().subList(0, 1), true);
+    Runnable task =
+        () ->
+            submitJob(client, createName("key"), query, graph)
+                .ifPresent(
+                    job -> {
+                      if (client.awaitCompletion(job.jobId())) {
+                        deleteJob(client, job);
+                      }
+                    });
+    Threads.runInParallel(Collections.nCopies(BURST_JOB_COUNT, task));
+  }
+
+  void stopClients() {
+    stopped = true;
+  }
+
+  /** Waits for every job, runs a new one on every snapshot, and rereads every result. */
+  void auditCluster(RecordingClient client, SplittableRandom random) {
+    listJobs(job -> true).forEach(job -> client.awaitCompletion(job.jobId()));
+    List<Runnable> tasks = new ArrayList<>();
+    for (LoadedGraph graph : liveGraphs) {
+      Query query =
+          new Query(graph.name(), graph.sampleVertexIds().subList(0, 1), random.nextBoolean());
+      tasks.add(
+          () -> {
+            client.getSnapshot(graph.name());
+            submitJob(client, createName("key"), query, graph)
+                .ifPresent(job -> client.awaitCompletion(job.jobId()));
+          });
+    }
+    Threads.runInParallel(tasks);
+    listJobs(job -> true).forEach(job -> readResult(client, job, random));
+    client.listJobs();
+  }
+
+  /** Reads up to {@code jobCount} results at once, and submits a job on each shared snapshot. */
+  void probeCluster(RecordingClient client, int jobCount) {
+    List<Runnable> tasks = new ArrayList<>();
+    for (SubmittedJob job : listJobs(job -> true).stream().limit(jobCount).toList()) {
+      tasks.add(() -> client.exportResult(job.jobId(), selectExportSources(job)));
+    }
+    for (LoadedGraph graph : sharedGraphs) {
+      tasks.add(
+          () -> {
+            Event event =
+                client.submitQuery(createName("key"), new Query(graph.name(), List.of(), false));
+            if (event.hasSucceeded()) {
+              Threads.sleepMillis(3000);
+              client.getJob(event.decodeReply(Job.class).jobId());
+            }
+          });
+    }
+    Threads.runInParallel(tasks);
+  }
+
+  /** Returns false as soon as the clients are stopped. */
+  private boolean pauseClient(long millis) {
+    return !Polling.waitUntil(Duration.ofMillis(millis), () -> stopped);
+  }
+
+  private Optional<LoadedGraph> loadGraph(
+      RecordingClient client, SplittableRandom random, int maxVertexCount) {
+    String name = createName("graph");
+    GraphSpec spec = new GraphSpec(random.nextLong(), maxVertexCount);
+    if (!client.loadGraph(name, spec).hasSucceeded()) {
+      return Optional.empty();
+    }
+    long[] vertexIds = spec.createGraph().listVertexIds();
+    List<String> sample =
+        random
+            .ints(200, 0, vertexIds.length)
+            .distinct()
+            .mapToObj(index -> Long.toString(vertexIds[index]))
+            .toList();
+    LoadedGraph graph = new LoadedGraph(name, sample, vertexIds.length);
+    liveGraphs.add(graph);
+    client.getSnapshot(name);
+    return Optional.of(graph);
+  }
+
+  private void runJob(RecordingClient client, LoadedGraph graph, SplittableRandom random) {
+    List<String> candidates = new ArrayList<>(graph.sampleVertexIds());
+    Collections.shuffle(candidates, random);
+    int sourceCount =
+        switch (random.nextInt(8)) {
+          case 0, 1 -> 0;
+          case 2 -> candidates.size();
+          default -> Math.min(candidates.size(), 1 + random.nextInt(5));
+        };
+    Query query =
+        new Query(
+            graph.name(), List.copyOf(candidates.subList(0, sourceCount)), random.nextBoolean());
+    String key = createName("key");
+    Optional<SubmittedJob> submitted = submitJob(client, key, query, graph);
+    if (submitted.isEmpty()) {
+      return;
+    }
+    SubmittedJob job = submitted.get();
+    if (random.nextInt(10) == 0) {
+      Threads.sleepMillis(random.nextInt(300));
+      client.cancelJob(job.jobId());
+    }
+    if (random.nextInt(5) == 0) {
+      readResult(client, job, random);
+    }
+    if (client.awaitCompletion(job.jobId())) {
+      readResult(client, job, random);
+    }
+    if (random.nextInt(3) == 0) {
+      client.submitQuery(key, query);
+    }
+  }
+
+  private Optional<SubmittedJob> submitJob(
+      RecordingClient client, String key, Query query, LoadedGraph graph) {
+    Optional<SubmittedJob> job =
+        client
+            .submitUntilDecided(key, query)
+            .map(jobId -> new SubmittedJob(jobId, client.getActor(), query, graph));
+    job.ifPresent(liveJobs::add);
+    return job;
+  }
+
+  /** Reads a job in any state: one that is not complete must refuse the export. */
+  private static void readResult(
+      RecordingClient client, SubmittedJob job, SplittableRandom random) {
+    client.exportResult(job.jobId(), selectExportSources(job));
+    client.getJob(job.jobId());
+    if (!job.query().sources().isEmpty()) {
+      client.readDistance(
+          job.jobId(),
+          chooseSkewed(job.query().sources(), random),
+          chooseSkewed(job.graph().sampleVertexIds(), random));
+    }
+  }
+
+  /** Returns evenly spaced sources, so that a bounded export covers all waves. */
+  private static List<String> selectExportSources(SubmittedJob job) {
+    List<String> sources = job.query().sources();
+    int stride = 1 + sources.size() * job.graph().vertexCount() / MAX_EXPORT_ROW_COUNT;
+    return IntStream.iterate(0, index -> index < sources.size(), index -> index + stride)
+        .mapToObj(sources::get)
+        .toList();
+  }
+
+  private void deleteGraph(RecordingClient client, LoadedGraph graph) {
+    listJobs(job -> job.graph().equals(graph)).forEach(job -> deleteJob(client, job));
+    if (!client.deleteSnapshot(graph.name()).hasError(ErrorCode.CONFLICT)) {
+      liveGraphs.remove(graph);
+    }
+    client.getSnapshot(graph.name());
+  }
+
+  private void deleteJob(RecordingClient client, SubmittedJob job) {
+    if (!client.deleteJob(job.jobId()).hasError(ErrorCode.CONFLICT)) {
+      liveJobs.remove(job);
+    }
+    client.getJob(job.jobId());
+  }
+
+  private List<SubmittedJob> listJobs(Predicate<SubmittedJob> filter) {
+    return liveJobs.stream().filter(filter).toList();
+  }
+
+  private String createName(String prefix) {
+    return prefix + "-" + nameCounter.incrementAndGet();
+  }
+
+  private static <T> T chooseSkewed(List<T> items, SplittableRandom random) {
+    return items.get((int) (items.size() * Math.pow(random.nextDouble(), 2)));
+  }
+}

@@ -1,0 +1,237 @@
+package io.deltaspan.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.Distance;
+import io.deltaspan.api.ErrorResponse;
+import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.faults.Event.Operation;
+import io.deltaspan.faults.Event.Query;
+import io.deltaspan.faults.HistoryChecker.Promise;
+import io.deltaspan.testing.TestGraph;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Plants violations of each promise in a correct history. */
+class HistoryCheckerTest {
+  private static final GraphSpec SPEC = new GraphSpec(7, 50);
+  private static final TestGraph GRAPH = SPEC.createGraph();
+  private static final GraphOracle ORACLE = new GraphOracle(SPEC);
+  private static final String SOURCE = Long.toString(GRAPH.edges().sources()[0]);
+  private static final List<String> SOURCES = List.of(SOURCE);
+  private static final Query QUERY = new Query("graph", SOURCES, false);
+  private static final ExportDigest DIGEST = ORACLE.computeExport(SOURCES);
+
+  private final List<Event> events = new ArrayList<>();
+
+  @BeforeEach
+  void recordCorrectHistory() {
+    addEvent(Operation.LOAD, "graph", SPEC, "");
+    addEvent(Operation.SUBMIT, "key", QUERY, ErrorCode.BUSY);
+    addEvent(Operation.SUBMIT, "key", QUERY, ErrorCode.UNAVAILABLE);
+    addEvent(Operation.SUBMIT, "key", QUERY, createJob("1", "queued"));
+    addEvent(Operation.EXPORT, "1", SOURCES, ErrorCode.CONFLICT);
+    addEvent(Operation.GET_JOB, "1", "", createJob("1", "running"));
+    addEvent(Operation.AUDIT, "", "", "");
+    addEvent(Operation.GET_SNAPSHOT, "graph", "", createSnapshot(GRAPH.edges().getEdgeCount()));
+    addEvent(Operation.GET_JOB, "1", "", createJob("1", "complete"));
+    addEvent(Operation.EXPORT, "1", SOURCES, DIGEST);
+    addEvent(
+        Operation.GET_DISTANCE,
+        "1",
+        List.of(SOURCE, SOURCE),
+        ORACLE.computeDistance(SOURCE, SOURCE));
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+  }
+
+  @Test
+  void detectsLostSnapshot() {
+    addEvent(Operation.GET_SNAPSHOT, "graph", "", ErrorCode.NOT_FOUND);
+    assertViolation(Promise.P1, "missing");
+  }
+
+  @Test
+  void detectsChangedSnapshot() {
+    addEvent(Operation.GET_SNAPSHOT, "graph", "", createSnapshot(GRAPH.edges().getEdgeCount() - 1));
+    assertViolation(Promise.P1, "differs");
+  }
+
+  @Test
+  void detectsUnrestoredRedundancy() {
+    addEvent(Operation.RECOVERY, "", "", ErrorCode.INTERNAL);
+    assertViolation(Promise.P1, "redundancy");
+  }
+
+  @Test
+  void detectsLostJob() {
+    addEvent(Operation.GET_JOB, "1", "", ErrorCode.NOT_FOUND);
+    assertViolation(Promise.P2, "missing");
+  }
+
+  @Test
+  void detectsDuplicateJob() {
+    addEvent(
+        Operation.LIST_JOBS,
+        "",
+        "",
+        List.of(createJob("1", "complete"), createJob("2", "complete")));
+    assertViolation(Promise.P2, "no submission returned job 2");
+  }
+
+  @Test
+  void detectsFailedJob() {
+    addEvent(Operation.SUBMIT, "other key", QUERY, createJob("2", "queued"));
+    addEvent(Operation.GET_JOB, "2", "", createJob("2", "failed"));
+    assertViolation(Promise.P2, "failed");
+  }
+
+  @Test
+  void detectsWrongDistance() {
+    addEvent(
+        Operation.GET_DISTANCE, "1", List.of(SOURCE, SOURCE), new Distance(SOURCE, SOURCE, "1"));
+    assertViolation(Promise.P3, "expected");
+  }
+
+  @Test
+  void detectsWrongForestEdge() {
+    ExportDigest expected = ORACLE.computeExport(List.of());
+    addEvent(
+        Operation.SUBMIT,
+        "other key",
+        new Query("graph", List.of(), false),
+        createJob("2", "queued"));
+    addEvent(
+        Operation.GET_JOB, "2", "", createJob("2", "complete", ORACLE.computeSummary(List.of())));
+    addEvent(
+        Operation.EXPORT,
+        "2",
+        List.of(),
+        new ExportDigest(expected.lineCount(), expected.lineSetHash() + 1, expected.contentHash()));
+    assertViolation(Promise.P3, "export differs");
+  }
+
+  @Test
+  void detectsWrongSummary() {
+    addEvent(
+        Operation.GET_JOB, "1", "", createJob("1", "complete", ORACLE.computeSummary(List.of())));
+    assertViolation(Promise.P3, "summary");
+  }
+
+  @Test
+  void detectsReorderedExport() {
+    addEvent(
+        Operation.EXPORT,
+        "1",
+        SOURCES,
+        new ExportDigest(DIGEST.lineCount(), DIGEST.lineSetHash(), DIGEST.contentHash() + 1));
+    assertViolation(Promise.P4, "earlier");
+  }
+
+  @Test
+  void detectsStaleState() {
+    addEvent(Operation.GET_JOB, "1", "", createJob("1", "running"));
+    assertViolation(Promise.P4, "terminal state changed");
+  }
+
+  @Test
+  void detectsPartialResult() {
+    addEvent(Operation.SUBMIT, "other key", QUERY, createJob("2", "queued"));
+    addEvent(Operation.EXPORT, "2", SOURCES, DIGEST);
+    addEvent(Operation.GET_JOB, "2", "", createJob("2", "running"));
+    addEvent(Operation.GET_JOB, "2", "", createJob("2", "complete"));
+    assertViolation(Promise.P4, "not complete");
+  }
+
+  @Test
+  void detectsLostResult() {
+    addEvent(Operation.EXPORT, "1", SOURCES, ErrorCode.DATA_LOST);
+    assertViolation(Promise.P4, "unexpected error");
+  }
+
+  @Test
+  void detectsStalledJob() {
+    addEvent(Operation.SUBMIT, "other key", QUERY, createJob("2", "queued"));
+    addEvent(Operation.GET_JOB, "2", "", createJob("2", "queued"));
+    assertViolation(Promise.P5, "did not finish");
+  }
+
+  @Test
+  void allowsErrorsButNoShortResultAfterExcessLoss() {
+    addEvent(Operation.EXCESS_LOSS, "", "", "");
+    addEvent(Operation.EXPORT, "1", SOURCES, ErrorCode.DATA_LOST);
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+    addEvent(Operation.EXPORT, "1", List.of(SOURCE, SOURCE), DIGEST);
+    assertViolation(Promise.P3, "export differs");
+  }
+
+  @Test
+  void allowsMissingJobOnlyAfterItsDeletion() {
+    addEvent(Operation.DELETE_JOB, "1", "", "");
+    addEvent(Operation.GET_JOB, "1", "", ErrorCode.NOT_FOUND);
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+    addEvent(Operation.GET_JOB, "1", "", createJob("1", "complete"));
+    assertViolation(Promise.P2, "reappeared");
+  }
+
+  @Test
+  void digestSeparatesContentFromOrder() {
+    ExportDigest digest = ExportDigest.digestLines(List.of("1,2,3", "1,3,4"));
+    ExportDigest reordered = ExportDigest.digestLines(List.of("1,3,4", "1,2,3"));
+    assertThat(reordered.lineSetHash()).isEqualTo(digest.lineSetHash());
+    assertThat(reordered.contentHash()).isNotEqualTo(digest.contentHash());
+    assertThat(ExportDigest.digestLines(List.of("1,2,4", "1,3,3")).lineSetHash())
+        .isNotEqualTo(digest.lineSetHash());
+  }
+
+  private void assertViolation(Promise promise, String description) {
+    assertThat(HistoryChecker.findViolations(events))
+        .allMatch(violation -> violation.promise() == promise)
+        .anyMatch(violation -> violation.description().contains(description));
+  }
+
+  /** Appends an event after all others; {@code outcome} is its reply or its error code. */
+  private void addEvent(Operation operation, String subject, Object request, Object outcome) {
+    long startNanos = 2L * events.size();
+    ErrorResponse error = outcome instanceof ErrorCode code ? new ErrorResponse(code, "") : null;
+    events.add(
+        new Event(
+            startNanos,
+            startNanos + 1,
+            "client",
+            operation,
+            subject,
+            Json.toTree(request),
+            Json.toTree(outcome),
+            error));
+  }
+
+  private static Job createJob(String jobId, String state) {
+    return createJob(
+        jobId, state, state.equals("complete") ? ORACLE.computeSummary(SOURCES) : null);
+  }
+
+  private static Job createJob(String jobId, String state, Job.Summary summary) {
+    return new Job(jobId, "sssp", state, "graph", "user", "", null, summary, null, null);
+  }
+
+  private static Snapshot createSnapshot(long edgeCount) {
+    return Json.fromTree(
+        Json.toTree(
+            Map.of(
+                "vertex_count",
+                GRAPH.listVertexIds().length,
+                "edge_count",
+                edgeCount,
+                "directed",
+                GRAPH.directed(),
+                "created_at",
+                "")),
+        Snapshot.class);
+  }
+}
