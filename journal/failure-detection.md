@@ -64,6 +64,10 @@ A later run, at a load average of about 25 and with a fault-free time of 0.4 to 
 | All killed and restarted, with every blob damaged on two nodes | 5.3 |
 | All killed and restarted, with old disks on the leader and another node | 9.2 |
 
+Two runs of 190 s on 5 and 7 processes had five clients loading, computing trees, verifying, cancelling and deleting on a
+4,096-vertex graph, while pairs of nodes were killed, wiped, paused or cut off (64 faults). Of 2,498 tree jobs, 344 were cancelled on request and the rest completed with the same summary; the slowest client iteration took
+19 s, and at the end the disks held exactly three copies of the one remaining snapshot.
+
 ## Other bugs found
 - The first voter of a new cluster leads before it has registered. When another node registered first, the voter
   manager took the leader for a dead voter and replaced it. It now waits for the leader's own registration.
