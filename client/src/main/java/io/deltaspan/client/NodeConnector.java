@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.SocketTimeoutException;
@@ -108,12 +109,23 @@ final class NodeConnector {
         body.content().writeTo(output);
       }
     }
-    int status = connection.getResponseCode();
+    int status = readStatus(connection);
     if (status / 100 != 2) {
       throw readError(connection, status);
     }
     try (InputStream input = connection.getInputStream()) {
       return call.responseReader().readResponse(input);
+    }
+  }
+
+  /** Throws {@link ConnectException} only if the node cannot have received the request. */
+  private static int readStatus(HttpURLConnection connection) throws IOException {
+    connection.connect();
+    try {
+      return connection.getResponseCode();
+    } catch (ConnectException failure) {
+      // HttpURLConnection resends a request by itself when the first connection is closed.
+      throw new IOException("the connection was closed: " + failure.getMessage(), failure);
     }
   }
 

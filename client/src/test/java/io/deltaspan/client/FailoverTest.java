@@ -7,11 +7,15 @@ import io.deltaspan.api.MstRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -110,6 +114,39 @@ class FailoverTest {
               "user");
       assertThat(transport.send(call, List.of("127.0.0.1:" + paused.getLocalPort()), 0))
           .isEqualTo(body.length);
+    }
+  }
+
+  @Test
+  void acceptsNotFoundAfterNodeDiedDuringDeletion() throws IOException {
+    AtomicBoolean isDeleted = new AtomicBoolean();
+    try (ServerSocket dying = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+        StubNode survivor =
+            new StubNode(exchange -> StubNode.sendError(exchange, ErrorCode.NOT_FOUND))) {
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                try (Socket socket = dying.accept()) {
+                  isDeleted.set(socket.getInputStream().read() == 'D');
+                  dying.close();
+                }
+                return null;
+              }));
+      FailoverTransport transport =
+          new FailoverTransport(
+              new ClientConfig(List.of(survivor.getAddress()), "token", null),
+              Duration.ofMinutes(1),
+              "user");
+      HttpCall<byte[]> call =
+          new HttpCall<>(
+              "DELETE",
+              "/v1/jobs/job-1",
+              null,
+              null,
+              HttpCall.CONTROL_TIMEOUT,
+              InputStream::readAllBytes);
+      assertThat(transport.send(call, List.of("127.0.0.1:" + dying.getLocalPort()), 0)).isEmpty();
+      assertThat(isDeleted).isTrue();
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,6 +89,22 @@ public final class BlobStore {
 
   public List<BlobId> listBlobs() {
     return List.copyOf(blobs);
+  }
+
+  /** Returns the artifacts that have files here, including copies that have left the listing. */
+  public List<Long> listStoredArtifactIds() {
+    try {
+      return Stream.concat(
+              blobs.stream().map(BlobId::artifactId),
+              listFiles("*").stream()
+                  .map(file -> FILE_NAME.matcher(String.valueOf(file.getFileName())))
+                  .filter(Matcher::lookingAt)
+                  .map(match -> Long.parseLong(match.group(1))))
+          .distinct()
+          .toList();
+    } catch (IOException failure) {
+      throw describeFailure("list", failure);
+    }
   }
 
   /** Returns how many copies were found damaged or missing since the store was opened. */

@@ -81,6 +81,18 @@ class BlobStoreTest {
   }
 
   @Test
+  void damagedCopyRemainsCollectable() throws IOException {
+    BlobStore store = new BlobStore(directory);
+    store.writeBlob(ID, createContent(10));
+    Files.write(directory.resolve("7-3.blob"), createContent(30));
+    assertThatThrownBy(() -> store.readRange(ID, 0, 10)).hasMessageStartingWith("no intact copy");
+    assertThat(store.listBlobs()).isEmpty();
+    assertThat(store.listStoredArtifactIds()).containsExactly(7L);
+    store.deleteArtifact(7);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
   void deletingArtifactKeepsOthers() {
     BlobStore store = new BlobStore(directory);
     store.writeBlob(ID, createContent(10));

@@ -58,7 +58,7 @@ class LayeringTest {
     "io.netty..,               transport",
     "org.apache.ratis..,       consensus",
     "com.sun.net.httpserver.., server.http cli",
-    "picocli..,                cli"
+    "picocli..,                cli faults"
   })
   void confinesLibraryToItsModules(String libraryPackage, String modules) {
     noClasses()

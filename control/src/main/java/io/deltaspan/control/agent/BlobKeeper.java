@@ -70,8 +70,7 @@ public final class BlobKeeper {
 
   /** Deletes the local artifacts for which the leader has a committed tombstone. */
   void collectGarbage(LeaderClient leader) {
-    Long[] artifactIds =
-        store.listBlobs().stream().map(BlobId::artifactId).distinct().toArray(Long[]::new);
+    Long[] artifactIds = store.listStoredArtifactIds().toArray(Long[]::new);
     if (artifactIds.length > 0) {
       List.of(leader.callLeader(LeaderProtocol.FIND_TOMBSTONES, artifactIds))
           .forEach(store::deleteArtifact);
