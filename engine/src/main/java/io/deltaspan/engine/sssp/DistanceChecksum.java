@@ -13,6 +13,9 @@ import io.deltaspan.common.ErrorCode;
  * one masked multiply-add per vertex.
  */
 public final class DistanceChecksum {
+  /** The factor of the high half of a distance in {@link #foldDistance}. */
+  public static final int HIGH_FACTOR = 0xc2b2ae35;
+
   private DistanceChecksum() {}
 
   /** Returns an odd key, so that any change of a single folded distance changes the sum. */
@@ -25,7 +28,7 @@ public final class DistanceChecksum {
   /** Maps an encoded distance to 32 bits, and {@link WeightFormat#UNREACHABLE} to 0. */
   public static int foldDistance(long distance) {
     long value = (distance + 1) & Long.MAX_VALUE;
-    return (int) value + (int) (value >>> 32) * 0xc2b2ae35;
+    return (int) value + (int) (value >>> 32) * HIGH_FACTOR;
   }
 
   /** Returns the checksum of the first {@code ownedCount} of {@code distances}. */
@@ -42,7 +45,13 @@ public final class DistanceChecksum {
    */
   public static void verifyChecksum(
       long[] distances, int expectedChecksum, int cellIndex, int sourceIndex) {
-    int checksum = computeChecksum(distances, distances.length);
+    verifyChecksum(
+        computeChecksum(distances, distances.length), expectedChecksum, cellIndex, sourceIndex);
+  }
+
+  /** Throws {@code DATA_LOST} unless the two checksums are equal. */
+  public static void verifyChecksum(
+      int checksum, int expectedChecksum, int cellIndex, int sourceIndex) {
     if (checksum != expectedChecksum) {
       throw new DeltaspanException(
           ErrorCode.DATA_LOST,

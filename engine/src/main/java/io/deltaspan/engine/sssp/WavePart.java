@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.PartSource;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -53,15 +54,33 @@ public final class WavePart {
     return content;
   }
 
-  /** Reads one column with two range reads: the start of the offset table, then the column. */
   public static Column readColumn(PartSource waveParts, int cellIndex, int sourceIndex) {
-    byte[] table = waveParts.readRange(cellIndex, 0, getOffsetPosition(sourceIndex + 2));
-    Objects.checkIndex(
-        sourceIndex, FormatVersion.openPart(table, "wave part", FORMAT_VERSION).getInt());
-    ByteReader offsets = new ByteReader(table, getOffsetPosition(sourceIndex), 2 * Integer.BYTES);
-    int start = offsets.getInt();
-    ByteReader input =
-        new ByteReader(waveParts.readRange(cellIndex, start, offsets.getInt() - start));
+    return readColumns(waveParts, cellIndex, new int[] {sourceIndex}).getFirst();
+  }
+
+  /** Makes two range reads: the start of the offset table, then the span of the columns. */
+  public static List<Column> readColumns(PartSource waveParts, int cellIndex, int[] sourceIndexes) {
+    if (sourceIndexes.length == 0) {
+      return List.of();
+    }
+    int first = Arrays.stream(sourceIndexes).min().orElseThrow();
+    int last = Arrays.stream(sourceIndexes).max().orElseThrow();
+    byte[] table = waveParts.readRange(cellIndex, 0, getOffsetPosition(last + 2));
+    Objects.checkFromToIndex(
+        first, last + 1, FormatVersion.openPart(table, "wave part", FORMAT_VERSION).getInt());
+    int start = readOffset(table, first);
+    byte[] span = waveParts.readRange(cellIndex, start, readOffset(table, last + 1) - start);
+    return Arrays.stream(sourceIndexes)
+        .map(sourceIndex -> readOffset(table, sourceIndex) - start)
+        .mapToObj(offset -> decodeColumn(new ByteReader(span, offset, span.length - offset)))
+        .toList();
+  }
+
+  private static int readOffset(byte[] table, int sourceIndex) {
+    return new ByteReader(table, getOffsetPosition(sourceIndex), Integer.BYTES).getInt();
+  }
+
+  private static Column decodeColumn(ByteReader input) {
     int checksum = input.getInt();
     return new Column(DistanceCodec.readDistances(input), checksum);
   }

@@ -19,10 +19,14 @@ public final class WaveTotals {
   private final long[] maxDistances;
   private final ExactSum[] sums;
 
+  /** The share of each fixed-point sum that is counted in units of 2^32. */
+  private final long[] highSums;
+
   public WaveTotals(WeightFormat format, int sourceCount) {
     this.format = format;
     reachedCounts = new long[sourceCount];
     maxDistances = new long[sourceCount];
+    highSums = new long[sourceCount];
     sums = new ExactSum[sourceCount];
     Arrays.setAll(sums, _ -> new ExactSum(format));
   }
@@ -40,7 +44,7 @@ public final class WaveTotals {
       }
     }
     boolean sumIsExact = !format.float64() && maxDistance <= Long.MAX_VALUE / Math.max(1, count);
-    addAggregate(source, reachedCount, maxDistance, sumIsExact ? wrappingSum : 0);
+    addAggregate(source, reachedCount, maxDistance, 0, sumIsExact ? wrappingSum : 0);
     for (int index = 0; !sumIsExact && index < count; index++) {
       if (distances[index] < WeightFormat.OVERFLOW) {
         sums[source].add(distances[index]);
@@ -48,11 +52,13 @@ public final class WaveTotals {
     }
   }
 
-  /** Adds distances that the caller has aggregated; {@code encodedSum} is non-negative. */
-  public void addAggregate(int source, long reachedCount, long maxDistance, long encodedSum) {
+  /** Adds fixed-point distances whose sum is {@code highSum * 2^32 + lowSum}, both non-negative. */
+  public void addAggregate(
+      int source, long reachedCount, long maxDistance, long highSum, long lowSum) {
     reachedCounts[source] += reachedCount;
     maxDistances[source] = Math.max(maxDistances[source], maxDistance);
-    sums[source].add(encodedSum);
+    highSums[source] += highSum;
+    sums[source].add(lowSum);
   }
 
   /**
@@ -72,7 +78,7 @@ public final class WaveTotals {
     long[] counts = exchange.allReduce(reachedCounts, Exchange.Reducer.SUM);
     List<BigDecimal> distanceSums =
         DecimalSums.sumAcrossWorkers(
-            exchange, Arrays.stream(sums).map(ExactSum::toDecimal).toList());
+            exchange, IntStream.range(0, sums.length).mapToObj(this::getLocalSum).toList());
     return IntStream.range(0, sums.length)
         .mapToObj(
             source ->
@@ -81,5 +87,10 @@ public final class WaveTotals {
                     largestDistances[source],
                     distanceSums.get(source).stripTrailingZeros()))
         .toList();
+  }
+
+  private BigDecimal getLocalSum(int source) {
+    BigDecimal highSum = BigDecimal.valueOf(highSums[source], format.decimalCount());
+    return sums[source].toDecimal().add(highSum.multiply(BigDecimal.valueOf(1L << 32)));
   }
 }

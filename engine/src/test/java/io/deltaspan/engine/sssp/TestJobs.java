@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Runs waves on a test snapshot and compares the stored result with sequential Dijkstra. */
-final class TestJobs {
+public final class TestJobs {
   private TestJobs() {}
 
   /** Builds a snapshot with the production partitioner. */
@@ -53,7 +53,7 @@ final class TestJobs {
     return new TestSnapshot(layout, parts, addresses);
   }
 
-  static long[] findAddresses(TestSnapshot snapshot, long... sourceIds) {
+  public static long[] findAddresses(TestSnapshot snapshot, long... sourceIds) {
     return Arrays.stream(sourceIds).map(id -> snapshot.addresses().get(id)).toArray();
   }
 
@@ -114,7 +114,7 @@ final class TestJobs {
         .toArray();
   }
 
-  private static void verifyTotals(WeightFormat format, SourceTotals totals, long[] distances) {
+  public static void verifyTotals(WeightFormat format, SourceTotals totals, long[] distances) {
     long[] finite =
         Arrays.stream(distances).filter(distance -> distance != WeightFormat.UNREACHABLE).toArray();
     assertThat(totals.reachedCount()).isEqualTo(finite.length);

@@ -1,0 +1,162 @@
+package io.deltaspan.engine.index;
+
+import io.deltaspan.engine.sssp.DistanceChecksum;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.List;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** The sweep in 32-bit lanes, whose base is the source's smallest distance in the cell. */
+final class IntLaneSweep extends LaneSweep {
+  private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+  private static final int LENGTH = SPECIES.length();
+  static final int LANE_COUNT = VECTORS_PER_ROW * LENGTH;
+
+  private static final int INFINITY_SHIFT = 30;
+  private static final int INFINITY = 1 << INFINITY_SHIFT;
+
+  /** The 16-bit halves of this many offsets add up without overflow. */
+  private static final int FLUSH_INTERVAL = 1 << 15;
+
+  private int[] offsets = new int[0];
+  private final int[] vertexKeys = new int[SweepProgram.BLOCK_LENGTH];
+  private final int[] foldedBases = new int[LANE_COUNT];
+  private final int[] reachedCounts = new int[LANE_COUNT];
+  private final int[] maxOffsets = new int[LANE_COUNT];
+  private final int[] checksums = new int[LANE_COUNT];
+
+  /** Since the last flush: the sums of the offsets modulo 2^32, and of their high 16 bits. */
+  private final int[] wrappingSums = new int[LANE_COUNT];
+
+  private final int[] highSums = new int[LANE_COUNT];
+  private final long[] offsetSums = new long[LANE_COUNT];
+
+  IntLaneSweep() {
+    super(LANE_COUNT, INFINITY);
+  }
+
+  @Override
+  void resetLanes(int slotCount, long[] bases) {
+    offsets = IntArrays.ensureCapacity(offsets, Math.multiplyExact(slotCount, LANE_COUNT), 0);
+    Arrays.setAll(foldedBases, lane -> DistanceChecksum.foldDistance(bases[lane]));
+    for (int[] summary : List.of(reachedCounts, maxOffsets, checksums, wrappingSums, highSums)) {
+      Arrays.fill(summary, 0);
+    }
+    Arrays.fill(offsetSums, 0);
+  }
+
+  @Override
+  void setOffset(int slot, int lane, long offset) {
+    offsets[slot * LANE_COUNT + lane] = (int) offset;
+  }
+
+  @Override
+  long getOffset(int slot, int lane) {
+    return offsets[slot * LANE_COUNT + lane];
+  }
+
+  @Override
+  void relaxPositions(SweepProgram program, int from, int to, int initialSlot) {
+    int[] rows = offsets;
+    int[] starts = program.inArcs().starts;
+    int[] arcs = program.inArcs().arcs;
+    int[] slots = program.slots();
+    int initialRow = initialSlot * LANE_COUNT;
+    for (int position = from; position < to; position++) {
+      IntVector first = IntVector.fromArray(SPECIES, rows, initialRow);
+      IntVector second = IntVector.fromArray(SPECIES, rows, initialRow + LENGTH);
+      IntVector third = IntVector.fromArray(SPECIES, rows, initialRow + 2 * LENGTH);
+      IntVector fourth = IntVector.fromArray(SPECIES, rows, initialRow + 3 * LENGTH);
+      int end = 2 * starts[position + 1];
+      for (int index = 2 * starts[position]; index < end; index += 2) {
+        int row = arcs[index] * LANE_COUNT;
+        IntVector weight = IntVector.broadcast(SPECIES, arcs[index + 1]);
+        first = first.min(IntVector.fromArray(SPECIES, rows, row).add(weight));
+        second = second.min(IntVector.fromArray(SPECIES, rows, row + LENGTH).add(weight));
+        third = third.min(IntVector.fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight));
+        fourth = fourth.min(IntVector.fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight));
+      }
+      int row = slots[position] * LANE_COUNT;
+      first.intoArray(rows, row);
+      second.intoArray(rows, row + LENGTH);
+      third.intoArray(rows, row + 2 * LENGTH);
+      fourth.intoArray(rows, row + 3 * LENGTH);
+    }
+  }
+
+  @Override
+  void summarizePositions(SweepProgram program, int from, int to) {
+    int[] localIndexes = program.localIndexes();
+    for (int position = from; position < to; position++) {
+      vertexKeys[position - from] = DistanceChecksum.getVertexKey(localIndexes[position]);
+    }
+    for (int lane = 0; lane < LANE_COUNT; lane += LENGTH) {
+      summarizeVector(program.slots(), from, to, lane);
+    }
+    if (to % FLUSH_INTERVAL == 0 || to == localIndexes.length) {
+      flushSums();
+    }
+  }
+
+  private void summarizeVector(int[] slots, int from, int to, int lane) {
+    int[] rows = offsets;
+    IntVector infinities = IntVector.broadcast(SPECIES, INFINITY);
+    IntVector foldedBase = IntVector.fromArray(SPECIES, foldedBases, lane);
+    IntVector count = IntVector.fromArray(SPECIES, reachedCounts, lane);
+    IntVector maximum = IntVector.fromArray(SPECIES, maxOffsets, lane);
+    IntVector checksum = IntVector.fromArray(SPECIES, checksums, lane);
+    IntVector wrappingSum = IntVector.fromArray(SPECIES, wrappingSums, lane);
+    IntVector highSum = IntVector.fromArray(SPECIES, highSums, lane);
+    for (int position = from; position < to; position++) {
+      IntVector value = IntVector.fromArray(SPECIES, rows, slots[position] * LANE_COUNT + lane);
+      IntVector reachedMask = value.sub(infinities).lanewise(VectorOperators.ASHR, 31);
+      IntVector offset = value.and(reachedMask);
+      IntVector key = IntVector.broadcast(SPECIES, vertexKeys[position - from]);
+      count = count.sub(reachedMask);
+      maximum = maximum.max(offset);
+      checksum = checksum.add(value.add(foldedBase).and(reachedMask).mul(key));
+      wrappingSum = wrappingSum.add(offset);
+      highSum = highSum.add(offset.lanewise(VectorOperators.LSHR, 16));
+    }
+    count.intoArray(reachedCounts, lane);
+    maximum.intoArray(maxOffsets, lane);
+    checksum.intoArray(checksums, lane);
+    wrappingSum.intoArray(wrappingSums, lane);
+    highSum.intoArray(highSums, lane);
+  }
+
+  private void flushSums() {
+    for (int lane = 0; lane < LANE_COUNT; lane++) {
+      int lowSum = wrappingSums[lane] - (highSums[lane] << 16);
+      offsetSums[lane] += ((long) highSums[lane] << 16) + lowSum;
+    }
+    Arrays.fill(wrappingSums, 0);
+    Arrays.fill(highSums, 0);
+  }
+
+  @Override
+  SweepResult getResult(int lane, long base, long[] targetDistances) {
+    long count = reachedCounts[lane];
+    return new SweepResult(
+        count,
+        count == 0 ? 0 : base + maxOffsets[lane],
+        (base >>> 32) * count,
+        (base & 0xffffffffL) * count + offsetSums[lane],
+        checksums[lane],
+        targetDistances);
+  }
+
+  @Override
+  long chooseBase(long minimum) {
+    // Keeps base + offset from wrapping; larger distances then do not fit.
+    return Math.min(minimum, LongLaneSweep.INFINITY);
+  }
+
+  /** The checksum is linear in the distance only while the high half of distance + 1 is fixed. */
+  @Override
+  long getMaxDistance(long base) {
+    return ((base + 1) | 0xffffffffL) - 1;
+  }
+}

@@ -1,0 +1,138 @@
+package io.deltaspan.engine.index;
+
+import io.deltaspan.engine.sssp.DistanceChecksum;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** The sweep in 64-bit lanes, whose base is 0. */
+final class LongLaneSweep extends LaneSweep {
+  private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+  private static final int LENGTH = SPECIES.length();
+  private static final int LANE_COUNT = VECTORS_PER_ROW * LENGTH;
+
+  static final long INFINITY = 1L << 62;
+
+  private long[] offsets = new long[0];
+  private final long[] reachedCounts = new long[LANE_COUNT];
+  private final long[] maxDistances = new long[LANE_COUNT];
+
+  /** Only the low 32 bits are significant. */
+  private final long[] checksums = new long[LANE_COUNT];
+
+  /** The sums of the distances modulo 2^64, and of their high 32 bits. */
+  private final long[] wrappingSums = new long[LANE_COUNT];
+
+  private final long[] highSums = new long[LANE_COUNT];
+
+  LongLaneSweep() {
+    super(LANE_COUNT, INFINITY);
+  }
+
+  @Override
+  void resetLanes(int slotCount, long[] bases) {
+    offsets = LongArrays.ensureCapacity(offsets, Math.multiplyExact(slotCount, LANE_COUNT), 0);
+    for (long[] summary : List.of(reachedCounts, maxDistances, checksums, wrappingSums, highSums)) {
+      Arrays.fill(summary, 0);
+    }
+  }
+
+  @Override
+  void setOffset(int slot, int lane, long offset) {
+    offsets[slot * LANE_COUNT + lane] = offset;
+  }
+
+  @Override
+  long getOffset(int slot, int lane) {
+    return offsets[slot * LANE_COUNT + lane];
+  }
+
+  @Override
+  void relaxPositions(SweepProgram program, int from, int to, int initialSlot) {
+    long[] rows = offsets;
+    SweepArcs arcs = program.inArcs();
+    int initialRow = initialSlot * LANE_COUNT;
+    for (int position = from; position < to; position++) {
+      LongVector first = LongVector.fromArray(SPECIES, rows, initialRow);
+      LongVector second = LongVector.fromArray(SPECIES, rows, initialRow + LENGTH);
+      LongVector third = LongVector.fromArray(SPECIES, rows, initialRow + 2 * LENGTH);
+      LongVector fourth = LongVector.fromArray(SPECIES, rows, initialRow + 3 * LENGTH);
+      int end = arcs.starts[position + 1];
+      for (int arc = arcs.starts[position]; arc < end; arc++) {
+        int row = arcs.getSlot(arc) * LANE_COUNT;
+        LongVector weight = LongVector.broadcast(SPECIES, arcs.getWeight(arc));
+        first = first.min(LongVector.fromArray(SPECIES, rows, row).add(weight));
+        second = second.min(LongVector.fromArray(SPECIES, rows, row + LENGTH).add(weight));
+        third = third.min(LongVector.fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight));
+        fourth = fourth.min(LongVector.fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight));
+      }
+      int row = program.slots()[position] * LANE_COUNT;
+      first.intoArray(rows, row);
+      second.intoArray(rows, row + LENGTH);
+      third.intoArray(rows, row + 2 * LENGTH);
+      fourth.intoArray(rows, row + 3 * LENGTH);
+    }
+  }
+
+  @Override
+  void summarizePositions(SweepProgram program, int from, int to) {
+    for (int lane = 0; lane < LANE_COUNT; lane += LENGTH) {
+      summarizeVector(program.slots(), program.localIndexes(), from, to, lane);
+    }
+  }
+
+  private void summarizeVector(int[] slots, int[] localIndexes, int from, int to, int lane) {
+    long[] rows = offsets;
+    LongVector ones = LongVector.broadcast(SPECIES, 1);
+    LongVector highFactor = LongVector.broadcast(SPECIES, DistanceChecksum.HIGH_FACTOR);
+    LongVector count = LongVector.fromArray(SPECIES, reachedCounts, lane);
+    LongVector maximum = LongVector.fromArray(SPECIES, maxDistances, lane);
+    LongVector checksum = LongVector.fromArray(SPECIES, checksums, lane);
+    LongVector wrappingSum = LongVector.fromArray(SPECIES, wrappingSums, lane);
+    LongVector highSum = LongVector.fromArray(SPECIES, highSums, lane);
+    for (int position = from; position < to; position++) {
+      LongVector value = LongVector.fromArray(SPECIES, rows, slots[position] * LANE_COUNT + lane);
+      LongVector reachedMask = value.lanewise(VectorOperators.LSHR, 62).sub(ones);
+      LongVector distance = value.and(reachedMask);
+      LongVector successor = distance.sub(reachedMask);
+      LongVector folded =
+          successor.lanewise(VectorOperators.LSHR, 32).mul(highFactor).add(successor);
+      LongVector key =
+          LongVector.broadcast(SPECIES, DistanceChecksum.getVertexKey(localIndexes[position]));
+      count = count.sub(reachedMask);
+      maximum = maximum.max(distance);
+      checksum = checksum.add(folded.mul(key));
+      wrappingSum = wrappingSum.add(distance);
+      highSum = highSum.add(distance.lanewise(VectorOperators.LSHR, 32));
+    }
+    count.intoArray(reachedCounts, lane);
+    maximum.intoArray(maxDistances, lane);
+    checksum.intoArray(checksums, lane);
+    wrappingSum.intoArray(wrappingSums, lane);
+    highSum.intoArray(highSums, lane);
+  }
+
+  @Override
+  SweepResult getResult(int lane, long base, long[] targetDistances) {
+    return new SweepResult(
+        reachedCounts[lane],
+        maxDistances[lane],
+        highSums[lane],
+        wrappingSums[lane] - (highSums[lane] << 32),
+        (int) checksums[lane],
+        targetDistances);
+  }
+
+  @Override
+  long chooseBase(long minimum) {
+    return 0;
+  }
+
+  @Override
+  long getMaxDistance(long base) {
+    return INFINITY - 1;
+  }
+}
