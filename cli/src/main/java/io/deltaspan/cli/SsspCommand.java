@@ -31,7 +31,7 @@ final class SsspCommand extends BaseCommand implements Runnable {
   @Option(
       names = "--delta",
       paramLabel = "D",
-      description = "The bucket width (default: automatic). Affects only the time.")
+      description = "The initial bucket width (default: automatic). Affects only the time.")
   @Nullable String delta;
 
   @Option(names = "--no-index", description = "Search the full graph. Affects only the time.")

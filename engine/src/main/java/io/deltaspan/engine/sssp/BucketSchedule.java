@@ -27,7 +27,7 @@ final class BucketSchedule {
   private static final double REPEAT_SHARE = 1.0 / 1500;
 
   /** The excess of all scanned arcs over the reached ones, from which the limits tighten. */
-  private static final double TARGET_WASTE = 0.15;
+  private static final double TARGET_WASTE = 0.1;
 
   private static final double MAX_TIGHTENING = 4;
 

@@ -11,7 +11,8 @@ import java.util.List;
 /** Computes and stores one wave of sources by Δ-stepping on the whole snapshot. */
 public final class WaveRunner {
   private static final int MIN_WIDTH = 16;
-  private static final double ESTIMATED_NANOS_PER_ARC = 15;
+  private static final double ESTIMATED_NANOS_PER_SLOT = 150;
+  private static final double ESTIMATED_NANOS_PER_ARC = 5;
 
   private WaveRunner() {}
 
@@ -53,7 +54,8 @@ public final class WaveRunner {
         graphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum(),
         graphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum(),
         graphs.stream().mapToInt(graph -> graph.layout.ownedCount()).max().orElse(0),
-        ESTIMATED_NANOS_PER_ARC * graphs.stream().mapToDouble(SearchGraph::getArcCount).sum(),
+        ESTIMATED_NANOS_PER_SLOT * graphs.stream().mapToDouble(SearchGraph::getSlotCount).sum()
+            + ESTIMATED_NANOS_PER_ARC * graphs.stream().mapToDouble(SearchGraph::getArcCount).sum(),
         MIN_WIDTH);
   }
 
