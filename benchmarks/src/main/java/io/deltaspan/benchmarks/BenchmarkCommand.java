@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
     })
 public final class BenchmarkCommand implements Callable<Integer> {
   private static final String GAPBS_TIME = "GAPBS s/source";
+  private static final String FIRST_NIGHT = "first night";
   private static final String PBBS_TIME = "PBBS s";
 
   @Option(
@@ -138,6 +139,10 @@ public final class BenchmarkCommand implements Callable<Integer> {
               .ifPresent(time -> measurements.addValue(GAPBS_TIME, time));
           peers.timePbbs().ifPresent(time -> measurements.addValue(PBBS_TIME, time));
         }
+        if (scenarios.contains(Scenario.DEPOTS)) {
+          measurements.addValue(
+              FIRST_NIGHT + " s", measurements.sumFirstValues("load s", "index s", "depots s"));
+        }
         printReport(cluster, snapshot, scenarios, depots);
       } finally {
         copyLogs(cluster);
@@ -196,22 +201,34 @@ public final class BenchmarkCommand implements Callable<Integer> {
         measurements.formatValues(),
         measurements.formatCounters());
     for (Scenario scenario : scenarios) {
-      String name = scenario.getLabel() + " s";
-      String peerName = scenario == Scenario.MST ? PBBS_TIME : GAPBS_TIME;
-      if (measurements.contains(name) && measurements.contains(peerName)) {
-        int runCount = scenario == Scenario.MST ? 1 : selectSources(scenario, depots).size();
-        double speedup = runCount * measurements.getMedian(peerName) / measurements.getMedian(name);
-        output.printf(
-            Locale.ROOT,
-            "speedup of %s: %.2f (%d x %s / %s)%n",
-            scenario.getLabel(),
-            speedup,
-            runCount,
-            peerName,
-            name);
+      if (scenario == Scenario.MST) {
+        printSpeedup(scenario.getLabel(), PBBS_TIME, 1);
+      } else {
+        printSpeedup(scenario.getLabel(), GAPBS_TIME, selectSources(scenario, depots).size());
       }
     }
+    printSpeedup(FIRST_NIGHT, GAPBS_TIME, depots.size());
     output.println(checker.describeChecks());
     output.flush();
+  }
+
+  /** Compares with {@code peerRunCount} runs of the peer, if both sides were measured. */
+  private void printSpeedup(String label, String peerName, int peerRunCount) {
+    String name = label + " s";
+    if (measurements.contains(name) && measurements.contains(peerName)) {
+      double speedup =
+          peerRunCount * measurements.getMedian(peerName) / measurements.getMedian(name);
+      commandSpec
+          .commandLine()
+          .getOut()
+          .printf(
+              Locale.ROOT,
+              "speedup of %s: %.2f (%d x %s / %s)%n",
+              label,
+              speedup,
+              peerRunCount,
+              peerName,
+              name);
+    }
   }
 }

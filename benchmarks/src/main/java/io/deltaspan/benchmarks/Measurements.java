@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The values of each measurement over the repeats, and the counters of its last job. */
 final class Measurements {
@@ -32,6 +34,15 @@ final class Measurements {
   double getMedian(String name) {
     List<Double> sorted = valuesByName.getOrDefault(name, List.of()).stream().sorted().toList();
     return sorted.get(sorted.size() / 2);
+  }
+
+  /** Returns the sum of the first value of each of {@code names} that was measured. */
+  double sumFirstValues(String... names) {
+    return Stream.of(names)
+        .map(valuesByName::get)
+        .filter(Objects::nonNull)
+        .mapToDouble(List::getFirst)
+        .sum();
   }
 
   String formatValues() {

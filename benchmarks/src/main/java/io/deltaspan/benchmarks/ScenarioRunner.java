@@ -11,6 +11,7 @@ import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.Polling;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.JobFailedException;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -52,13 +53,29 @@ final class ScenarioRunner {
     long startNanos = System.nanoTime();
     Job load = workload.loadSnapshot(client);
     measurements.addJob("load", getSecondsSince(startNanos), load);
+    double startCpuSeconds = sumNodeCpuSeconds();
     startNanos = System.nanoTime();
     Snapshot snapshot = client.awaitIndex(Workload.SNAPSHOT, ProgressListener.NONE);
     if (snapshot.indexJobId() != null) {
-      measurements.addJob(
-          "index", getSecondsSince(startNanos), client.getJob(snapshot.indexJobId()));
+      double seconds = getSecondsSince(startNanos);
+      double cpuSeconds = sumNodeCpuSeconds() - startCpuSeconds;
+      if (!snapshot.indexState().equals("ready")) {
+        throw new JobFailedException(client.getJob(snapshot.indexJobId()));
+      }
+      measurements.addJob("index", seconds, client.getJob(snapshot.indexJobId()));
+      int coreCount = Math.min(cluster.countWorkers(), Runtime.getRuntime().availableProcessors());
+      double megavertexCount = snapshot.vertexCount() / 1e6;
+      measurements.addValue("index core-us/vertex", seconds * coreCount / megavertexCount);
+      measurements.addValue("index CPU-us/vertex", cpuSeconds / megavertexCount);
     }
     return snapshot;
+  }
+
+  private double sumNodeCpuSeconds() {
+    return cluster.getNodes().stream()
+        .map(node -> ProcessHandle.of(node.findPid().orElseThrow()).orElseThrow())
+        .mapToDouble(process -> process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3)
+        .sum();
   }
 
   void timeScenario(Scenario scenario, List<String> sources, @Nullable String delta)

@@ -34,8 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused process still accepts connections, and no fixed timeout separates it from a node that
  * is decoding a large cell. So while an attempt is pending, the node's health endpoint is probed,
- * and the attempt is abandoned when a probe times out. The attempt runs on a virtual thread, whose
- * interruption closes the socket even during a blocked write.
+ * and the attempt is abandoned when a probe times out.
  */
 final class NodeConnector {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
@@ -54,7 +53,7 @@ final class NodeConnector {
   <T> T sendAttempt(String address, HttpCall<T> call, Duration probeTimeout)
       throws IOException, InterruptedException {
     FutureTask<T> attempt = new FutureTask<>(() -> exchange(address, call, probeTimeout));
-    Thread.startVirtualThread(attempt);
+    selectThreadBuilder(call).start(attempt);
     try {
       while (true) {
         try {
@@ -74,6 +73,17 @@ final class NodeConnector {
     } finally {
       attempt.cancel(true);
     }
+  }
+
+  /**
+   * A transfer needs a virtual thread, whose interruption closes the socket even during a blocked
+   * write. But once a virtual thread has waited for a socket, the JVM's exit waits 0.3 s for its
+   * poller threads. So a control call gets a platform thread, which its read timeout ends.
+   */
+  private static Thread.Builder selectThreadBuilder(HttpCall<?> call) {
+    return call.readTimeout().compareTo(HttpCall.CONTROL_TIMEOUT) <= 0
+        ? Thread.ofPlatform().daemon()
+        : Thread.ofVirtual();
   }
 
   private boolean isUnresponsive(String address, Duration timeout) {

@@ -3,10 +3,14 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.client.ClientConfig;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -92,6 +96,19 @@ class CommandLineTest {
     cluster.run("job", "show", "no such job?").requireFailure(2, "no such job?");
     cluster.run("generate", "roads", "--scale=12", "--name=roads").requireFailure(2, "roads");
     cluster.run("unknown-command").requireFailure(2, "unknown-command");
+  }
+
+  @Test
+  void exitsWithThreeWhenLoadExceedsClusterMemory() {
+    CommandResult refusal =
+        cluster.run("generate", "transport", "--scale=30", "--name=oversized", "--json");
+    refusal.requireFailure(3, "MiB of memory");
+    assertThat(
+            Json.decode(refusal.output().getBytes(StandardCharsets.UTF_8), ErrorResponse.class)
+                .code())
+        .isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
+    assertThat(cluster.run("job", "list").listLines())
+        .noneMatch(line -> line.contains("oversized"));
   }
 
   @Test

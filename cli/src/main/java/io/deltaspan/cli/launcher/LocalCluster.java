@@ -161,9 +161,16 @@ public final class LocalCluster {
   public void startNode(LocalNode node, List<String> extraArguments) {
     List<String> javaOptions = new ArrayList<>(settings.resources().listJavaOptions());
     javaOptions.addAll(extraJavaOptions);
+    node.start(javaOptions, listNodeArguments(node, extraArguments));
+  }
+
+  /** Returns the options of the {@code node} command, except {@code --data-dir}. */
+  public List<String> listNodeArguments(LocalNode node, List<String> extraArguments) {
     List<String> arguments = new ArrayList<>();
     Collections.addAll(
         arguments,
+        "--listen=" + node.getAddress(),
+        "--machine=" + node.getMachine(),
         "--credentials=" + getCredentialsFile(),
         "--memory=" + settings.resources().heapBytes(),
         "--threads=" + settings.resources().threadCount(),
@@ -177,7 +184,7 @@ public final class LocalCluster {
           .forEach(seed -> arguments.add("--join=" + seed.getAddress()));
     }
     arguments.addAll(extraArguments);
-    node.start(javaOptions, arguments);
+    return arguments;
   }
 
   /** Waits until every node's current process has joined and the cluster accepts work. */
@@ -254,6 +261,10 @@ public final class LocalCluster {
         .filter(node -> node.getDataDirectory().equals(Path.of(status.dataDirectory())))
         .findFirst()
         .orElseThrow();
+  }
+
+  public int countWorkers() {
+    return nodes.size() * settings.resources().threadCount();
   }
 
   public String describeNodes() {

@@ -115,7 +115,6 @@ public final class LocalNode {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(javaOptions);
     command.addAll(listIdentifyingArguments());
-    Collections.addAll(command, "--listen", getAddress(), "--machine", machine);
     command.addAll(nodeArguments);
     ProcessBuilder builder =
         new ProcessBuilder(command)
