@@ -5,8 +5,8 @@ package io.deltaspan.engine.index.contraction;
  *
  * @param maxDegree a vertex with more in-arcs or more out-arcs is not contracted
  * @param maxEdgeGrowth a vertex is not contracted if that adds more edges than this, net
- * @param settleLimit the most vertices that one witness search settles
+ * @param sweepCount the Bellman-Ford sweeps over each region; more of them find more witnesses
  */
-public record ContractionOptions(int maxDegree, int maxEdgeGrowth, int settleLimit) {
-  public static final ContractionOptions DEFAULT = new ContractionOptions(48, 2, 64);
+public record ContractionOptions(int maxDegree, int maxEdgeGrowth, int sweepCount) {
+  public static final ContractionOptions DEFAULT = new ContractionOptions(48, 2, 3);
 }

@@ -26,6 +26,9 @@ final class RemainingGraph {
   /** The same object as {@link #outArcs} if the graph is undirected. */
   final ArcLists inArcs;
 
+  /** The distinct ones of {@link #outArcs} and {@link #inArcs}. */
+  final ArcLists[] directions;
+
   private final EdgeList fixedEdges = new EdgeList();
   private final Long2IntOpenHashMap fixedIndexes = new Long2IntOpenHashMap();
 
@@ -53,6 +56,7 @@ final class RemainingGraph {
     }
     outArcs = new ArcLists(outDegrees);
     inArcs = directed ? new ArcLists(inDegrees) : outArcs;
+    directions = directed ? new ArcLists[] {outArcs, inArcs} : new ArcLists[] {outArcs};
     fixedIndexes.defaultReturnValue(-1);
     for (int edge = 0; edge < sources.length; edge++) {
       if (Math.max(sources[edge], targets[edge]) >= vertexCount) {
@@ -71,6 +75,19 @@ final class RemainingGraph {
   /** Returns the number of edges at {@code vertex}, which is not a terminal. */
   int countEdges(int vertex) {
     return outArcs.sizes[vertex] + (directed ? inArcs.sizes[vertex] : 0);
+  }
+
+  /** Tests whether a shortcut around {@code vertex} could extend a list that is too long. */
+  boolean hasFullNeighbor(int vertex) {
+    for (ArcLists lists : directions) {
+      int[] reverseSizes = getReverse(lists).sizes;
+      for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
+        if (reverseSizes[lists.neighbors[arc]] > MAX_LIST_SIZE) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   boolean hasFixedEdge(int source, int target) {
@@ -109,7 +126,7 @@ final class RemainingGraph {
     lists.sizes[vertex] = 0;
   }
 
-  ArcLists getReverse(ArcLists lists) {
+  private ArcLists getReverse(ArcLists lists) {
     return lists == outArcs ? inArcs : outArcs;
   }
 

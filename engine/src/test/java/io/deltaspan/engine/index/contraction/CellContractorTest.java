@@ -1,6 +1,7 @@
 package io.deltaspan.engine.index.contraction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.graph.Cell;
@@ -41,6 +42,81 @@ class CellContractorTest {
       Arrays.setAll(graph.edges().weights(), _ -> choices[random.nextInt(choices.length)]);
       checkGraph(graph, seed);
     }
+  }
+
+  @Test
+  void preservesDistancesInCellsOfManyRegions() {
+    for (long seed = 0; seed < 24; seed++) {
+      checkGraph(RandomGraphs.createGraph(seed, 1500), seed);
+    }
+  }
+
+  @Test
+  void leavesLittleMoreThanTheBoundaryOfAGrid() {
+    for (long maxWeight : new long[] {1, 100, 1L << 50}) {
+      for (boolean directed : new boolean[] {false, true}) {
+        Cell cell =
+            TestSnapshots.createSnapshot(createGrid(50, maxWeight, directed), 2, 100, 0).getCell(0);
+        ContractedCell contracted =
+            checkCell(cell, directed, ContractionOptions.DEFAULT, maxWeight);
+        int interiorCount = cell.layout().firstHub() - cell.layout().boundaryCount();
+        assertThat(contracted.order().length).isGreaterThan(interiorCount * 9 / 10);
+        assertThat(contracted.coreWeights().length).isLessThan(cell.getEdgeCount() / 3);
+        assertThat(
+                CellContractor.contractCell(cell, directed, ContractionOptions.DEFAULT, () -> {}))
+            .usingRecursiveComparison()
+            .isEqualTo(contracted);
+      }
+    }
+  }
+
+  @Test
+  void keepsTheCenterOfALargeStarThatIsNoHub() {
+    long[] triples =
+        LongStream.rangeClosed(1, 1000)
+            .flatMap(
+                leaf -> LongStream.of(0, leaf, leaf % 7, leaf, leaf % 2 == 0 ? 0 : leaf / 2, 3))
+            .toArray();
+    for (boolean directed : new boolean[] {false, true}) {
+      Cell cell =
+          TestSnapshots.createSnapshot(
+                  TestGraph.fromTriples(directed, triples), 1, Integer.MAX_VALUE, 0)
+              .getCell(0);
+      assertThat(checkCell(cell, directed, ContractionOptions.DEFAULT, 0).order()).hasSize(1000);
+    }
+  }
+
+  @Test
+  void endsWhenTheAbortCheckThrows() {
+    Cell cell = TestSnapshots.createSnapshot(createGrid(10, 5, false), 1, 100, 0).getCell(0);
+    Runnable abort =
+        () -> {
+          throw new IllegalStateException("aborted");
+        };
+    assertThatThrownBy(
+            () -> CellContractor.contractCell(cell, false, ContractionOptions.DEFAULT, abort))
+        .hasMessage("aborted");
+  }
+
+  /** Returns a square grid whose streets alternate in direction. */
+  private static TestGraph createGrid(int width, long maxWeight, boolean directed) {
+    SplittableRandom random = new SplittableRandom(maxWeight);
+    LongStream.Builder triples = LongStream.builder();
+    for (int street = 0; street < width; street++) {
+      for (int step = 0; step < width - 1; step++) {
+        int from = step + street % 2;
+        int to = step + 1 - street % 2;
+        triples
+            .add(street * width + from)
+            .add(street * width + to)
+            .add(1 + random.nextLong(maxWeight));
+        triples
+            .add(from * width + street)
+            .add(to * width + street)
+            .add(1 + random.nextLong(maxWeight));
+      }
+    }
+    return TestGraph.fromTriples(directed, triples.build().toArray());
   }
 
   /** Checks every cell of {@code graph} and returns the number of contracted vertices. */
@@ -141,8 +217,10 @@ class CellContractorTest {
       }
     }
     long[] distances = upward.clone();
+    boolean[] contractedFlags = new boolean[upward.length];
+    Arrays.stream(order).forEach(vertex -> contractedFlags[vertex] = true);
     for (int entry = 0; entry < upward.length; entry++) {
-      if (upward[entry] != UNREACHABLE) {
+      if (upward[entry] != UNREACHABLE && !contractedFlags[entry]) {
         long[] fromEntry = core.computeDistances(entry);
         for (int vertex = 0; vertex < upward.length; vertex++) {
           relaxArc(distances, vertex, fromEntry[vertex], upward[entry]);
