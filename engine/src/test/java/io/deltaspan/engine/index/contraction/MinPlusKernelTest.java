@@ -13,7 +13,7 @@ class MinPlusKernelTest {
   void agreesWithScalarCode() {
     SplittableRandom random = new SplittableRandom(1);
     for (int arcCount = 0; arcCount < 40; arcCount++) {
-      int[] block = random.ints(ROW_COUNT * WIDTH, 0, 1 << 30).toArray();
+      int[] block = random.ints((long) ROW_COUNT * WIDTH, 0, 1 << 30).toArray();
       int[] offsets = random.ints(arcCount, 1, ROW_COUNT).map(row -> row * WIDTH).toArray();
       int[] weights = random.ints(arcCount, 0, 1 << 30).toArray();
       int[] expected = block.clone();
