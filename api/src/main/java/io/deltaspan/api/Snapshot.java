@@ -1,5 +1,7 @@
 package io.deltaspan.api;
 
+
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A stored graph.
  *
  * @param weightType integer, decimal or float64
- * @param indexState none, building, ready or failed
+ * @param indexState none, building, ready, failed, or unused if a plain search is as fast
  * @param sizeBytes size of one replica, without the index
  * @param notes what the user should know about how the input was read
  */

@@ -1,5 +1,8 @@
 package io.deltaspan.server.job;
 
+
+import io.deltaspan.server.record.IndexState;
+
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.DeltaspanException;
@@ -37,26 +40,11 @@ public final class CatalogViews {
         layout.boundaryVertexCount(),
         layout.cutEdgeCount(),
         StepOutput.decode(snapshot.load()).sizeBytes(),
-        getIndexState(snapshot, control),
+        IndexState.readState(snapshot, control).name().toLowerCase(Locale.ROOT),
         snapshot.indexJobId(),
         snapshot.index() == null ? 0 : StepOutput.decode(snapshot.index()).sizeBytes(),
         Instant.ofEpochMilli(snapshot.createdAtMillis()).toString(),
         detail.notes());
-  }
-
-  private static String getIndexState(SnapshotRecord snapshot, ControlPlane control) {
-    if (snapshot.index() != null || snapshot.indexJobId() == null) {
-      return snapshot.index() != null ? "ready" : "none";
-    }
-    try {
-      JobState state = control.getJob(snapshot.indexJobId()).state();
-      return state == JobState.FAILED || state == JobState.CANCELLED ? "failed" : "building";
-    } catch (DeltaspanException failure) {
-      if (failure.getCode() == ErrorCode.NOT_FOUND) {
-        return "none";
-      }
-      throw failure;
-    }
   }
 
   public static ClusterStatus describeCluster(ClusterView view) {

@@ -1,11 +1,15 @@
 package io.deltaspan.server.job;
 
+
+
 import io.deltaspan.graph.SnapshotLayout;
 
 /** A job's estimated minimum memory over all nodes, and the size of one replica of its output. */
 record Footprint(long memoryBytes, long diskBytes) {
   private static final long LOAD_MEMORY_PER_EDGE = 48;
   private static final long SNAPSHOT_BYTES_PER_EDGE = 12;
+  private static final long INDEX_MEMORY_PER_EDGE = 24;
+  private static final long INDEX_BYTES_PER_EDGE = 10;
   private static final long JOB_MEMORY_PER_EDGE = 24;
   private static final long RESULT_BYTES_PER_DISTANCE = 2;
 
@@ -13,8 +17,14 @@ record Footprint(long memoryBytes, long diskBytes) {
     return new Footprint(LOAD_MEMORY_PER_EDGE * edgeCount, SNAPSHOT_BYTES_PER_EDGE * edgeCount);
   }
 
-  static Footprint estimateSssp(SnapshotLayout layout, int sourceCount) {
-    return estimateJob(layout, RESULT_BYTES_PER_DISTANCE * layout.vertexCount() * sourceCount);
+  /** The build holds one cell per worker, a small part of the graph. */
+  static Footprint estimateIndex(long edgeCount) {
+    return new Footprint(INDEX_MEMORY_PER_EDGE * edgeCount, INDEX_BYTES_PER_EDGE * edgeCount);
+  }
+
+  static Footprint estimateSssp(SnapshotLayout layout, int sourceCount, boolean indexed) {
+    long storedCount = indexed ? layout.boundaryVertexCount() + layout.hubCount() : layout.vertexCount();
+    return estimateJob(layout, RESULT_BYTES_PER_DISTANCE * storedCount * sourceCount);
   }
 
   static Footprint estimateJob(SnapshotLayout layout, long diskBytes) {

@@ -1,5 +1,11 @@
 package io.deltaspan.server.job;
 
+import io.deltaspan.engine.index.IndexBuilder;
+
+import io.deltaspan.server.record.IndexState;
+import java.util.Map;
+import java.util.UUID;
+
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
@@ -40,6 +46,9 @@ public record JobSubmitter(
   private static final int MAX_SOURCE_COUNT = 20_000;
   private static final int ESTIMATED_ROW_BYTES = 32;
 
+  /** An index build costs about as much as this many plain searches; a smaller job starts at once. */
+  private static final int MIN_SOURCES_TO_WAIT = 64;
+
   public JobRecord submitLoad(Caller caller, LoadRequest request) {
     long inputBytes = InputReader.validateRequest(request, imports);
     return submitLoad(
@@ -54,20 +63,15 @@ public record JobSubmitter(
               + name
               + "' must be 1 to 128 letters, digits, '_', '.' or '-', not starting with '.' or '-'");
     }
-    Footprint footprint = Footprint.estimateLoad(edgeCount);
-    return control.submitJob(
-        new JobRequest(
-            JobKind.LOAD,
-            caller.user(),
-            caller.idempotencyKey(),
-            name,
-            0,
-            null,
-            null,
-            false,
-            footprint.memoryBytes(),
-            footprint.diskBytes(),
-            Json.toTree(spec)));
+    JobRequest index = createBuild(caller, JobKind.INDEX, name, null, Footprint.estimateIndex(edgeCount), Map.of());
+    return control.submitJob(createBuild(caller, JobKind.LOAD, name, index, Footprint.estimateLoad(edgeCount), spec));
+  }
+
+  private static JobRequest createBuild(
+      Caller caller, JobKind kind, String name, @Nullable JobRequest followUp, Footprint footprint, Object spec) {
+    String key = kind == JobKind.LOAD ? caller.idempotencyKey() : UUID.randomUUID().toString();
+    return new JobRequest(kind, caller.user(), key, name, 0, null, followUp, false,
+        footprint.memoryBytes(), footprint.diskBytes(), Json.toTree(spec));
   }
 
   public JobRecord submitGenerate(Caller caller, GenerateRequest request) {
@@ -96,11 +100,12 @@ public record JobSubmitter(
         new SsspSpec(
             layout.weightFormat(),
             sourceIds,
-            resolver.resolveIds(snapshot, "source", sourceIds),
-            delta);
-    Footprint footprint = Footprint.estimateSssp(layout, sourceIds.length);
-    return submitOnSnapshot(
-        caller, JobKind.SSSP, snapshot, null, !request.noIndex(), footprint, spec);
+            resolver.resolveIds(snapshot, "source", sourceIds), delta, request.noIndex());
+    boolean indexable = !request.noIndex() && IndexBuilder.isWorthBuilding(layout);
+    IndexState index = indexable ? IndexState.readState(snapshot, control) : IndexState.NONE;
+    boolean usesIndex = index == IndexState.READY || (index == IndexState.BUILDING && sourceIds.length >= MIN_SOURCES_TO_WAIT);
+    Footprint footprint = Footprint.estimateSssp(layout, sourceIds.length, usesIndex);
+    return submitOnSnapshot(caller, JobKind.SSSP, snapshot, null, usesIndex, footprint, spec);
   }
 
   public JobRecord submitMst(Caller caller, MstRequest request) {

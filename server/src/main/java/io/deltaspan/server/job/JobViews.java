@@ -1,5 +1,8 @@
 package io.deltaspan.server.job;
 
+
+import io.deltaspan.server.record.SsspDetail;
+
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
 import io.deltaspan.common.Json;
@@ -45,7 +48,7 @@ public final class JobViews {
   private static Job.Progress describeProgress(JobRecord job) {
     if (job.request().kind() == JobKind.SSSP) {
       int sourceCount = SsspSpec.decode(job).sourceIds().length;
-      int doneCount = listSourceTotals(job).size();
+      int doneCount = SsspDetail.listSourceTotals(job).size();
       return new Job.Progress(
           doneCount + " of " + sourceCount + " sources", (double) doneCount / sourceCount);
     }
@@ -53,12 +56,6 @@ public final class JobViews {
     return progress == null
         ? new Job.Progress("starting", 0)
         : new Job.Progress(progress.phase(), progress.fraction());
-  }
-
-  private static List<SourceTotals> listSourceTotals(JobRecord job) {
-    return StepOutput.decodeDetails(job, WaveOutput.class).stream()
-        .flatMap(wave -> wave.sources().stream())
-        .toList();
   }
 
   private static Job.@Nullable Summary summarizeJob(JobRecord job) {
@@ -73,7 +70,7 @@ public final class JobViews {
   private static Job.Summary summarizeSources(JobRecord job) {
     SsspSpec spec = SsspSpec.decode(job);
     List<Job.SourceSummary> sources = new ArrayList<>();
-    for (SourceTotals totals : listSourceTotals(job)) {
+    for (SourceTotals totals : SsspDetail.listSourceTotals(job)) {
       sources.add(
           new Job.SourceSummary(
               Long.toString(spec.sourceIds()[sources.size()]),

@@ -1,5 +1,9 @@
 package io.deltaspan.server.query;
 
+
+import java.util.Arrays;
+import io.deltaspan.server.record.SsspDetail;
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStep;
@@ -23,20 +27,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored distances of a complete shortest-path job, across its waves. Thread-safe. */
 public final class DistanceResult {
-  private record Wave(long artifactId, WaveReader reader) {}
+  /** Bounds the distances that a table read holds at once. */
+  private static final int MAX_BATCH_DISTANCES = 4 << 20;
 
   private final String jobId;
   private final SsspSpec spec;
-  private final NavigableMap<Integer, Wave> waveOfFirstSource = new TreeMap<>();
-  private final List<SourceTotals> totals = new ArrayList<>();
+  private final NavigableMap<Integer, StoredWave> waveOfFirstSource = new TreeMap<>();
+  private final List<SourceTotals> totals;
 
   public DistanceResult(JobRecord job, ArtifactReader artifacts) {
     jobId = job.jobId();
     spec = SsspSpec.decode(job);
+    totals = SsspDetail.listSourceTotals(job);
+    int firstSource = 0;
     for (CommittedStep step : job.steps()) {
-      WaveReader reader = new WaveReader(artifacts.openArtifact(step.artifactId()));
-      waveOfFirstSource.put(totals.size(), new Wave(step.artifactId(), reader));
-      totals.addAll(StepOutput.decodeDetail(step, WaveOutput.class).sources());
+      StoredWave wave = new StoredWave(step, artifacts);
+      waveOfFirstSource.put(firstSource, wave);
+      firstSource += wave.getSourceCount();
     }
   }
 
@@ -68,16 +75,36 @@ public final class DistanceResult {
   }
 
   BlobId getBlobId(int cellIndex, int sourceIndex) {
-    return new BlobId(findWave(sourceIndex).getValue().artifactId(), cellIndex);
+    return new BlobId(findWave(sourceIndex).getValue().getArtifactId(), cellIndex);
   }
 
   /** Returns the distances of the cell's owned vertices. */
   public long[] readDistances(int cellIndex, int sourceIndex) {
-    Map.Entry<Integer, Wave> wave = findWave(sourceIndex);
-    return wave.getValue().reader().readDistances(cellIndex, sourceIndex - wave.getKey());
+    Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
+    return wave.getValue().readDistances(cellIndex, sourceIndex - wave.getKey());
   }
 
-  private Map.Entry<Integer, Wave> findWave(int sourceIndex) {
+  /**
+   * Passes each of the ascending {@code sourceIndexes}, with its distances to the vertices at {@code
+   * localIndexes}, to {@code consumer}.
+   */
+  void readTable(int cellIndex, int[] sourceIndexes, int[] localIndexes, java.util.function.ObjIntConsumer<long[]> consumer) {
+    int batchLimit = Integer.highestOneBit(Math.max(1, MAX_BATCH_DISTANCES / Math.max(1, localIndexes.length)));
+    for (int start = 0; start < sourceIndexes.length && localIndexes.length > 0; ) {
+      Map.Entry<Integer, StoredWave> wave = findWave(sourceIndexes[start]);
+      int[] sources =
+          Arrays.stream(sourceIndexes, start, sourceIndexes.length)
+              .map(index -> index - wave.getKey())
+              .takeWhile(source -> source < wave.getValue().getSourceCount())
+              .limit(batchLimit)
+              .toArray();
+      for (long[] distances : wave.getValue().readDistances(cellIndex, sources, localIndexes)) {
+        consumer.accept(distances, sourceIndexes[start++]);
+      }
+    }
+  }
+
+  private Map.Entry<Integer, StoredWave> findWave(int sourceIndex) {
     return Objects.requireNonNull(waveOfFirstSource.floorEntry(sourceIndex));
   }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.server.query;
 
+
+
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -141,22 +143,21 @@ public final class Exporter {
           IntStream.range(0, vertexIds.length)
               .filter(vertex -> targets == null || targets.contains(vertexIds[vertex]))
               .toArray();
-      for (int sourceIndex : vertices.length == 0 ? new int[0] : sourceIndexes) {
+      result.readTable(cellIndex, sourceIndexes, vertices, (distances, sourceIndex) -> {
         long sourceId = result.getSpec().sourceIds()[sourceIndex];
-        long[] distances = result.readDistances(cellIndex, sourceIndex);
-        for (int vertex : vertices) {
-          if (distances[vertex] <= limit || targets != null) {
+        for (int index = 0; index < vertices.length; index++) {
+          if (distances[index] <= limit || targets != null) {
             rows.addId(sourceId);
-            rows.addId(vertexIds[vertex]);
-            if (distances[vertex] <= limit) {
-              rows.addWeight(distances[vertex]);
+            rows.addId(vertexIds[vertices[index]]);
+            if (distances[index] <= limit) {
+              rows.addWeight(distances[index]);
             } else {
               rows.addEmpty();
             }
             rows.endRow();
           }
         }
-      }
+      });
     };
   }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.server.record;
 
+
+
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.graph.WeightFormat;
@@ -10,7 +12,7 @@ import io.deltaspan.graph.WeightFormat;
  * @param delta an encoded weight, or 0 for automatic
  */
 public record SsspSpec(
-    WeightFormat weightFormat, long[] sourceIds, long[] sourceAddresses, long delta) {
+    WeightFormat weightFormat, long[] sourceIds, long[] sourceAddresses, long delta, boolean noIndex) {
   public static SsspSpec decode(JobRecord job) {
     return Json.fromTree(job.request().spec(), SsspSpec.class);
   }

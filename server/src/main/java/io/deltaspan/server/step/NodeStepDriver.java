@@ -1,5 +1,7 @@
 package io.deltaspan.server.step;
 
+
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.StepDriver;
@@ -93,8 +95,7 @@ public final class NodeStepDriver implements StepDriver {
       case SSSP -> new SsspProgram(context);
       case MST -> new MstProgram(context);
       case VERIFY -> new VerifyProgram(context);
-      case INDEX ->
-          throw new DeltaspanException(ErrorCode.INTERNAL, "this release builds no index");
+      case INDEX -> new IndexProgram(context);
     };
   }
 }

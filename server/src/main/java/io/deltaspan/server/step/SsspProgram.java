@@ -1,39 +1,50 @@
 package io.deltaspan.server.step;
 
-import io.deltaspan.control.model.JobRecord;
+
+import io.deltaspan.engine.index.IndexedWaveRunner;
+
+import java.util.Arrays;
+import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.Worker;
+import io.deltaspan.server.record.IndexState;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.server.record.SsspDetail;
+import io.deltaspan.server.record.SsspSpec;
+import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.engine.sssp.WaveOutput;
 import io.deltaspan.engine.sssp.WaveRequest;
 import io.deltaspan.engine.sssp.WaveRunner;
-import io.deltaspan.server.record.SsspSpec;
-import io.deltaspan.server.record.StepOutput;
-import java.util.Arrays;
-import java.util.List;
+import io.deltaspan.engine.Worker;
 
-/** Computes the next wave of a job's sources. */
+/** Computes the next wave of a job's sources, with the index as soon as there is one. */
 final class SsspProgram implements StepProgram {
   private final AssignedSnapshot snapshot;
+  private final ArtifactReader artifacts;
+  private final long indexArtifactId;
   private final WaveRequest request;
 
   SsspProgram(StepContext context) {
     JobRecord job = context.getJob();
     SsspSpec spec = SsspSpec.decode(job);
-    List<WaveOutput> waves = StepOutput.decodeDetails(job, WaveOutput.class);
-    int doneCount = waves.stream().mapToInt(wave -> wave.sources().size()).sum();
     snapshot = context.assignSnapshot();
+    artifacts = context.getReader();
+    indexArtifactId = spec.noIndex() ? 0 : IndexState.findUsableIndex(context.getSnapshot());
+    int doneCount = SsspDetail.listSourceTotals(job).size();
+    long[] remaining = Arrays.copyOfRange(spec.sourceAddresses(), doneCount, spec.sourceAddresses().length);
+    SsspDetail previous = doneCount == 0 ? null : StepOutput.decodeDetail(job.steps().getLast(), SsspDetail.class);
     request =
-        new WaveRequest(
-            Arrays.copyOfRange(spec.sourceAddresses(), doneCount, spec.sourceAddresses().length),
-            spec.delta(),
-            waves.isEmpty() ? null : waves.getLast(),
-            waves.isEmpty() ? 0 : job.steps().getLast().durationMillis());
+        previous == null || previous.indexArtifactId() != indexArtifactId
+            ? new WaveRequest(remaining, spec.delta(), null, 0)
+            : new WaveRequest(remaining, spec.delta(), previous.wave(), job.steps().getLast().durationMillis());
   }
 
   @Override
   public Outcome runWorker(Worker worker) {
-    WaveOutput wave = WaveRunner.runWave(worker, snapshot, request);
-    return new Outcome(
-        wave, wave.counters(), wave.sources().size() == request.sourceAddresses().length);
+    WaveOutput wave =
+        indexArtifactId == 0
+            ? WaveRunner.runWave(worker, snapshot, request)
+            : IndexedWaveRunner.runWave(worker, snapshot, artifacts.openArtifact(indexArtifactId), request);
+    boolean lastStep = wave.sources().size() == request.sourceAddresses().length;
+    return new Outcome(new SsspDetail(wave, indexArtifactId), wave.counters(), lastStep);
   }
 }

@@ -1,0 +1,54 @@
+package io.deltaspan.server.query;
+
+
+import io.deltaspan.engine.index.IndexedWaveReader;
+
+import java.util.Arrays;
+import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.control.model.CommittedStep;
+import org.jspecify.annotations.Nullable;
+import io.deltaspan.engine.PartSource;
+import io.deltaspan.server.record.SsspDetail;
+import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.engine.sssp.WaveReader;
+
+/** The distances of one wave, in either encoding. Sources are indexes within the wave. */
+final class StoredWave {
+  private final long artifactId;
+  private final int sourceCount;
+  private final WaveReader plainReader;
+  private final @Nullable IndexedWaveReader indexedReader;
+
+  StoredWave(CommittedStep step, ArtifactReader artifacts) {
+    SsspDetail detail = StepOutput.decodeDetail(step, SsspDetail.class);
+    artifactId = step.artifactId();
+    sourceCount = detail.wave().sources().size();
+    PartSource parts = artifacts.openArtifact(artifactId);
+    plainReader = new WaveReader(parts);
+    indexedReader =
+        detail.indexArtifactId() == 0 ? null : new IndexedWaveReader(parts, artifacts.openArtifact(detail.indexArtifactId()));
+  }
+
+  long getArtifactId() {
+    return artifactId;
+  }
+
+  int getSourceCount() {
+    return sourceCount;
+  }
+
+  long[] readDistances(int cellIndex, int source) {
+    return indexedReader != null ? indexedReader.readDistances(cellIndex, source) : plainReader.readDistances(cellIndex, source);
+  }
+
+  /** Returns, for each of {@code sources}, its distances to the vertices at {@code localIndexes}. */
+  long[][] readDistances(int cellIndex, int[] sources, int[] localIndexes) {
+    if (indexedReader != null && sources.length > 1) {
+      return indexedReader.readDistances(cellIndex, sources, localIndexes);
+    }
+    return Arrays.stream(sources)
+        .mapToObj(source -> readDistances(cellIndex, source))
+        .map(distances -> Arrays.stream(localIndexes).mapToLong(vertex -> distances[vertex]).toArray())
+        .toArray(long[][]::new);
+  }
+}

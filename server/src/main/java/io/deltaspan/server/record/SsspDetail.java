@@ -1,0 +1,22 @@
+package io.deltaspan.server.record;
+
+
+
+import io.deltaspan.control.model.JobRecord;
+import java.util.List;
+import io.deltaspan.engine.sssp.SourceTotals;
+import io.deltaspan.engine.sssp.WaveOutput;
+
+/**
+ * One stored wave.
+ *
+ * @param indexArtifactId the index that decodes the wave, or 0 if it stores every distance
+ */
+public record SsspDetail(WaveOutput wave, long indexArtifactId) {
+  /** Returns the totals of the sources that {@code job} has committed, in order. */
+  public static List<SourceTotals> listSourceTotals(JobRecord job) {
+    return StepOutput.decodeDetails(job, SsspDetail.class).stream()
+        .flatMap(detail -> detail.wave().sources().stream())
+        .toList();
+  }
+}

@@ -1,0 +1,80 @@
+package io.deltaspan.system;
+
+
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.io.IOException;
+import io.deltaspan.api.Job;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.deltaspan.api.Snapshot;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import io.deltaspan.testing.TestGraph;
+import static org.assertj.core.api.Assertions.assertThat;
+
+@org.junit.jupiter.api.Timeout(300)
+class IndexTest {
+  private static final int WIDTH = 150;
+
+  private final TestCluster cluster = TestCluster.getShared();
+
+  /** A grid in which about half of the streets are one-way. */
+  private static TestGraph createGrid(boolean directed, long maxWeight) {
+    SplittableRandom random = new SplittableRandom(maxWeight);
+    LongStream.Builder triples = LongStream.builder();
+    for (int vertex = 0; vertex < WIDTH * (WIDTH - 1); vertex++) {
+      for (int neighbor : new int[] {vertex + 1, vertex + WIDTH}) {
+        int direction = random.nextInt(4);
+        if (direction != 0) {
+          triples.add(vertex).add(neighbor).add(random.nextLong(maxWeight + 1));
+        }
+        if (direction != 1) {
+          triples.add(neighbor).add(vertex).add(random.nextLong(maxWeight + 1));
+        }
+      }
+    }
+    return TestGraph.fromTriples(directed, triples.build().toArray());
+  }
+
+  private String loadIndexed(TestGraph graph, String weightType, String expectedState) throws IOException {
+    Path file = cluster.writeFile("");
+    graph.writeCsv(file);
+    String direction = graph.directed() ? "--directed" : "--undirected";
+    String name = cluster.loadFile(file, direction, "--weight-type", weightType, "--wait-for-index");
+    Snapshot snapshot = cluster.run("snapshot", "show", name, "--json").decodeJson(Snapshot.class);
+    assertThat(snapshot.indexState()).isEqualTo(expectedState);
+    return name;
+  }
+
+  private static List<String> drawVertices(long seed, int count) {
+    return new SplittableRandom(seed).ints(0, WIDTH * WIDTH).distinct().limit(count).mapToObj(Integer::toString).toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 2", "true, 1000", "false, 1000", "false, 1000000000000"})
+  void indexedRunIsExactAndExportsLikePlainRun(boolean directed, long maxWeight) throws IOException {
+    TestGraph graph = createGrid(directed, maxWeight);
+    String name = loadIndexed(graph, "auto", "ready");
+    List<String> sources = drawVertices(1, 19);
+    Path sourcesFile = cluster.writeFile(String.join("\n", sources));
+    Job indexed = cluster.runJob("sssp", name, "--sources-file", sourcesFile);
+    Job plain = cluster.runJob("sssp", name, "--sources-file", sourcesFile, "--no-index");
+
+    OracleAssertions.assertDistances(cluster, indexed, graph, sources);
+    assertThat(indexed.summary()).isEqualTo(plain.summary());
+    assertThat(indexed.metrics().resultBytes()).isLessThan(plain.metrics().resultBytes() / 2);
+    Object[] filters = {"--targets-file", cluster.writeFile(String.join("\n", drawVertices(2, 40))), "--max-distance", 30 * maxWeight};
+    assertThat(cluster.exportLines(indexed, filters)).hasSize(1 + 19 * 40).isEqualTo(cluster.exportLines(plain, filters));
+    assertThat(cluster.runJob("verify", indexed.jobId()).summary().valid()).isTrue();
+  }
+
+  @Test
+  void float64SnapshotRunsWithoutShortcuts() throws IOException {
+    TestGraph graph = createGrid(true, 1000);
+    String name = loadIndexed(graph, "float64", "unused");
+    OracleAssertions.assertDistances(cluster, cluster.runJob("sssp", name, "--source", 77), graph, List.of("77"));
+  }
+}
