@@ -1,7 +1,5 @@
 package io.deltaspan.api;
 
-
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,19 +1,18 @@
 package io.deltaspan.system;
 
-
-
-import org.junit.jupiter.params.provider.CsvSource;
-import java.io.IOException;
-import io.deltaspan.api.Job;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.deltaspan.api.Snapshot;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import io.deltaspan.testing.TestGraph;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.testing.TestGraph;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @org.junit.jupiter.api.Timeout(300)
 class IndexTest {
@@ -39,23 +38,31 @@ class IndexTest {
     return TestGraph.fromTriples(directed, triples.build().toArray());
   }
 
-  private String loadIndexed(TestGraph graph, String weightType, String expectedState) throws IOException {
+  private String loadIndexed(TestGraph graph, String weightType, String expectedState)
+      throws IOException {
     Path file = cluster.writeFile("");
     graph.writeCsv(file);
     String direction = graph.directed() ? "--directed" : "--undirected";
-    String name = cluster.loadFile(file, direction, "--weight-type", weightType, "--wait-for-index");
+    String name =
+        cluster.loadFile(file, direction, "--weight-type", weightType, "--wait-for-index");
     Snapshot snapshot = cluster.run("snapshot", "show", name, "--json").decodeJson(Snapshot.class);
     assertThat(snapshot.indexState()).isEqualTo(expectedState);
     return name;
   }
 
   private static List<String> drawVertices(long seed, int count) {
-    return new SplittableRandom(seed).ints(0, WIDTH * WIDTH).distinct().limit(count).mapToObj(Integer::toString).toList();
+    return new SplittableRandom(seed)
+        .ints(0, WIDTH * WIDTH)
+        .distinct()
+        .limit(count)
+        .mapToObj(Integer::toString)
+        .toList();
   }
 
   @ParameterizedTest
   @CsvSource({"true, 2", "true, 1000", "false, 1000", "false, 1000000000000"})
-  void indexedRunIsExactAndExportsLikePlainRun(boolean directed, long maxWeight) throws IOException {
+  void indexedRunIsExactAndExportsLikePlainRun(boolean directed, long maxWeight)
+      throws IOException {
     TestGraph graph = createGrid(directed, maxWeight);
     String name = loadIndexed(graph, "auto", "ready");
     List<String> sources = drawVertices(1, 19);
@@ -66,8 +73,15 @@ class IndexTest {
     OracleAssertions.assertDistances(cluster, indexed, graph, sources);
     assertThat(indexed.summary()).isEqualTo(plain.summary());
     assertThat(indexed.metrics().resultBytes()).isLessThan(plain.metrics().resultBytes() / 2);
-    Object[] filters = {"--targets-file", cluster.writeFile(String.join("\n", drawVertices(2, 40))), "--max-distance", 30 * maxWeight};
-    assertThat(cluster.exportLines(indexed, filters)).hasSize(1 + 19 * 40).isEqualTo(cluster.exportLines(plain, filters));
+    Object[] filters = {
+      "--targets-file",
+      cluster.writeFile(String.join("\n", drawVertices(2, 40))),
+      "--max-distance",
+      30 * maxWeight
+    };
+    assertThat(cluster.exportLines(indexed, filters))
+        .hasSize(1 + 19 * 40)
+        .isEqualTo(cluster.exportLines(plain, filters));
     assertThat(cluster.runJob("verify", indexed.jobId()).summary().valid()).isTrue();
   }
 
@@ -75,6 +89,7 @@ class IndexTest {
   void float64SnapshotRunsWithoutShortcuts() throws IOException {
     TestGraph graph = createGrid(true, 1000);
     String name = loadIndexed(graph, "float64", "unused");
-    OracleAssertions.assertDistances(cluster, cluster.runJob("sssp", name, "--source", 77), graph, List.of("77"));
+    OracleAssertions.assertDistances(
+        cluster, cluster.runJob("sssp", name, "--source", 77), graph, List.of("77"));
   }
 }

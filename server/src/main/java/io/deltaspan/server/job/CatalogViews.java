@@ -1,19 +1,14 @@
 package io.deltaspan.server.job;
 
-
-import io.deltaspan.server.record.IndexState;
-
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Snapshot;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ClusterView;
-import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.server.record.IndexState;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.storage.StorageNode;

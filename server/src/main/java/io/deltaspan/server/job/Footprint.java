@@ -1,7 +1,5 @@
 package io.deltaspan.server.job;
 
-
-
 import io.deltaspan.graph.SnapshotLayout;
 
 /** A job's estimated minimum memory over all nodes, and the size of one replica of its output. */
@@ -23,7 +21,8 @@ record Footprint(long memoryBytes, long diskBytes) {
   }
 
   static Footprint estimateSssp(SnapshotLayout layout, int sourceCount, boolean indexed) {
-    long storedCount = indexed ? layout.boundaryVertexCount() + layout.hubCount() : layout.vertexCount();
+    long storedCount =
+        indexed ? layout.boundaryVertexCount() + layout.hubCount() : layout.vertexCount();
     return estimateJob(layout, RESULT_BYTES_PER_DISTANCE * storedCount * sourceCount);
   }
 

@@ -1,11 +1,5 @@
 package io.deltaspan.server.job;
 
-import io.deltaspan.engine.index.IndexBuilder;
-
-import io.deltaspan.server.record.IndexState;
-import java.util.Map;
-import java.util.UUID;
-
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
@@ -19,6 +13,7 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.engine.index.IndexBuilder;
 import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.server.load.ImportDirectories;
@@ -27,11 +22,14 @@ import io.deltaspan.server.query.DistanceResult;
 import io.deltaspan.server.query.ResultCatalog;
 import io.deltaspan.server.query.UserValues;
 import io.deltaspan.server.query.VertexResolver;
+import io.deltaspan.server.record.IndexState;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.server.record.MstSpec;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.VerifySpec;
+import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +44,9 @@ public record JobSubmitter(
   private static final int MAX_SOURCE_COUNT = 20_000;
   private static final int ESTIMATED_ROW_BYTES = 32;
 
-  /** An index build costs about as much as this many plain searches; a smaller job starts at once. */
+  /**
+   * An index build costs about as much as this many plain searches; a smaller job starts at once.
+   */
   private static final int MIN_SOURCES_TO_WAIT = 64;
 
   public JobRecord submitLoad(Caller caller, LoadRequest request) {
@@ -63,15 +63,33 @@ public record JobSubmitter(
               + name
               + "' must be 1 to 128 letters, digits, '_', '.' or '-', not starting with '.' or '-'");
     }
-    JobRequest index = createBuild(caller, JobKind.INDEX, name, null, Footprint.estimateIndex(edgeCount), Map.of());
-    return control.submitJob(createBuild(caller, JobKind.LOAD, name, index, Footprint.estimateLoad(edgeCount), spec));
+    JobRequest index =
+        createBuild(
+            caller, JobKind.INDEX, name, null, Footprint.estimateIndex(edgeCount), Map.of());
+    return control.submitJob(
+        createBuild(caller, JobKind.LOAD, name, index, Footprint.estimateLoad(edgeCount), spec));
   }
 
   private static JobRequest createBuild(
-      Caller caller, JobKind kind, String name, @Nullable JobRequest followUp, Footprint footprint, Object spec) {
+      Caller caller,
+      JobKind kind,
+      String name,
+      @Nullable JobRequest followUp,
+      Footprint footprint,
+      Object spec) {
     String key = kind == JobKind.LOAD ? caller.idempotencyKey() : UUID.randomUUID().toString();
-    return new JobRequest(kind, caller.user(), key, name, 0, null, followUp, false,
-        footprint.memoryBytes(), footprint.diskBytes(), Json.toTree(spec));
+    return new JobRequest(
+        kind,
+        caller.user(),
+        key,
+        name,
+        0,
+        null,
+        followUp,
+        false,
+        footprint.memoryBytes(),
+        footprint.diskBytes(),
+        Json.toTree(spec));
   }
 
   public JobRecord submitGenerate(Caller caller, GenerateRequest request) {
@@ -100,10 +118,14 @@ public record JobSubmitter(
         new SsspSpec(
             layout.weightFormat(),
             sourceIds,
-            resolver.resolveIds(snapshot, "source", sourceIds), delta, request.noIndex());
+            resolver.resolveIds(snapshot, "source", sourceIds),
+            delta,
+            request.noIndex());
     boolean indexable = !request.noIndex() && IndexBuilder.isWorthBuilding(layout);
     IndexState index = indexable ? IndexState.readState(snapshot, control) : IndexState.NONE;
-    boolean usesIndex = index == IndexState.READY || (index == IndexState.BUILDING && sourceIds.length >= MIN_SOURCES_TO_WAIT);
+    boolean usesIndex =
+        index == IndexState.READY
+            || (index == IndexState.BUILDING && sourceIds.length >= MIN_SOURCES_TO_WAIT);
     Footprint footprint = Footprint.estimateSssp(layout, sourceIds.length, usesIndex);
     return submitOnSnapshot(caller, JobKind.SSSP, snapshot, null, usesIndex, footprint, spec);
   }

@@ -1,8 +1,5 @@
 package io.deltaspan.server.job;
 
-
-import io.deltaspan.server.record.SsspDetail;
-
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
 import io.deltaspan.common.Json;
@@ -12,9 +9,9 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.engine.sssp.SourceTotals;
-import io.deltaspan.engine.sssp.WaveOutput;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.server.record.MstSpec;
+import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.server.record.VerifyDetail;

@@ -1,22 +1,16 @@
 package io.deltaspan.server.query;
 
-
-import java.util.Arrays;
-import io.deltaspan.server.record.SsspDetail;
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.sssp.SourceTotals;
-import io.deltaspan.engine.sssp.WaveOutput;
-import io.deltaspan.engine.sssp.WaveReader;
 import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
-import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.storage.BlobId;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -85,11 +79,16 @@ public final class DistanceResult {
   }
 
   /**
-   * Passes each of the ascending {@code sourceIndexes}, with its distances to the vertices at {@code
-   * localIndexes}, to {@code consumer}.
+   * Passes each of the ascending {@code sourceIndexes}, with its distances to the vertices at
+   * {@code localIndexes}, to {@code consumer}.
    */
-  void readTable(int cellIndex, int[] sourceIndexes, int[] localIndexes, java.util.function.ObjIntConsumer<long[]> consumer) {
-    int batchLimit = Integer.highestOneBit(Math.max(1, MAX_BATCH_DISTANCES / Math.max(1, localIndexes.length)));
+  void readTable(
+      int cellIndex,
+      int[] sourceIndexes,
+      int[] localIndexes,
+      java.util.function.ObjIntConsumer<long[]> consumer) {
+    int batchLimit =
+        Integer.highestOneBit(Math.max(1, MAX_BATCH_DISTANCES / Math.max(1, localIndexes.length)));
     for (int start = 0; start < sourceIndexes.length && localIndexes.length > 0; ) {
       Map.Entry<Integer, StoredWave> wave = findWave(sourceIndexes[start]);
       int[] sources =

@@ -1,7 +1,5 @@
 package io.deltaspan.server.query;
 
-
-
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -143,21 +141,25 @@ public final class Exporter {
           IntStream.range(0, vertexIds.length)
               .filter(vertex -> targets == null || targets.contains(vertexIds[vertex]))
               .toArray();
-      result.readTable(cellIndex, sourceIndexes, vertices, (distances, sourceIndex) -> {
-        long sourceId = result.getSpec().sourceIds()[sourceIndex];
-        for (int index = 0; index < vertices.length; index++) {
-          if (distances[index] <= limit || targets != null) {
-            rows.addId(sourceId);
-            rows.addId(vertexIds[vertices[index]]);
-            if (distances[index] <= limit) {
-              rows.addWeight(distances[index]);
-            } else {
-              rows.addEmpty();
+      result.readTable(
+          cellIndex,
+          sourceIndexes,
+          vertices,
+          (distances, sourceIndex) -> {
+            long sourceId = result.getSpec().sourceIds()[sourceIndex];
+            for (int index = 0; index < vertices.length; index++) {
+              if (distances[index] <= limit || targets != null) {
+                rows.addId(sourceId);
+                rows.addId(vertexIds[vertices[index]]);
+                if (distances[index] <= limit) {
+                  rows.addWeight(distances[index]);
+                } else {
+                  rows.addEmpty();
+                }
+                rows.endRow();
+              }
             }
-            rows.endRow();
-          }
-        }
-      });
+          });
     };
   }
 }

@@ -1,16 +1,14 @@
 package io.deltaspan.server.query;
 
-
-import io.deltaspan.engine.index.IndexedWaveReader;
-
-import java.util.Arrays;
-import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.control.model.CommittedStep;
-import org.jspecify.annotations.Nullable;
 import io.deltaspan.engine.PartSource;
+import io.deltaspan.engine.index.IndexedWaveReader;
+import io.deltaspan.engine.sssp.WaveReader;
+import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.StepOutput;
-import io.deltaspan.engine.sssp.WaveReader;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The distances of one wave, in either encoding. Sources are indexes within the wave. */
 final class StoredWave {
@@ -26,7 +24,9 @@ final class StoredWave {
     PartSource parts = artifacts.openArtifact(artifactId);
     plainReader = new WaveReader(parts);
     indexedReader =
-        detail.indexArtifactId() == 0 ? null : new IndexedWaveReader(parts, artifacts.openArtifact(detail.indexArtifactId()));
+        detail.indexArtifactId() == 0
+            ? null
+            : new IndexedWaveReader(parts, artifacts.openArtifact(detail.indexArtifactId()));
   }
 
   long getArtifactId() {
@@ -38,17 +38,23 @@ final class StoredWave {
   }
 
   long[] readDistances(int cellIndex, int source) {
-    return indexedReader != null ? indexedReader.readDistances(cellIndex, source) : plainReader.readDistances(cellIndex, source);
+    return indexedReader != null
+        ? indexedReader.readDistances(cellIndex, source)
+        : plainReader.readDistances(cellIndex, source);
   }
 
-  /** Returns, for each of {@code sources}, its distances to the vertices at {@code localIndexes}. */
+  /**
+   * Returns, for each of {@code sources}, its distances to the vertices at {@code localIndexes}.
+   */
   long[][] readDistances(int cellIndex, int[] sources, int[] localIndexes) {
     if (indexedReader != null && sources.length > 1) {
       return indexedReader.readDistances(cellIndex, sources, localIndexes);
     }
     return Arrays.stream(sources)
         .mapToObj(source -> readDistances(cellIndex, source))
-        .map(distances -> Arrays.stream(localIndexes).mapToLong(vertex -> distances[vertex]).toArray())
+        .map(
+            distances ->
+                Arrays.stream(localIndexes).mapToLong(vertex -> distances[vertex]).toArray())
         .toArray(long[][]::new);
   }
 }

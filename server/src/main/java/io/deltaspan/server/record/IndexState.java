@@ -1,14 +1,12 @@
 package io.deltaspan.server.record;
 
-
-import io.deltaspan.engine.index.IndexOutput;
-
-import io.deltaspan.control.model.CommittedStep;
-import io.deltaspan.control.ControlPlane;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.engine.index.IndexOutput;
 
 /** Whether jobs can use a snapshot's index. */
 public enum IndexState {
@@ -22,7 +20,9 @@ public enum IndexState {
   /** Returns the artifact id of the index that jobs should use, or 0 if there is none. */
   public static long findUsableIndex(SnapshotRecord snapshot) {
     CommittedStep index = snapshot.index();
-    return index != null && StepOutput.decodeDetail(index, IndexOutput.class).useful() ? index.artifactId() : 0;
+    return index != null && StepOutput.decodeDetail(index, IndexOutput.class).useful()
+        ? index.artifactId()
+        : 0;
   }
 
   public static IndexState readState(SnapshotRecord snapshot, ControlPlane control) {
@@ -30,8 +30,11 @@ public enum IndexState {
       return findUsableIndex(snapshot) != 0 ? READY : UNUSED;
     }
     try {
-      JobState state = snapshot.indexJobId() == null ? null : control.getJob(snapshot.indexJobId()).state();
-      return state == null ? NONE : state == JobState.FAILED || state == JobState.CANCELLED ? FAILED : BUILDING;
+      JobState state =
+          snapshot.indexJobId() == null ? null : control.getJob(snapshot.indexJobId()).state();
+      return state == null
+          ? NONE
+          : state == JobState.FAILED || state == JobState.CANCELLED ? FAILED : BUILDING;
     } catch (DeltaspanException failure) {
       if (failure.getCode() == ErrorCode.NOT_FOUND) {
         return NONE;

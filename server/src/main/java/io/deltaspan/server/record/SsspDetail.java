@@ -1,11 +1,9 @@
 package io.deltaspan.server.record;
 
-
-
 import io.deltaspan.control.model.JobRecord;
-import java.util.List;
 import io.deltaspan.engine.sssp.SourceTotals;
 import io.deltaspan.engine.sssp.WaveOutput;
+import java.util.List;
 
 /**
  * One stored wave.

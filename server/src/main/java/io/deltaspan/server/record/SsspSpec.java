@@ -1,7 +1,5 @@
 package io.deltaspan.server.record;
 
-
-
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.graph.WeightFormat;
@@ -12,7 +10,11 @@ import io.deltaspan.graph.WeightFormat;
  * @param delta an encoded weight, or 0 for automatic
  */
 public record SsspSpec(
-    WeightFormat weightFormat, long[] sourceIds, long[] sourceAddresses, long delta, boolean noIndex) {
+    WeightFormat weightFormat,
+    long[] sourceIds,
+    long[] sourceAddresses,
+    long delta,
+    boolean noIndex) {
   public static SsspSpec decode(JobRecord job) {
     return Json.fromTree(job.request().spec(), SsspSpec.class);
   }

@@ -1,7 +1,5 @@
 package io.deltaspan.server.step;
 
-
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.StepDriver;

@@ -1,20 +1,18 @@
 package io.deltaspan.server.step;
 
-
-import io.deltaspan.engine.index.IndexedWaveRunner;
-
-import java.util.Arrays;
-import io.deltaspan.server.artifact.ArtifactReader;
-import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.server.record.IndexState;
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.server.record.SsspDetail;
-import io.deltaspan.server.record.SsspSpec;
-import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.index.IndexedWaveRunner;
 import io.deltaspan.engine.sssp.WaveOutput;
 import io.deltaspan.engine.sssp.WaveRequest;
 import io.deltaspan.engine.sssp.WaveRunner;
-import io.deltaspan.engine.Worker;
+import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.server.record.IndexState;
+import io.deltaspan.server.record.SsspDetail;
+import io.deltaspan.server.record.SsspSpec;
+import io.deltaspan.server.record.StepOutput;
+import java.util.Arrays;
 
 /** Computes the next wave of a job's sources, with the index as soon as there is one. */
 final class SsspProgram implements StepProgram {
@@ -30,12 +28,15 @@ final class SsspProgram implements StepProgram {
     artifacts = context.getReader();
     indexArtifactId = spec.noIndex() ? 0 : IndexState.findUsableIndex(context.getSnapshot());
     int doneCount = SsspDetail.listSourceTotals(job).size();
-    long[] remaining = Arrays.copyOfRange(spec.sourceAddresses(), doneCount, spec.sourceAddresses().length);
-    SsspDetail previous = doneCount == 0 ? null : StepOutput.decodeDetail(job.steps().getLast(), SsspDetail.class);
+    long[] remaining =
+        Arrays.copyOfRange(spec.sourceAddresses(), doneCount, spec.sourceAddresses().length);
+    SsspDetail previous =
+        doneCount == 0 ? null : StepOutput.decodeDetail(job.steps().getLast(), SsspDetail.class);
     request =
         previous == null || previous.indexArtifactId() != indexArtifactId
             ? new WaveRequest(remaining, spec.delta(), null, 0)
-            : new WaveRequest(remaining, spec.delta(), previous.wave(), job.steps().getLast().durationMillis());
+            : new WaveRequest(
+                remaining, spec.delta(), previous.wave(), job.steps().getLast().durationMillis());
   }
 
   @Override
@@ -43,7 +44,8 @@ final class SsspProgram implements StepProgram {
     WaveOutput wave =
         indexArtifactId == 0
             ? WaveRunner.runWave(worker, snapshot, request)
-            : IndexedWaveRunner.runWave(worker, snapshot, artifacts.openArtifact(indexArtifactId), request);
+            : IndexedWaveRunner.runWave(
+                worker, snapshot, artifacts.openArtifact(indexArtifactId), request);
     boolean lastStep = wave.sources().size() == request.sourceAddresses().length;
     return new Outcome(new SsspDetail(wave, indexArtifactId), wave.counters(), lastStep);
   }
