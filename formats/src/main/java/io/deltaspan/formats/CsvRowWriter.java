@@ -46,9 +46,12 @@ public final class CsvRowWriter {
 
   /** Writes {@code header}, such as {@code source,vertex,distance}, as a complete line. */
   public void writeHeader(String header) {
-    flush();
-    byte[] line = (header + "\n").getBytes(StandardCharsets.UTF_8);
-    write(line, line.length);
+    // Buffered, so that a failure before the first row can still get its own HTTP status.
+    for (byte character : header.getBytes(StandardCharsets.UTF_8)) {
+      drainIfFull();
+      buffer[position++] = character;
+    }
+    endRow();
   }
 
   /** Adds a non-negative vertex id or edge id. */
@@ -144,13 +147,9 @@ public final class CsvRowWriter {
   }
 
   private void drain() {
-    write(buffer, position);
-    position = 0;
-  }
-
-  private void write(byte[] bytes, int length) {
     try {
-      output.write(bytes, 0, length);
+      output.write(buffer, 0, position);
+      position = 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,6 +6,7 @@ import io.deltaspan.graph.WeightFormat;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,5 +35,15 @@ class CsvRowWriterTest {
     }
     writer.flush();
     assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo(expected.toString());
+  }
+
+  @Test
+  void buffersHeaderWithRows() {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    CsvRowWriter writer = new CsvRowWriter(output, WeightFormat.INTEGER);
+    writer.writeHeader("source,vertex");
+    assertThat(output.size()).isZero();
+    writer.flush();
+    assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo("source,vertex\n");
   }
 }

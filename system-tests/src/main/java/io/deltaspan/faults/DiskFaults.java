@@ -100,8 +100,15 @@ final class DiskFaults {
     }
   }
 
+  /** Fails every file write of the process, the Raft log's included, while {@code action} runs. */
+  static void runWithFullDisk(LocalNode node, Runnable action) {
+    FaultyCluster.runCommand(node, "prlimit --fsize=0: --pid");
+    action.run();
+    FaultyCluster.runCommand(node, "prlimit --fsize=unlimited: --pid");
+  }
+
   /** Replaces the blob directory by a regular file while {@code action} runs. */
-  static void runWithUnwritableDisk(LocalNode node, Runnable action) {
+  static void runWithUnwritableBlobs(LocalNode node, Runnable action) {
     Path directory = getBlobDirectory(node);
     Path hiddenDirectory = directory.resolveSibling("blobs.hidden");
     try {

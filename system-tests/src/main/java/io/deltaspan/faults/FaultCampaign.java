@@ -23,6 +23,7 @@ import java.util.function.BiFunction;
 record FaultCampaign(
     Path directory,
     long seed,
+    List<FaultKind> kinds,
     int clientCount,
     int threadCount,
     int roundCount,
@@ -30,7 +31,7 @@ record FaultCampaign(
   static final String HISTORY_FILE_NAME = "history.jsonl";
 
   private static final int USER_COUNT = 5;
-  private static final int PROBED_JOB_COUNT = 20;
+  private static final int PROBED_JOB_COUNT = 60;
 
   /** Runs the campaign and returns its history. */
   List<Event> recordHistory() throws IOException {
@@ -44,7 +45,7 @@ record FaultCampaign(
 
   private void runPhases(FaultyCluster cluster, History history) {
     SplittableRandom random = new SplittableRandom(seed);
-    FaultInjector injector = new FaultInjector(cluster, history, random.split());
+    FaultInjector injector = new FaultInjector(cluster, history, kinds, random.split());
     BiFunction<String, String, RecordingClient> createClient =
         (actor, userName) -> {
           DeltaspanClient client =

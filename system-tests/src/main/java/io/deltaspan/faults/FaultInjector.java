@@ -29,11 +29,17 @@ final class FaultInjector {
 
   private final FaultyCluster cluster;
   private final History history;
+  private final List<FaultKind> enabledKinds;
   private final SplittableRandom random;
   private final DiskFaults disks = new DiskFaults();
   private final List<FaultKind> undrawnKinds = new ArrayList<>();
 
-  FaultInjector(FaultyCluster cluster, History history, SplittableRandom random) {
+  FaultInjector(
+      FaultyCluster cluster,
+      History history,
+      List<FaultKind> enabledKinds,
+      SplittableRandom random) {
+    this.enabledKinds = enabledKinds;
     this.cluster = cluster;
     this.history = history;
     this.random = random;
@@ -103,7 +109,7 @@ final class FaultInjector {
 
   private FaultKind drawKind() {
     if (undrawnKinds.isEmpty()) {
-      undrawnKinds.addAll(List.of(FaultKind.values()));
+      undrawnKinds.addAll(enabledKinds);
     }
     return undrawnKinds.remove(random.nextInt(undrawnKinds.size()));
   }
@@ -128,9 +134,13 @@ final class FaultInjector {
       case DAMAGED_BLOBS, DELETED_BLOBS ->
           nodes.forEach(
               node -> disks.damageBlobs(node, kind == FaultKind.DELETED_BLOBS, faultRandom));
-      case UNWRITABLE_DISK -> {
+      case UNWRITABLE_BLOBS -> {
         awaitJoin(nodes.getFirst());
-        DiskFaults.runWithUnwritableDisk(nodes.getFirst(), sustainFault);
+        DiskFaults.runWithUnwritableBlobs(nodes.getFirst(), sustainFault);
+      }
+      case FULL_DISK -> {
+        awaitJoin(nodes.getFirst());
+        DiskFaults.runWithFullDisk(nodes.getFirst(), sustainFault);
       }
       case PAUSE -> {
         nodes.forEach(node -> FaultyCluster.sendSignal(node, "STOP"));

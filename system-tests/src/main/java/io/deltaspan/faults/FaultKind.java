@@ -1,5 +1,10 @@
 package io.deltaspan.faults;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** The kinds of injected fault. */
 enum FaultKind {
   RESTART,
@@ -8,7 +13,8 @@ enum FaultKind {
   RESTART_CORRUPTED_DISK,
   DAMAGED_BLOBS,
   DELETED_BLOBS,
-  UNWRITABLE_DISK,
+  UNWRITABLE_BLOBS,
+  FULL_DISK,
   PAUSE,
   SLOW_LINKS,
   ONE_WAY_CUT,
@@ -17,6 +23,13 @@ enum FaultKind {
   ADD_AND_DRAIN,
   CLUSTER_RESTART,
   CLUSTER_RESTART_OLD_DISKS;
+
+  /** Returns all kinds, without {@link #FULL_DISK} on a host that lacks prlimit(1). */
+  static List<FaultKind> listSupportedKinds() {
+    return Stream.of(values())
+        .filter(kind -> kind != FULL_DISK || Files.isExecutable(Path.of("/usr/bin/prlimit")))
+        .toList();
+  }
 
   boolean affectsWholeCluster() {
     return this == CLUSTER_RESTART || this == CLUSTER_RESTART_OLD_DISKS;

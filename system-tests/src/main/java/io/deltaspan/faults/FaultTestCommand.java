@@ -25,6 +25,9 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Selects the faults, graphs and requests.")
   long seed = 1;
 
+  @Option(names = "--kinds", split = ",", description = "The kinds of fault to inject.")
+  List<FaultKind> kinds = FaultKind.listSupportedKinds();
+
   @Option(names = "--rounds", description = "Rounds of six faults.")
   int roundCount = 90;
 
@@ -64,7 +67,7 @@ public final class FaultTestCommand implements Callable<Integer> {
         checkOnly
             ? History.readEvents(historyFile)
             : new FaultCampaign(
-                    outputDirectory, seed, clientCount, threadCount, roundCount, duration)
+                    outputDirectory, seed, kinds, clientCount, threadCount, roundCount, duration)
                 .recordHistory();
     events.stream()
         .collect(

@@ -89,6 +89,11 @@ final class FaultyCluster implements AutoCloseable {
 
   /** Sends {@code signal}, such as STOP or CONT, to the process of {@code node}. */
   static void sendSignal(LocalNode node, String signal) {
+    runCommand(node, "kill -" + signal);
+  }
+
+  /** Runs {@code command} in a shell, with the process id of {@code node} as its last argument. */
+  static void runCommand(LocalNode node, String command) {
     long pid =
         node.findPid()
             .orElseThrow(
@@ -96,7 +101,10 @@ final class FaultyCluster implements AutoCloseable {
                     new IllegalStateException(
                         "node-" + node.getIndex() + " has exited; see " + node.getLogFile()));
     try {
-      new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().onExit().join();
+      Process process = new ProcessBuilder("sh", "-c", command + " " + pid).start();
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IllegalStateException("'" + command + "' failed for node-" + node.getIndex());
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

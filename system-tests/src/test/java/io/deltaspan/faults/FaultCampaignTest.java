@@ -17,9 +17,10 @@ class FaultCampaignTest {
   void keepsThePromisesUnderFaults() throws IOException {
     Path directory = Path.of("target", "fault-test").toAbsolutePath();
     TemporaryCluster.deleteRecursively(directory);
+    List<FaultKind> kinds = FaultKind.listSupportedKinds();
 
     List<Event> events =
-        new FaultCampaign(directory, 1, 6, 1, 2, Duration.ofMinutes(20)).recordHistory();
+        new FaultCampaign(directory, 1, kinds, 6, 1, 2, Duration.ofMinutes(20)).recordHistory();
 
     assertThat(HistoryChecker.findViolations(events)).isEmpty();
     assertThat(events).filteredOn(event -> event.operation() == Operation.FAULT).hasSize(12);
