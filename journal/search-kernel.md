@@ -1,0 +1,38 @@
+# The search inside a cell
+
+Times are thread CPU time on a 32-core AMD EPYC virtual machine that was shared with other work (load 10 to 100). Equal
+runs differed by up to 50%, so only large differences mean anything. Workers were threads of one JVM, and results were
+encoded but not written. Every run's first source gave the reference distance sum where one exists.
+
+## Design
+
+- **Buckets are a bitmap** of pending vertices with a minimum per 64-bit word. Lists per bucket would need memory that
+  depends on Δ, and thousands of small queues for a wave of 500 sources. Not built, so not compared.
+- **Chunks replace the light and heavy classes.** Two classes visit every vertex twice, and the visit's cache misses cost
+  more than its eight arcs. Only rows of more than 64 arcs are split.
+- **Hubs travel on the barrier**, which takes one superstep where a reduction to the owner and a broadcast take two.
+- **Distances are 64-bit.** One code path serves both weight types. 32-bit slots would halve the memory and are untried.
+
+## Roofline
+
+A vertex of `transport-26` has 7.9 arcs and needs about five cache lines that are not in L2: its row start, one or two
+of arcs, and its own and its neighbors' distances. At an assumed 100 ns per miss that is 500 ns without overlap and
+about 50 ns with ten misses in flight, plus about 20 ns of instructions. Measured: 177 to 190 ns with encoding, which is
+0.37 to 0.40 s per source on 32 balanced cores and about 0.7 s at the measured imbalance of 1.8. With float64 weights
+(each divided by 7): 206 to 216 ns, but 6.0 stored bytes per vertex instead of 1.5. Three replicas of that take 1.4 s
+per source on this host's one disk, so there the disk is the limit.
+
+## Changes
+
+| Change | Workload | ns per vertex and source |
+|---|---|---|
+| Load the ends of a batch's rows before relaxing them; the first load of a row was 42% of the profile | `transport-24` | 305 and 345, then 204 and 243 |
+| 16 bins instead of 64 | `transport-24` | 217 against 204; rejected |
+| Buckets of 1/16 of the reached arcs ([adaptive-delta.md](adaptive-delta.md)): larger visits | `transport-24` | 223 and 271, then 174 |
+| Compare all arcs of a batch, then store, in case stores at data-dependent addresses serialize the misses | `transport-22`; core | 161 against 117; 291 to 325 against 274 to 364; rejected |
+| Also load the middle of each row | Core | 297 to 365 against 330 to 414 |
+| A table from hub to slots instead of a binary search per cell | `kronecker-22` | The search was 17% of the profile, the table is 1% |
+
+A bin was first judged too wide once it had processed twice its initial entries. With an unbounded bucket, that processed
+every pending vertex once per pass, in arbitrary order: 1.3 to 5.6 relaxations per arc on the merged core. Judging the
+rate of refills after every batch gives 1.002.
