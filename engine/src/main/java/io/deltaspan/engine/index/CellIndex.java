@@ -1,43 +1,42 @@
 package io.deltaspan.engine.index;
 
-import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.PartSource;
-import io.deltaspan.engine.sssp.SearchGraph;
+import io.deltaspan.engine.index.contraction.CellContractor;
+import io.deltaspan.engine.index.contraction.ContractedCell;
+import io.deltaspan.engine.index.contraction.ContractionOptions;
+import io.deltaspan.graph.Cell;
 
-/** One decoded part of an index: a cell's share of the core graph, and its sweep. */
-record CellIndex(SearchGraph core, SweepProgram program) {
+/**
+ * The result of contracting a cell or a group of cells: what remains, and the sweep of the rest.
+ */
+record CellIndex(CoreCell core, SweepProgram program) {
   private static final int FORMAT_VERSION = 1;
 
-  private static final PartSource.Decoder<CellIndex> DECODER =
-      new PartSource.Decoder<>(CellIndex::decode, CellIndex::getMemoryBytes);
+  private static final PartSource.Decoder<SweepProgram> PROGRAM =
+      new PartSource.Decoder<>(
+          content ->
+              SweepProgram.read(FormatVersion.openPart(content, "cell index", FORMAT_VERSION)),
+          SweepProgram::getMemoryBytes);
 
-  /** Returns the index of a cell, from the node's cache when it is there. */
-  static CellIndex load(PartSource indexParts, int cellIndex) {
-    return indexParts.getDecoded(cellIndex, DECODER);
+  static CellIndex build(
+      Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
+    ContractedCell contracted = CellContractor.contractCell(cell, directed, options, checkAborted);
+    return new CellIndex(
+        CoreCell.extract(cell.layout(), contracted),
+        SweepCompiler.compileProgram(cell.layout(), directed, contracted));
   }
 
-  int getCellIndex() {
-    return core.getLayout().cellIndex();
-  }
-
-  long getMemoryBytes() {
-    return core.getMemoryBytes() + program.getMemoryBytes();
-  }
-
-  static byte[] encode(CoreCell core, SweepProgram program) {
+  /** Returns a cell's part. It omits the core, which the part of the cell's group replaces. */
+  byte[] encodeProgram() {
     ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION);
-    output.putByte(program.isDirected() ? 1 : 0);
-    core.write(output);
     program.write(output);
     return output.toByteArray();
   }
 
-  private static CellIndex decode(byte[] content) {
-    ByteReader input = FormatVersion.openPart(content, "cell index", FORMAT_VERSION);
-    boolean directed = input.getByte() != 0;
-    return new CellIndex(
-        CoreCell.read(input).buildGraph(directed), SweepProgram.read(input, directed));
+  /** Returns the sweep of a cell, from the node's cache when it is there. */
+  static SweepProgram loadProgram(PartSource indexParts, int cellIndex) {
+    return indexParts.getDecoded(cellIndex, PROGRAM);
   }
 }

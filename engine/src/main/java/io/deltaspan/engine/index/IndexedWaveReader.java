@@ -6,6 +6,7 @@ import io.deltaspan.engine.sssp.WavePart;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -24,10 +25,11 @@ public final class IndexedWaveReader {
 
   /** Returns the distances of the cell's owned vertices by local index. */
   public long[] readDistances(int cellIndex, int sourceIndexInWave) {
-    SweepProgram program = CellIndex.load(indexParts, cellIndex).program();
+    SweepProgram program = CellIndex.loadProgram(indexParts, cellIndex);
     WavePart.Column column = WavePart.readColumn(waveParts, cellIndex, sourceIndexInWave);
     long[] distances =
-        ScalarSweep.computeDistances(program, SweepInput.fromColumn(program, column.distances()));
+        ScalarSweep.computeDistances(
+            program, StoredColumn.decodeColumn(program, column.distances()));
     DistanceChecksum.verifyChecksum(distances, column.checksum(), cellIndex, sourceIndexInWave);
     return distances;
   }
@@ -37,12 +39,17 @@ public final class IndexedWaveReader {
    * localIndexes[j]} as element {@code [i][j]}. Both arrays may be in any order, with duplicates.
    */
   public long[][] readDistances(int cellIndex, int[] sourceIndexesInWave, int[] localIndexes) {
-    SweepProgram program = CellIndex.load(indexParts, cellIndex).program();
+    SweepProgram program = CellIndex.loadProgram(indexParts, cellIndex);
     List<WavePart.Column> columns = WavePart.readColumns(waveParts, cellIndex, sourceIndexesInWave);
     List<SweepInput> inputs =
-        columns.stream().map(column -> SweepInput.fromColumn(program, column.distances())).toList();
+        columns.stream()
+            .map(column -> StoredColumn.decodeColumn(program, column.distances()))
+            .toList();
     int[] positionOfVertex = program.computePositions();
-    int[] positions = Arrays.stream(localIndexes).map(vertex -> positionOfVertex[vertex]).toArray();
+    int[] positions =
+        Arrays.stream(localIndexes)
+            .map(vertex -> positionOfVertex[Objects.checkIndex(vertex, program.getPositionCount())])
+            .toArray();
     int[] targets = IntStream.range(0, positions.length).toArray();
     IntArrays.radixSort(positions, targets);
     List<SweepResult> results = new CellSweeper().sweepCell(program, inputs, positions);

@@ -5,11 +5,14 @@ import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.sssp.DeltaStepping;
+import io.deltaspan.engine.sssp.ReplicatedSearch;
+import io.deltaspan.engine.sssp.SearchGraph;
 import io.deltaspan.engine.sssp.SearchOptions;
 import io.deltaspan.engine.sssp.SourceTotals;
 import io.deltaspan.engine.sssp.WaveOutput;
 import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.engine.sssp.WaveRequest;
+import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.engine.sssp.WaveTotals;
 import io.deltaspan.engine.sssp.WaveWidth;
 import io.deltaspan.graph.VertexAddress;
@@ -17,19 +20,46 @@ import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
- * Computes and stores one wave of sources with an index: an upward search in each source's cell,
- * Δ-stepping on the core, and a sweep of every cell. The sweep computes every distance, but only
- * the core's distances and the checksums of all are stored; {@link IndexedWaveReader} repeats it.
+ * Computes and stores one wave of sources with an index: an upward search in each source's cell, a
+ * {@link CoreSearch}, and a sweep of every cell. The sweep computes every distance, but only the
+ * core's distances and the checksums of all are stored; {@link IndexedWaveReader} repeats it.
  */
 public final class IndexedWaveRunner {
-  private static final double ESTIMATED_NANOS_PER_CORE_ARC = 3;
+  private static final double ESTIMATED_NANOS_PER_TOP_ARC = 10;
   private static final double ESTIMATED_NANOS_PER_SWEEP_ARC = 0.1;
-  private static final double SEARCH_PROGRESS_SHARE = 0.6;
+  private static final double SEARCH_PROGRESS_SHARE = 0.5;
 
-  private IndexedWaveRunner() {}
+  private final Worker worker;
+  private final Exchange exchange;
+  private final AssignedSnapshot snapshot;
+  private final PartSource indexParts;
+  private final IndexSummary summary;
+  private final Map<Integer, SweepProgram> programsByCell = new TreeMap<>();
+  private final List<GroupIndex> ownGroups = new ArrayList<>();
+
+  private IndexedWaveRunner(Worker worker, AssignedSnapshot snapshot, PartSource indexParts) {
+    this.worker = worker;
+    this.snapshot = snapshot;
+    this.indexParts = indexParts;
+    exchange = worker.getExchange();
+    summary = IndexSummary.load(indexParts, snapshot.layout().countCells());
+    for (int group :
+        summary.groups.listGroupsOfRank(exchange.getRank(), exchange.getWorkerCount())) {
+      ownGroups.add(summary.loadGroup(indexParts, group));
+    }
+    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
+      exchange.checkAborted();
+      programsByCell.put(cellIndex, CellIndex.loadProgram(indexParts, cellIndex));
+    }
+  }
 
   /**
    * Collective: computes a prefix of the request's sources, and writes a {@link WavePart} for each
@@ -37,100 +67,139 @@ public final class IndexedWaveRunner {
    */
   public static WaveOutput runWave(
       Worker worker, AssignedSnapshot snapshot, PartSource indexParts, WaveRequest request) {
-    Exchange exchange = worker.getExchange();
-    WeightFormat format = snapshot.layout().weightFormat();
-    List<CellIndex> cells = new ArrayList<>();
-    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
-      exchange.checkAborted();
-      cells.add(CellIndex.load(indexParts, cellIndex));
-    }
-    int width = describeCosts(cells).chooseWidth(worker, request);
+    return new IndexedWaveRunner(worker, snapshot, indexParts).runWave(request);
+  }
+
+  private WaveOutput runWave(WaveRequest request) {
+    long freeBytes = worker.getMemoryBudgetBytes() - estimateFixedBytes();
+    boolean replicated =
+        exchange
+                .allReduce(
+                    new long[] {summary.canReplicate(freeBytes) ? 1 : 0}, Exchange.Reducer.MIN)[0]
+            == 1;
+    int width = describeCosts(replicated).chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
-    DeltaStepping search =
-        new DeltaStepping(
-            exchange,
-            snapshot.rankOfCell(),
-            cells.stream().map(CellIndex::core).toList(),
-            format,
-            width,
-            SearchOptions.withInitialDelta(request.delta()));
-    cells.forEach(cell -> addSeeds(search, cell, sourceAddresses));
+    WaveSearch topSearch = createTopSearch(replicated, width, request.delta());
+    WaveSearch search =
+        new CoreSearch(
+            exchange, snapshot.rankOfCell(), summary.groups, ownGroups, topSearch, width);
+    UpwardSearch[] upwardSearches = new UpwardSearch[width];
+    for (int source = 0; source < width; source++) {
+      int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
+      SweepProgram program = programsByCell.get(cellIndex);
+      if (program != null) {
+        upwardSearches[source] =
+            UpwardSearch.runSearch(program, VertexAddress.getLocalIndex(sourceAddresses[source]));
+        upwardSearches[source].addSeeds(search, source, cellIndex);
+      }
+    }
     WorkCounters work =
         search.runSearch(
             fraction -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * fraction));
-    WaveTotals totals = new WaveTotals(format, width);
-    CellSweeper sweeper = new CellSweeper();
-    for (int index = 0; index < cells.size(); index++) {
-      exchange.checkAborted();
-      CellIndex cell = cells.get(index);
-      worker.writePart(
-          cell.getCellIndex(), sweepCell(sweeper, search, cell, sourceAddresses, totals));
-      double remainingShare = 1 - (index + 1.0) / cells.size();
-      worker.reportProgress("sweep", 1 - (1 - SEARCH_PROGRESS_SHARE) * remainingShare);
-    }
-    List<SourceTotals> sources = totals.collectTotals(exchange);
+    List<SourceTotals> sources =
+        sweepCells(search, sourceAddresses, upwardSearches).collectTotals(exchange);
     return new WaveOutput(sources, work.add(WorkCounters.collectTraffic(exchange)));
   }
 
-  private static WaveWidth describeCosts(List<CellIndex> cells) {
-    List<SweepProgram> programs = cells.stream().map(CellIndex::program).toList();
-    long coreArcCount = cells.stream().mapToLong(cell -> cell.core().getArcCount()).sum();
+  private long estimateFixedBytes() {
+    long groupSweepBytes =
+        ownGroups.stream()
+            .map(GroupIndex::program)
+            .mapToLong(
+                program ->
+                    CellSweeper.estimateBytes(program)
+                        + 16L * IntLaneSweep.LANE_COUNT * program.getPositionCount())
+            .max()
+            .orElse(0);
+    long cellSweepBytes =
+        programsByCell.values().stream()
+            .mapToLong(
+                program ->
+                    CellSweeper.estimateBytes(program)
+                        + 8L * IntLaneSweep.LANE_COUNT * program.inputCount())
+            .max()
+            .orElse(0);
+    return programsByCell.values().stream().mapToLong(SweepProgram::getMemoryBytes).sum()
+        + ownGroups.stream().mapToLong(GroupIndex::getMemoryBytes).sum()
+        + Math.max(groupSweepBytes, cellSweepBytes);
+  }
+
+  private WaveWidth describeCosts(boolean replicated) {
+    Collection<SweepProgram> programs = programsByCell.values();
     long sweepArcCount =
         programs.stream().mapToLong(program -> program.inArcs().getArcCount()).sum();
     return new WaveWidth(
-        cells.stream().mapToLong(CellIndex::getMemoryBytes).sum()
-            + programs.stream().mapToLong(CellSweeper::estimateBytes).max().orElse(0),
-        cells.stream().mapToLong(cell -> cell.core().getBytesPerSource()).sum(),
+        estimateFixedBytes() + (replicated ? 2 * summary.topBytes : 0),
+        ownGroups.stream().mapToLong(group -> group.top().getBytesPerSource()).sum()
+            + programs.stream()
+                .mapToLong(program -> WavePart.getMaxColumnBytes(program.inputCount()))
+                .sum(),
         1 + programs.stream().mapToInt(SweepProgram::inputCount).max().orElse(0),
-        ESTIMATED_NANOS_PER_CORE_ARC * (double) coreArcCount
+        ESTIMATED_NANOS_PER_TOP_ARC * (double) summary.topArcCount / exchange.getWorkerCount()
             + ESTIMATED_NANOS_PER_SWEEP_ARC * (double) sweepArcCount,
-        IntLaneSweep.LANE_COUNT);
+        Math.max(IntLaneSweep.LANE_COUNT, replicated ? exchange.getWorkerCount() : 0));
   }
 
-  /** Starts the core search of the cell's own sources where their upward searches end. */
-  private static void addSeeds(DeltaStepping search, CellIndex cell, long[] sourceAddresses) {
-    for (int source = 0; source < sourceAddresses.length; source++) {
-      int localIndex = findLocalIndex(cell, sourceAddresses[source]);
-      if (localIndex != SweepInput.NO_SOURCE) {
-        long[] distances = UpwardSearch.runSearch(cell.program(), localIndex).coreDistances();
-        for (int coreIndex = 0; coreIndex < distances.length; coreIndex++) {
-          if (distances[coreIndex] != WeightFormat.UNREACHABLE) {
-            search.addSeed(source, cell.getCellIndex(), coreIndex, distances[coreIndex]);
-          }
+  private WaveSearch createTopSearch(boolean replicated, int width, long delta) {
+    WeightFormat format = snapshot.layout().weightFormat();
+    int[] rankOfGroup = new int[summary.groups.countGroups()];
+    Arrays.setAll(rankOfGroup, group -> summary.groups.getRank(group, exchange.getWorkerCount()));
+    if (replicated) {
+      return new ReplicatedSearch(
+          exchange, rankOfGroup, summary.loadMergedGraph(indexParts), format, width);
+    }
+    List<SearchGraph> graphs = ownGroups.stream().map(GroupIndex::top).toList();
+    return new DeltaStepping(
+        exchange, rankOfGroup, graphs, format, width, SearchOptions.withInitialDelta(delta));
+  }
+
+  private WaveTotals sweepCells(
+      WaveSearch search, long[] sourceAddresses, UpwardSearch[] upwardSearches) {
+    WaveTotals totals = new WaveTotals(snapshot.layout().weightFormat(), sourceAddresses.length);
+    CellSweeper sweeper = new CellSweeper();
+    int remainingCount = programsByCell.size();
+    for (Map.Entry<Integer, SweepProgram> cell : programsByCell.entrySet()) {
+      int cellIndex = cell.getKey();
+      IntPredicate startsHere =
+          source -> VertexAddress.getCellIndex(sourceAddresses[source]) == cellIndex;
+      WavePart part = new WavePart(sourceAddresses.length);
+      for (int first = 0; first < sourceAddresses.length; first += IntLaneSweep.LANE_COUNT) {
+        exchange.checkAborted();
+        List<SweepInput> inputs =
+            IntStream.range(
+                    first, Math.min(sourceAddresses.length, first + IntLaneSweep.LANE_COUNT))
+                .mapToObj(
+                    source ->
+                        new SweepInput(
+                            search.takeDistances(cellIndex, source),
+                            startsHere.test(source) ? upwardSearches[source] : UpwardSearch.EMPTY))
+                .toList();
+        List<SweepResult> results = sweeper.sweepCell(cell.getValue(), inputs, new int[0]);
+        for (int lane = 0; lane < inputs.size(); lane++) {
+          int source = first + lane;
+          SweepResult result = results.get(lane);
+          totals.addAggregate(
+              source,
+              result.reachedCount(),
+              result.maxDistance(),
+              result.highSum(),
+              result.lowSum());
+          int localIndex =
+              startsHere.test(source)
+                  ? VertexAddress.getLocalIndex(sourceAddresses[source])
+                  : StoredColumn.NO_SOURCE;
+          StoredColumn.appendColumn(
+              part,
+              cell.getValue(),
+              inputs.get(lane).coreDistances(),
+              localIndex,
+              result.checksum());
         }
       }
+      worker.writePart(cellIndex, part.toByteArray());
+      double remainingShare = (double) --remainingCount / programsByCell.size();
+      worker.reportProgress("sweep", 1 - (1 - SEARCH_PROGRESS_SHARE) * remainingShare);
     }
-  }
-
-  private static int findLocalIndex(CellIndex cell, long address) {
-    return VertexAddress.getCellIndex(address) == cell.getCellIndex()
-        ? VertexAddress.getLocalIndex(address)
-        : SweepInput.NO_SOURCE;
-  }
-
-  /** Adds the cell's distances to {@code totals}, and returns its wave part. */
-  private static byte[] sweepCell(
-      CellSweeper sweeper,
-      DeltaStepping search,
-      CellIndex cell,
-      long[] sourceAddresses,
-      WaveTotals totals) {
-    List<SweepInput> inputs = new ArrayList<>();
-    for (int source = 0; source < sourceAddresses.length; source++) {
-      inputs.add(
-          new SweepInput(
-              search.takeDistances(cell.getCellIndex(), source),
-              findLocalIndex(cell, sourceAddresses[source])));
-    }
-    List<SweepResult> results = sweeper.sweepCell(cell.program(), inputs, new int[0]);
-    WavePart part = new WavePart(inputs.size());
-    for (int source = 0; source < inputs.size(); source++) {
-      SweepResult result = results.get(source);
-      totals.addAggregate(
-          source, result.reachedCount(), result.maxDistance(), result.highSum(), result.lowSum());
-      long[] column = inputs.get(source).toColumn(cell.program());
-      part.appendColumn(column, column.length, result.checksum());
-    }
-    return part.toByteArray();
+    return totals;
   }
 }

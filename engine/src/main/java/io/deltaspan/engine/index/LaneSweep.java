@@ -72,7 +72,7 @@ abstract sealed class LaneSweep permits IntLaneSweep, LongLaneSweep {
     List<Seed> seeds = new ArrayList<>();
     for (int lane = 0; lane < inputs.size(); lane++) {
       SweepInput input = inputs.get(lane);
-      UpwardSearch search = input.searchUpward(program);
+      UpwardSearch search = input.upwardSearch();
       DistanceRange range = new DistanceRange();
       range.addDistances(input.coreDistances(), program.inputCount());
       range.addDistances(search.distances(), search.distances().length);

@@ -17,7 +17,7 @@ final class ScalarSweep {
     for (int position = 0; position < program.ownedCoreCount(); position++) {
       distances[program.localIndexes()[position]] = values[position];
     }
-    UpwardSearch seeds = input.searchUpward(program);
+    UpwardSearch seeds = input.upwardSearch();
     int seed = seeds.positions().length - 1;
     for (int position = program.ownedCoreCount(); position < distances.length; position++) {
       long distance = relaxArcs(program.inArcs(), position, values);

@@ -2,6 +2,7 @@ package io.deltaspan.engine.index;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import java.util.stream.IntStream;
 
 /**
  * The order in which a sweep (PHAST; Delling, Goldberg, Nowatzyk and Werneck, 2011) computes a
@@ -47,17 +48,26 @@ record SweepProgram(
     return inArcs != outArcs;
   }
 
-  /** Returns the position of each owned vertex by local index. */
+  /** Returns the core index of a core vertex's position; mirrors follow the last position. */
+  int getCoreIndex(int position) {
+    return position < slots.length ? position : position - slots.length + ownedCoreCount;
+  }
+
+  /** Returns the position of each owned vertex and mirror by local index. */
   int[] computePositions() {
-    int[] positions = new int[localIndexes.length];
-    for (int position = 0; position < positions.length; position++) {
+    int[] positions = IntStream.range(0, slots.length + inputCount - ownedCoreCount).toArray();
+    for (int position = 0; position < slots.length; position++) {
       positions[localIndexes[position]] = position;
     }
     return positions;
   }
 
   void write(ByteWriter output) {
-    output.putInt(ownedCoreCount).putInt(inputCount).putInt(slotCount);
+    output
+        .putByte(isDirected() ? 1 : 0)
+        .putInt(ownedCoreCount)
+        .putInt(inputCount)
+        .putInt(slotCount);
     output.putPackedInts(localIndexes).putPackedInts(slots);
     inArcs.write(output);
     if (isDirected()) {
@@ -65,7 +75,8 @@ record SweepProgram(
     }
   }
 
-  static SweepProgram read(ByteReader input, boolean directed) {
+  static SweepProgram read(ByteReader input) {
+    boolean directed = input.getByte() != 0;
     int ownedCoreCount = input.getInt();
     int inputCount = input.getInt();
     int slotCount = input.getInt();

@@ -2,10 +2,14 @@ package io.deltaspan.engine.index;
 
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
+import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * The distances from a source to the vertices of its cell over arcs of ascending rank. They are
@@ -17,21 +21,43 @@ import java.util.Arrays;
  * @param coreDistances by core index, mirrors included
  */
 record UpwardSearch(int[] positions, long[] distances, long[] coreDistances) {
+  /** An initial distance. Mirrors count as the positions after the last one. */
+  record Start(int position, long distance) {}
+
   static final UpwardSearch EMPTY = new UpwardSearch(new int[0], new long[0], new long[0]);
 
+  /** Searches from an owned vertex. */
   static UpwardSearch runSearch(SweepProgram program, int sourceLocalIndex) {
-    int[] slots = program.slots();
     int sourcePosition = 0;
     while (program.localIndexes()[sourcePosition] != sourceLocalIndex) {
       sourcePosition++;
     }
+    return runSearch(program, List.of(new Start(sourcePosition, 0)));
+  }
+
+  /** Searches from several vertices at once. */
+  static UpwardSearch runSearch(SweepProgram program, List<Start> starts) {
+    int[] slots = program.slots();
     long[] values = new long[program.slotCount()];
     Arrays.fill(values, UNREACHABLE);
-    values[slots[sourcePosition]] = 0;
+    List<Start> pending = new ArrayList<>();
+    for (Start start : starts) {
+      if (start.position() >= program.ownedCoreCount() && start.position() < slots.length) {
+        pending.add(start);
+      } else {
+        int slot = program.getCoreIndex(start.position());
+        values[slot] = Math.min(values[slot], start.distance());
+      }
+    }
+    pending.sort(Comparator.comparingInt(Start::position));
+    int firstPosition = pending.isEmpty() ? -1 : pending.getLast().position();
     IntArrayList positions = new IntArrayList();
     LongArrayList distances = new LongArrayList();
-    for (int position = sourcePosition; position >= program.ownedCoreCount(); position--) {
+    for (int position = firstPosition; position >= program.ownedCoreCount(); position--) {
       long distance = values[slots[position]];
+      while (!pending.isEmpty() && pending.getLast().position() == position) {
+        distance = Math.min(distance, pending.removeLast().distance());
+      }
       if (distance != UNREACHABLE) {
         values[slots[position]] = UNREACHABLE;
         positions.add(position);
@@ -43,6 +69,15 @@ record UpwardSearch(int[] positions, long[] distances, long[] coreDistances) {
         positions.toIntArray(),
         distances.toLongArray(),
         Arrays.copyOf(values, program.inputCount()));
+  }
+
+  /** Starts {@code source} in the search of the next level where this search ends. */
+  void addSeeds(WaveSearch search, int source, int cellIndex) {
+    for (int coreIndex = 0; coreIndex < coreDistances.length; coreIndex++) {
+      if (coreDistances[coreIndex] != UNREACHABLE) {
+        search.addSeed(source, cellIndex, coreIndex, coreDistances[coreIndex]);
+      }
+    }
   }
 
   private static void relaxArcs(SweepArcs arcs, int position, long distance, long[] values) {

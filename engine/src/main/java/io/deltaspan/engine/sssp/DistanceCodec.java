@@ -9,11 +9,11 @@ import io.deltaspan.common.ByteWriter;
  * Bit-packs a column of distances. Trailing zero bits that all share are removed, and {@link
  * WeightFormat#UNREACHABLE} becomes the largest value plus one, so neither widens the packing.
  */
-final class DistanceCodec {
+public final class DistanceCodec {
   private DistanceCodec() {}
 
   /** Writes the elements of {@code distances} from {@code from} to {@code to}, exclusive. */
-  static void writeDistances(ByteWriter output, long[] distances, int from, int to) {
+  public static void writeDistances(ByteWriter output, long[] distances, int from, int to) {
     long usedBits = 0;
     long maxDistance = 0;
     for (int index = from; index < to; index++) {
@@ -32,7 +32,7 @@ final class DistanceCodec {
                 : distances[from + index] >>> shift);
   }
 
-  static long[] readDistances(ByteReader input) {
+  public static long[] readDistances(ByteReader input) {
     int shift = input.getByte();
     long unreachableCode = input.getVarLong();
     long[] distances = input.getPackedLongs();

@@ -11,14 +11,14 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Copies one value per vertex from the owner's cell to the vertex's ghosts in other cells. */
-final class GhostValues {
+public final class GhostValues {
   private GhostValues() {}
 
   /**
    * Collective: sets each ghost's element of {@code valuesByCell} to that of the vertex it stands
    * for. The maps have this worker's cell indexes as keys; the arrays are by local index.
    */
-  static void fetchGhostValues(
+  public static void fetchGhostValues(
       Exchange exchange,
       int[] rankOfCell,
       List<CellLayout> layouts,

@@ -49,7 +49,8 @@ class IndexedWaveRunnerTest {
         original.weightFormat().float64() ? scaleWeights(original, 1, random) : original;
     int hubDegree = new int[] {4, 8, 40, NO_HUBS}[random.nextInt(4)];
     TestSnapshot snapshot =
-        TestSnapshots.createSnapshot(graph, 1 + random.nextInt(9), hubDegree, seed);
+        TestSnapshots.createSnapshot(
+            graph, 1 + random.nextInt(seed % 3 == 0 ? 9 : 24), hubDegree, seed);
     int sourceCount = new int[] {1, 3, 7, 20, 70}[random.nextInt(5)];
     verifyJob(
         graph, snapshot, drawSources(graph, sourceCount, random), 1 + random.nextInt(5), seed);
@@ -63,7 +64,7 @@ class IndexedWaveRunnerTest {
     for (boolean directed : new boolean[] {false, true}) {
       TestGraph graph =
           scaleWeights(createGrid(16, directed, random), (1L << exponent) + 1, random);
-      TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, NO_HUBS, 0);
+      TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 8, NO_HUBS, 0);
       verifyJob(graph, snapshot, drawSources(graph, 9, random), 2, exponent);
     }
   }
