@@ -69,7 +69,7 @@ final class IntLaneSweep extends LaneSweep {
       IntVector second = IntVector.fromArray(SPECIES, rows, initialRow + LENGTH);
       IntVector third = IntVector.fromArray(SPECIES, rows, initialRow + 2 * LENGTH);
       IntVector fourth = IntVector.fromArray(SPECIES, rows, initialRow + 3 * LENGTH);
-      int end = 2 * arcEnds[position + 1];
+      int end = 2 * starts[position + 1];
       for (int index = 2 * starts[position]; index < end; index += 2) {
         int row = arcs[index] * LANE_COUNT;
         IntVector weight = IntVector.broadcast(SPECIES, arcs[index + 1]);

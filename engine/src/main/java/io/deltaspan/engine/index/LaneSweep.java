@@ -31,9 +31,6 @@ abstract sealed class LaneSweep permits IntLaneSweep, LongLaneSweep {
   final int laneCount;
   final long infinity;
 
-  /** Where the current sweep ends the arcs of each position, indexed by position plus one. */
-  int[] arcEnds = new int[0];
-
   LaneSweep(int laneCount, long infinity) {
     this.laneCount = laneCount;
     this.infinity = infinity;
@@ -91,7 +88,6 @@ abstract sealed class LaneSweep permits IntLaneSweep, LongLaneSweep {
     if (fittingLanes.isEmpty()) {
       return results;
     }
-    arcEnds = seeds.isEmpty() ? program.inArcs().entryEnds : program.inArcs().starts;
     resetLanes(program.slotCount() + 2, bases);
     loadInputs(program, inputs, bases, fittingLanes);
     seeds.sort(Comparator.comparingInt(Seed::position));

@@ -60,7 +60,7 @@ final class LongLaneSweep extends LaneSweep {
       LongVector second = LongVector.fromArray(SPECIES, rows, initialRow + LENGTH);
       LongVector third = LongVector.fromArray(SPECIES, rows, initialRow + 2 * LENGTH);
       LongVector fourth = LongVector.fromArray(SPECIES, rows, initialRow + 3 * LENGTH);
-      int end = arcEnds[position + 1];
+      int end = arcs.starts[position + 1];
       for (int arc = arcs.starts[position]; arc < end; arc++) {
         int row = arcs.getSlot(arc) * LANE_COUNT;
         LongVector weight = LongVector.broadcast(SPECIES, arcs.getWeight(arc));

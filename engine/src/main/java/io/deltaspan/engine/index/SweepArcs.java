@@ -2,7 +2,6 @@ package io.deltaspan.engine.index;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import java.util.Arrays;
 
 /**
  * The arcs between each position of a {@link SweepProgram} and earlier positions or mirrors, in
@@ -15,12 +14,6 @@ final class SweepArcs {
   /** The index of each position's first arc, then the arc count. */
   final int[] starts;
 
-  /**
-   * Indexed like the ends in {@link #starts}: where each position's entry arcs end. They come first
-   * and suffice for a source outside the cell; see {@link EntryArcSelector}.
-   */
-  final int[] entryEnds;
-
   /** Per arc: the slot of its other endpoint, and its clamped weight. */
   final int[] arcs;
 
@@ -29,9 +22,8 @@ final class SweepArcs {
   /** The exact weights, or an empty array if none is clamped. */
   private final long[] wideWeights;
 
-  SweepArcs(int[] starts, int[] entryEnds, int[] slots, long[] weights) {
+  SweepArcs(int[] starts, int[] slots, long[] weights) {
     this.starts = starts;
-    this.entryEnds = entryEnds;
     arcs = new int[Math.multiplyExact(2, slots.length)];
     long largestWeight = 0;
     for (int arc = 0; arc < slots.length; arc++) {
@@ -56,12 +48,11 @@ final class SweepArcs {
   }
 
   long getMemoryBytes() {
-    return 8L * starts.length + 4L * arcs.length + 8L * wideWeights.length;
+    return 4L * starts.length + 4L * arcs.length + 8L * wideWeights.length;
   }
 
   void write(ByteWriter output) {
     output.putPackedColumn(starts.length, row -> row == 0 ? 0 : starts[row] - starts[row - 1]);
-    output.putPackedColumn(starts.length, row -> starts[row] - entryEnds[row]);
     output.putPackedColumn(getArcCount(), this::getSlot);
     output.putPackedColumn(getArcCount(), this::getWeight);
   }
@@ -71,8 +62,6 @@ final class SweepArcs {
     for (int row = 1; row < starts.length; row++) {
       starts[row] += starts[row - 1];
     }
-    int[] entryEnds = input.getPackedInts();
-    Arrays.setAll(entryEnds, row -> starts[row] - entryEnds[row]);
-    return new SweepArcs(starts, entryEnds, input.getPackedInts(), input.getPackedLongs());
+    return new SweepArcs(starts, input.getPackedInts(), input.getPackedLongs());
   }
 }

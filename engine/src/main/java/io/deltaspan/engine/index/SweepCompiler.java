@@ -148,6 +148,6 @@ final class SweepCompiler {
       }
       starts[position + 1] = count;
     }
-    return new SweepArcs(starts, starts, slots, weights);
+    return new SweepArcs(starts, slots, weights);
   }
 }

@@ -53,10 +53,6 @@ record SweepProgram(
     return position < slots.length ? position : position - slots.length + ownedCoreCount;
   }
 
-  SweepProgram withInArcs(SweepArcs arcs) {
-    return new SweepProgram(ownedCoreCount, inputCount, slotCount, localIndexes, slots, arcs, isDirected() ? outArcs : arcs);
-  }
-
   /** Returns the position of each owned vertex and mirror by local index. */
   int[] computePositions() {
     int[] positions = IntStream.range(0, slots.length + inputCount - ownedCoreCount).toArray();

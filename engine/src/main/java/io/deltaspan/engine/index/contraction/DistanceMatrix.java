@@ -56,8 +56,8 @@ final class DistanceMatrix {
       for (int sweep = 0; sweep < sweepCount; sweep++) {
         for (int step = 0; step < rowCount; step++) {
           int row = sweep % 2 == 0 ? step : rowCount - 1 - step;
-          MinPlusKernel.lowerRow(
-              block, row * WIDTH, row * WIDTH, arcOffsets, arcWeights, arcStarts[row], arcStarts[row + 1]);
+          MinPlusKernel.relaxRow(
+              block, row * WIDTH, arcOffsets, arcWeights, arcStarts[row], arcStarts[row + 1]);
         }
       }
     }

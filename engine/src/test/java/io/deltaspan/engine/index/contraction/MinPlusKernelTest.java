@@ -23,7 +23,7 @@ class MinPlusKernelTest {
               Math.min(expected[column], block[offsets[arc] + column] + weights[arc]);
         }
       }
-      MinPlusKernel.lowerRow(block, 0, 0, offsets, weights, arcCount / 3, arcCount);
+      MinPlusKernel.relaxRow(block, 0, offsets, weights, arcCount / 3, arcCount);
       assertThat(block).isEqualTo(expected);
     }
   }
