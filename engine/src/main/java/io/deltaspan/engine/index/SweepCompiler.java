@@ -11,10 +11,11 @@ import java.util.List;
  * Turns a contracted cell into a {@link SweepProgram}.
  *
  * <p>Any order is valid in which a vertex follows its neighbors of higher rank. Reverse contraction
- * order jumps across the whole cell and keeps most distances live until the end. This class visits
- * the vertices by local index, which follows locality, and emits each one after a depth-first visit
- * of its missing neighbors. Only the border of the finished region is then live, and slots are
- * assigned by linear scan (journal/index.md).
+ * order jumps across the whole cell and keeps most distances live until the end. This class emits
+ * each vertex as soon as its last such neighbor is emitted, depth-first, which finishes one small
+ * area after another. When no vertex is ready, it continues by local index, which follows locality.
+ * Only the border of the finished area is then live, and slots are assigned by linear scan
+ * (journal/index-contraction.md).
  */
 final class SweepCompiler {
   private static final int NONE = -1;
@@ -78,19 +79,18 @@ final class SweepCompiler {
         arcs.getLast());
   }
 
-  /** A post-order traversal; the stack holds {@code ~vertex} for a vertex whose visit has begun. */
   private void appendContractedVertices() {
-    boolean[] visited = new boolean[ranks.length];
+    ReadyVertices ready = new ReadyVertices(contracted.order(), ranks, arcSets);
     IntArrayList stack = new IntArrayList();
     for (int root = 0; root < layout.firstHub(); root++) {
       stack.push(root);
       while (!stack.isEmpty()) {
-        int vertex = stack.popInt();
-        if (vertex < 0) {
-          order.add(~vertex);
-        } else if (ranks[vertex] != NONE && !visited[vertex]) {
-          visited[vertex] = true;
-          stack.push(~vertex);
+        int vertex = stack.topInt();
+        if (ranks[vertex] == NONE || ready.isEmitted(vertex)) {
+          stack.popInt();
+        } else if (ready.isReady(vertex)) {
+          ready.emitWithSuccessors(vertex, order);
+        } else {
           pushNeighbors(vertex, stack);
         }
       }
