@@ -73,5 +73,7 @@ Two runs of 190 s on 5 and 7 processes had five clients loading, computing trees
   manager took the leader for a dead voter and replaced it. It now waits for the leader's own registration.
 - A restarted voter was shown as a voter before its new member id was committed, so a test that took the next machine
   down at that moment exceeded the fault tolerance. The status now omits it until then.
+- A live voter that could not write its log was never replaced, which left four voters. A full disk, or 30 s of
+  failing to rejoin, now makes a voter unfit.
 - Under random faults a client got `BUSY` from a leader that was stepping down: Ratis reports its closed request queue
   as a full one. The leader now turns that into `UNAVAILABLE`, which is retried.

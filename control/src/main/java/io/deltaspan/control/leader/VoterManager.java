@@ -7,21 +7,28 @@ import io.deltaspan.control.protocol.Signal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps 2f + 1 voters on distinct machines: adds them at start-up, replaces dead and draining ones.
+ * Keeps 2f + 1 voters on distinct machines: adds them at start-up, replaces dead, full and draining
+ * ones.
  */
 final class VoterManager {
   private static final Logger LOG = LoggerFactory.getLogger(VoterManager.class);
 
+  /** A restarted voter gets this many replacement delays to catch up. */
+  private static final int REJOIN_DELAY_FACTOR = 3;
+
   private final LeaderContext context;
   private final Membership membership;
+  private final Map<String, Long> rejoiningSinceNanos = new HashMap<>();
 
   VoterManager(LeaderContext context, Membership membership) {
     this.context = context;
@@ -46,7 +53,8 @@ final class VoterManager {
     }
     // A candidate that cannot catch up must not be chosen every time.
     Collections.shuffle(members);
-    List<String> selected = selectVoters(voters, members, settings.countVoters());
+    List<String> selected =
+        selectVoters(voters, members, findUnwritableAddresses(members), settings.countVoters());
     if (!Set.copyOf(selected).equals(Set.copyOf(voters))) {
       LOG.info("changing the voters from {} to {}", voters, selected);
       context.awaitLog(context.log().changeVoters(selected));
@@ -55,8 +63,34 @@ final class VoterManager {
     }
   }
 
+  /** Returns the live nodes that cannot keep a log: their disk is full, or they fail to rejoin. */
+  private Set<String> findUnwritableAddresses(List<Member> members) {
+    long nowNanos = System.nanoTime();
+    long timeoutNanos = REJOIN_DELAY_FACTOR * context.timings().replacementDelay().toNanos();
+    List<String> rejoiningAddresses = context.log().getRejoiningAddresses();
+    rejoiningSinceNanos.keySet().retainAll(rejoiningAddresses);
+    rejoiningAddresses.forEach(address -> rejoiningSinceNanos.putIfAbsent(address, nowNanos));
+    Set<String> addresses = new HashSet<>();
+    for (Member member : members) {
+      String address = member.entry().getAddress();
+      long rejoiningNanos = nowNanos - rejoiningSinceNanos.getOrDefault(address, nowNanos);
+      if (member.live() && (member.getUsableBytes() == 0 || rejoiningNanos > timeoutNanos)) {
+        addresses.add(address);
+      }
+    }
+    return addresses;
+  }
+
   /** Returns at most {@code voterCount} voters. An unfit one stays until it has a replacement. */
-  static List<String> selectVoters(List<String> voters, List<Member> members, int voterCount) {
+  static List<String> selectVoters(
+      List<String> voters,
+      List<Member> allMembers,
+      Set<String> unwritableAddresses,
+      int voterCount) {
+    List<Member> members =
+        allMembers.stream()
+            .filter(member -> !unwritableAddresses.contains(member.entry().getAddress()))
+            .toList();
     Set<String> machines = new HashSet<>();
     List<String> selected = new ArrayList<>();
     for (Member member : members) {
@@ -77,7 +111,7 @@ final class VoterManager {
       }
     }
     Set<String> liveAddresses =
-        members.stream()
+        allMembers.stream()
             .filter(Member::live)
             .map(member -> member.entry().getAddress())
             .collect(Collectors.toSet());
