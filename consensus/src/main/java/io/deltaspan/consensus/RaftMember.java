@@ -25,6 +25,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -101,9 +102,12 @@ final class RaftMember {
     return directory;
   }
 
-  /** Returns false once Ratis has closed itself, after a storage error or its removal. */
+  /**
+   * Returns false once Ratis has closed itself or its log. After a failed write it closes only the
+   * log, and would answer messages forever without appending.
+   */
   boolean isAlive() {
-    return division.getInfo().isAlive();
+    return division.getInfo().isAlive() && ((RaftLogBase) division.getRaftLog()).isOpened();
   }
 
   long getTerm() {

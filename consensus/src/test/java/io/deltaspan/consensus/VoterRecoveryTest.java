@@ -37,6 +37,23 @@ final class VoterRecoveryTest {
   }
 
   @Test
+  void voterRejoinsAfterItsLogFailedAWrite() throws IOException {
+    int follower = (cluster.awaitLeader().index() + 1) % VOTERS.length;
+    Member failed = cluster.surveyNode(follower).server().member();
+    Path segment =
+        cluster.listFiles(follower).stream()
+            .filter(file -> file.getFileName().toString().startsWith("log_inprogress"))
+            .findFirst()
+            .orElseThrow();
+    // The log cannot close this segment, which it does when the segment is full.
+    Files.delete(segment);
+    cluster.commitCommands(200);
+    cluster.awaitEqualStates(VOTERS);
+    assertRecovered();
+    assertThat(cluster.surveyNode(follower).server().member()).isNotEqualTo(failed);
+  }
+
+  @Test
   void threeRestartWhileTwoRunWithoutQuorum() {
     cluster.killNodes(0, 1, 2);
     cluster.startNodes(0, 1, 2);
