@@ -19,8 +19,16 @@ use_jdk() {
   java=$1/bin/java
 }
 
-require_jdk() {
+# Like find_jdk, but first installs a missing JDK into lib/jdk if micromamba is available.
+provide_jdk() {
   find_jdk && return
+  command -v micromamba >/dev/null || return 1
+  echo "deltaspan: installing JDK 25 from conda-forge into $root/lib/jdk" >&2
+  micromamba create -y -q -p "$root/lib/jdk" -c conda-forge openjdk=25 </dev/null >&2 && find_jdk
+}
+
+require_jdk() {
+  provide_jdk && return
   cat >&2 <<'MESSAGE'
 deltaspan needs JDK 25 and found none. Install one, for example with
   apt install openjdk-25-jdk-headless      (Debian 13, Ubuntu)

@@ -10,7 +10,7 @@ is decoding a large cell, and sockets have no write timeout at all, so an upload
 
 - Fixed timeouts per kind of request: rejected for that reason, without a trial.
 - Hedged requests: rejected without a trial, since they double the work of exactly the slow requests.
-- Chosen: an attempt runs on a virtual thread, whose interruption closes its socket. After each second without a
+- Chosen: an attempt runs on its own thread; for a transfer a virtual one, whose interruption closes the socket. After each second without a
   response, the caller probes `/v1/health` on the same node, and moves on if that takes more than 2 s. The node is then
   tried last for 20 s.
 
@@ -45,3 +45,28 @@ A dynamic CDS archive took 0.60 to 0.70 s where the cache took 0.51 to 0.62 s. T
 picocli's start-up was wrong: picocli ships Java 5 class files, which the JVM does not cache, and about half of the
 remaining time is spent loading 185 of them and building the command model. Only the named command's model is built.
 The script's checksum of the sources costs 0.02 s.
+
+### A small job, end to end
+
+`mst` on 128,091 edges and five warm nodes took 0.95 s, of which the job was about 0.1 s. Medians of seven or nine
+alternating runs; each row has its own baseline, since the host's load moved between 11 and 80.
+
+| Change, by itself | Wall time, s | CPU time, s | Kept |
+|---|---|---|---|
+| Control calls on platform threads | 1.30 to 0.93 | 1.20 to 1.24 | yes |
+| No method profiles in the cache | 0.93 to 0.86; 1.05 to 0.85 | 1.24 to 1.01; 1.53 to 1.02 | yes |
+| picocli rewritten to Java 8 class files, so that it is cached | 0.95 to 0.86; 0.85 to 0.77 | 1.40 to 1.22; 1.02 to 0.93 | no |
+| Cache without class linking | 0.85 to 1.03 | 1.02 to 1.29 | no |
+| Interpreter only | 0.85 to 0.99 | 1.26 to 0.73 | no |
+| 64 MiB initial heap on huge pages | 0.77 to 0.86 | 0.93 to 0.97 | no |
+| No checksum of the sources (`java -version` only) | 0.12 to 0.11 | 0.17 to 0.14 | no |
+
+The largest cost was not start-up at all. The class log ended at 0.61 s and the process at 0.95 s: an exiting JVM waits
+up to 0.3 s for threads in native code, and the pollers behind virtual threads never leave `epoll_wait`. The runs
+against a closed port had hidden this. `load` and `export` still pay it, because their transfers need a socket that an
+interruption closes.
+
+With profiles in the cache, the JVM compiles the profiled methods at every start, whether or not the command runs them.
+Rewriting picocli takes ten lines with `java.lang.classfile`, but 0.08 s does not justify shipping a library with altered
+bytecode. What remains is spread thinly: annotation proxies for picocli, and method handles for Jackson's record
+constructors, both of which are generated at run time and not cached.

@@ -32,16 +32,15 @@ public record NodeResources(long heapBytes, int threadCount) {
 
   /**
    * Workers that run the same profiling code contend on its counters, which multiplies the CPU time
-   * of a node's first job. These thresholds reach the optimizing compiler sooner.
+   * of a node's first job. Lower thresholds reach the optimizing compiler sooner. They apply only
+   * to the code that workers run: for all code they double the CPU time of the node's start
+   * (journal/node-warm-up.md).
    */
   private static final List<String> EARLY_OPTIMIZATION_OPTIONS =
       List.of(
-          "-XX:Tier4BackEdgeThreshold=4000",
-          "-XX:Tier4InvocationThreshold=1000",
-          "-XX:Tier4MinInvocationThreshold=100",
-          "-XX:Tier4CompileThreshold=2000",
-          "-XX:Tier3BackedgeNotifyFreqLog=10",
-          "-XX:Tier3InvokeNotifyFreqLog=8");
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling,io.deltaspan.*::*,0.1",
+          "-XX:CompileCommand=CompileThresholdScaling,it.unimi.dsi.fastutil.*::*,0.1");
 
   public NodeResources {
     if (heapBytes < MIN_HEAP_BYTES || threadCount < 1) {

@@ -1,0 +1,53 @@
+# A node's start and its first job
+
+Five voters took 5.5 to 8 s to start, and a JVM's first job costs up to five times the CPU of its second (see
+[boruvka.md](boruvka.md)). All figures are CPU seconds of the whole node processes, compilers included, on Temurin 25.0.3.
+The 32-core host was shared, at a load average of 40 to 190. Wall times varied threefold and are left out, and equal
+configurations differ by up to 30% in CPU time. Workers that wait for a core also contend less than they would on a
+dedicated machine. Each figure is one run, and every run gave the same forest weight and distance sum.
+
+## Compiler options
+
+One node, 8 threads, kronecker-22, restarted before each run. The warm runs cost 1.9 to 4.2 s (tree) and 2.9 to 4.9 s
+(one source, no index), with no pattern among the options.
+
+| Options | Start | First tree | First search |
+|---|---|---|---|
+| JVM defaults | 9.0, 9.6, 9.4 | 12.9, 11.4, 9.9 | 14.6, 12.8, 8.4 |
+| Lower tier 4 thresholds for all code (the previous choice) | 20.3, 23.4, 25.4 | 12.7, 13.9, 10.5 | 11.8, 9.9, 10.9 |
+| Thresholds times 0.1 for this project and fastutil (chosen) | 9.6 | 10.2 | 10.5 |
+| Lower loop thresholds only | 10.7 | 13.7 | 15.4 |
+| and 3 compiler threads instead of 12 | 8.3 | 18.7 | 14.1 |
+| and no branch profiles | 11.9 | 15.7 | 15.3 |
+| and blocking compilation of the engine | 10.1 | 11.5 | 10.6 |
+| No tiered compilation | 15.8 | 11.5 | 10.0 |
+
+One node, 4 threads, transport-22, new before each run, so that the load is the first job:
+
+| Options | Start | Load | First tree | First search, two sources |
+|---|---|---|---|---|
+| JVM defaults | 7.0, 7.8 | 60, 68 | 3.7, 2.6 | 6.1, 5.5 |
+| Lower thresholds for all code | 15.8, 20.3 | 59, 65 | 2.6, 2.6 | 6.0, 6.5 |
+| Times 0.1 for this project and fastutil | 6.2 | 53 | 4.2 | 6.5 |
+| Times 0.02 for them | 8.2 | 72 | 4.3 | 9.0 |
+| Lower loop thresholds only | 8.1 | 69 | 2.8 | 7.2 |
+| No tiered compilation | 14.1 | 74 | 3.1 | 7.2 |
+| Defaults, and a cache with method profiles (see below) | 4.7 | 60 | 2.3 | 4.2 |
+
+The one clear effect was unexpected: the start was not mostly class loading. Lower thresholds for all code sent the
+start-up code through C2, and five nodes used 99 s instead of 42 s. No option shortened the first job beyond the noise.
+The thresholds stay low for the workers' code, because they gained in the earlier measurement on 32 threads and now cost
+nothing at the start. That gain has not been confirmed for the restricted form; it needs an idle host.
+
+## An ahead-of-time cache for nodes: not kept
+
+The training run was a three-node cluster in one JVM, which loaded a small graph and ran both kinds of job. It took about
+30 s, which every rebuild would pay, and wrote 55 MB.
+
+- Five nodes started with 68, 65 and 64 s instead of 90, 89 and 81 s (thresholds lowered for all code). With only the
+  quick compiler it was 18 s instead of 22 s, so class loading is about 1 s per node.
+- With `--add-modules=jdk.incubator.vector`, which the index needs, JDK 25 does not archive the module graph, and so
+  stores no linked classes. The last row above is therefore a build without that module, trained at scale 18. It is the
+  best row, and worth another trial once the Vector API has left incubation.
+
+A warm-up job at the node's start was not tried.
