@@ -75,5 +75,8 @@ Two runs of 190 s on 5 and 7 processes had five clients loading, computing trees
   down at that moment exceeded the fault tolerance. The status now omits it until then.
 - A live voter that could not write its log was never replaced, which left four voters. A full disk, or 30 s of
   failing to rejoin, now makes a voter unfit.
+- The in-memory test network drops messages during a short cut, which TCP does not, and one run paused for a whole call
+  timeout. Each try of a call to the leader now has its own timeout, and a step restarts if a live participant neither
+  reports it nor answers for 20 s.
 - Under random faults a client got `BUSY` from a leader that was stepping down: Ratis reports its closed request queue
   as a full one. The leader now turns that into `UNAVAILABLE`, which is retried.

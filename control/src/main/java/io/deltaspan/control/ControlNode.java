@@ -69,8 +69,7 @@ public final class ControlNode implements AutoCloseable {
             ProcessHandle.current().pid(),
             settings.dataDirectory().toAbsolutePath().toString());
     LeaderClient leader =
-        new LeaderClient(
-            endpoint, identity, settings.joinAddresses(), timings.callTimeout(), tasks);
+        new LeaderClient(endpoint, identity, settings.joinAddresses(), timings, tasks);
     controlPlane = new RemoteControlPlane(leader);
     steps = new StepHost(driver);
     BlobKeeper blobs = new BlobKeeper(store, blobClient, registration.incarnation());

@@ -28,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -169,6 +171,35 @@ class FaultToleranceTest {
     assertThat(reopened.containsBlob(unknown)).as("a blob without a tombstone").isTrue();
     reopened.deleteBlob(unknown);
     cluster.waitUntilDisksMatch(listArtifactIds(snapshot));
+  }
+
+  @Test
+  void restartsAStepWhoseRequestIsLost() {
+    startCluster(
+        3,
+        1,
+        new ControlTimings(
+            TIMINGS.probeInterval(),
+            Duration.ofSeconds(1),
+            TIMINGS.replacementDelay(),
+            TIMINGS.callTimeout(),
+            TIMINGS.blockedTimeout(),
+            Duration.ofDays(1),
+            TIMINGS.maxRetryDelay(),
+            TIMINGS.exclusionDuration(),
+            TIMINGS.inventoryInterval()));
+    AtomicBoolean lost = new AtomicBoolean();
+    CompletableFuture<Void> testEnd = new CompletableFuture<>();
+    cluster.network.setDeliveryHook(
+        (_, method) -> {
+          if (method.equals("control.run_step") && lost.compareAndSet(false, true)) {
+            testEnd.join();
+          }
+        });
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
+    testEnd.complete(null);
+    assertThat(job.state()).isEqualTo(JobState.COMPLETE);
+    assertThat(job.attemptCount()).isGreaterThan(1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.deltaspan.control.agent;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
@@ -29,6 +30,7 @@ public final class LeaderClient {
   private final NodeIdentity identity;
   private final List<String> joinAddresses;
   private final Duration callTimeout;
+  private final Duration tryTimeout;
   private final TaskGroup tasks;
   private final Signal leaderChanges = new Signal();
   private volatile @Nullable String leaderAddress;
@@ -41,12 +43,14 @@ public final class LeaderClient {
       RpcEndpoint endpoint,
       NodeIdentity identity,
       List<String> joinAddresses,
-      Duration callTimeout,
+      ControlTimings timings,
       TaskGroup tasks) {
     this.endpoint = endpoint;
     this.identity = identity;
     this.joinAddresses = joinAddresses;
-    this.callTimeout = callTimeout;
+    this.callTimeout = timings.callTimeout();
+    // One lost message must not use up the whole call.
+    this.tryTimeout = timings.probeTimeout().multipliedBy(3);
     this.tasks = tasks;
   }
 
@@ -92,7 +96,10 @@ public final class LeaderClient {
       if (address != null) {
         try {
           return callWhileLeader(
-              address, method, request, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+              address,
+              method,
+              request,
+              Duration.ofNanos(Math.min(tryTimeout.toNanos(), deadlineNanos - System.nanoTime())));
         } catch (DeltaspanException failure) {
           if (failure.getCode() != ErrorCode.UNAVAILABLE
               || Thread.currentThread().isInterrupted()) {

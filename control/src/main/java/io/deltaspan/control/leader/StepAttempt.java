@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a step: its intent, the calls to its participants, and its commit or abort. */
@@ -42,6 +43,9 @@ final class StepAttempt {
   /** How long an aborted attempt waits for the participant that knows the root cause. */
   private static final Duration ROOT_CAUSE_TIMEOUT = Duration.ofSeconds(2);
 
+  /** The probe timeouts within which a request or a response must be delivered. */
+  private static final int LOST_CALL_FACTOR = 5;
+
   private static final int MAX_COMMIT_TRIES = 5;
 
   private final Services services;
@@ -57,6 +61,7 @@ final class StepAttempt {
   private final AtomicReference<JobRecord.@Nullable Failure> firstFailure = new AtomicReference<>();
   private volatile long artifactId;
   private boolean stalled;
+  private long accountedAtNanos;
 
   StepAttempt(Services services, JobRecord job, StepPlanner.Plan plan) {
     this.services = services;
@@ -89,6 +94,7 @@ final class StepAttempt {
       long startNanos = System.nanoTime();
       services.fences().addAttempt(artifactId);
       dispatchStep();
+      accountedAtNanos = System.nanoTime();
       JobRecord.Failure failure = awaitOutcomes();
       if (failure != null) {
         abortParticipants();
@@ -197,6 +203,10 @@ final class StepAttempt {
       return Optional.of(
           "no node reported progress for " + context.timings().stallTimeout().toSeconds() + " s");
     }
+    if (hasLostCall()) {
+      return Optional.of(
+          "a node has neither reported the step as running nor returned its outcome");
+    }
     Map<Integer, Member> members = services.membership().getMembers();
     return findLostNode()
         .map(lost -> "node %d at %s is down".formatted(lost.getId(), lost.entry().getAddress()))
@@ -210,6 +220,22 @@ final class StepAttempt {
                         slow ->
                             "node %d at %s is slow"
                                 .formatted(slow.getId(), slow.entry().getAddress())));
+  }
+
+  /** Detects a lost request or response, which the call's own timeout is too long to bound. */
+  private boolean hasLostCall() {
+    if (IntStream.range(0, plan.participants().size())
+        .allMatch(
+            index ->
+                outcomes.containsKey(index)
+                    || services
+                        .membership()
+                        .findProgress(plan.participants().get(index).getId(), artifactId)
+                        .isPresent())) {
+      accountedAtNanos = System.nanoTime();
+    }
+    return System.nanoTime() - accountedAtNanos
+        > LOST_CALL_FACTOR * context.timings().probeTimeout().toNanos();
   }
 
   private Optional<Member> findLostNode() {
