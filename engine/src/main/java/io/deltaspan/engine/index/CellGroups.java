@@ -45,8 +45,13 @@ record CellGroups(int[] firstCells) {
   }
 
   /** The index's parts are the cells, the {@link IndexSummary}, then the groups. */
-  int getPartIndex(int group) {
+  int getIndexPartIndex(int group) {
     return firstCells[countGroups()] + 1 + group;
+  }
+
+  /** A wave's parts are the cells, then the groups. */
+  int getWavePartIndex(int group) {
+    return firstCells[countGroups()] + group;
   }
 
   /** Spreads the groups evenly over the ranks, and thereby over the nodes. */

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.PartSource;
@@ -14,11 +15,11 @@ import io.deltaspan.graph.Cell;
 record CellIndex(CoreCell core, SweepProgram program) {
   private static final int FORMAT_VERSION = 1;
 
-  private static final PartSource.Decoder<SweepProgram> PROGRAM =
-      new PartSource.Decoder<>(
-          content ->
-              SweepProgram.read(FormatVersion.openPart(content, "cell index", FORMAT_VERSION)),
-          SweepProgram::getMemoryBytes);
+  /** A cell's decoded part; {@code cellCount} locates the {@link IndexSummary}. */
+  record Part(int cellCount, SweepProgram program) {}
+
+  private static final PartSource.Decoder<Part> DECODER =
+      new PartSource.Decoder<>(CellIndex::decodePart, part -> part.program().getMemoryBytes());
 
   static CellIndex build(
       Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
@@ -29,14 +30,19 @@ record CellIndex(CoreCell core, SweepProgram program) {
   }
 
   /** Returns a cell's part. It omits the core, which the part of the cell's group replaces. */
-  byte[] encodeProgram() {
-    ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION);
+  byte[] encodePart(int cellCount) {
+    ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION).putInt(cellCount);
     program.write(output);
     return output.toByteArray();
   }
 
-  /** Returns the sweep of a cell, from the node's cache when it is there. */
-  static SweepProgram loadProgram(PartSource indexParts, int cellIndex) {
-    return indexParts.getDecoded(cellIndex, PROGRAM);
+  private static Part decodePart(byte[] content) {
+    ByteReader input = FormatVersion.openPart(content, "cell index", FORMAT_VERSION);
+    return new Part(input.getInt(), SweepProgram.read(input));
+  }
+
+  /** Returns the part of a cell, from the node's cache when it is there. */
+  static Part loadPart(PartSource indexParts, int cellIndex) {
+    return indexParts.getDecoded(cellIndex, DECODER);
   }
 }

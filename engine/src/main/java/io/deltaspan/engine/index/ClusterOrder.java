@@ -1,7 +1,7 @@
 package io.deltaspan.engine.index;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -26,7 +26,9 @@ record ClusterOrder(int[] starts, int[] neighbors, int[] multiplicities, int[] s
     for (int index = 0; index < neighbors.length; index++) {
       neighbors[--starts[endpoints.getInt(index)]] = endpoints.getInt(index ^ 1);
     }
-    return new ClusterOrder(starts, neighbors, createOnes(neighbors.length), createOnes(vertexCount)).computeOrder();
+    return new ClusterOrder(
+            starts, neighbors, createOnes(neighbors.length), createOnes(vertexCount))
+        .computeOrder();
   }
 
   private static int[] createOnes(int count) {
@@ -57,7 +59,11 @@ record ClusterOrder(int[] starts, int[] neighbors, int[] multiplicities, int[] s
     }
     IntArrayList order = new IntArrayList(members.length);
     for (int cluster : mergeClusters(clusters, memberStarts, members).computeOrder()) {
-      order.addElements(order.size(), members, memberStarts[cluster], memberStarts[cluster + 1] - memberStarts[cluster]);
+      order.addElements(
+          order.size(),
+          members,
+          memberStarts[cluster],
+          memberStarts[cluster + 1] - memberStarts[cluster]);
     }
     return order.toIntArray();
   }
@@ -100,7 +106,10 @@ record ClusterOrder(int[] starts, int[] neighbors, int[] multiplicities, int[] s
     int clusterCount = memberStarts.length - 1;
     ClusterOrder merged =
         new ClusterOrder(
-            new int[clusterCount + 1], new int[starts[sizes.length]], new int[starts[sizes.length]], new int[clusterCount]);
+            new int[clusterCount + 1],
+            new int[starts[sizes.length]],
+            new int[starts[sizes.length]],
+            new int[clusterCount]);
     int[] arcOfNeighbor = new int[clusterCount];
     Arrays.fill(arcOfNeighbor, NONE);
     int arcCount = 0;

@@ -3,7 +3,9 @@ package io.deltaspan.engine.index;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.sssp.DistanceCodec;
+import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ final class CoreSearch implements WaveSearch {
 
   private record ColumnKey(int cellIndex, int source) {}
 
+  private final Worker worker;
   private final Exchange exchange;
   private final int[] rankOfCell;
   private final CellGroups groups;
@@ -42,13 +45,14 @@ final class CoreSearch implements WaveSearch {
 
   /** {@code topSearch} is a search of the top graph in which this worker has {@code ownGroups}. */
   CoreSearch(
-      Exchange exchange,
+      Worker worker,
       int[] rankOfCell,
       CellGroups groups,
       List<GroupIndex> ownGroups,
       WaveSearch topSearch,
       int sourceCount) {
-    this.exchange = exchange;
+    this.worker = worker;
+    exchange = worker.getExchange();
     this.rankOfCell = rankOfCell;
     this.groups = groups;
     this.topSearch = topSearch;
@@ -71,7 +75,10 @@ final class CoreSearch implements WaveSearch {
               upwardSearches.put(key, search);
             });
     WorkCounters work = topSearch.runSearch(progressListener);
-    exchange.exchangeRecords(this::sweepGroups, this::receiveColumns);
+    CellSweeper sweeper = new CellSweeper();
+    exchange.exchangeRecords(
+        outbox -> ownGroups.values().forEach(group -> sweepGroup(sweeper, group, outbox)),
+        this::receiveColumns);
     return work;
   }
 
@@ -114,27 +121,31 @@ final class CoreSearch implements WaveSearch {
     return starts;
   }
 
-  private void sweepGroups(Exchange.Outbox outbox) {
-    CellSweeper sweeper = new CellSweeper();
-    for (GroupIndex group : ownGroups.values()) {
-      int[] allPositions = IntStream.range(0, group.program().getPositionCount()).toArray();
-      for (int first = 0; first < sourceCount; first += IntLaneSweep.LANE_COUNT) {
-        exchange.checkAborted();
-        List<SweepInput> inputs =
-            IntStream.range(first, Math.min(sourceCount, first + IntLaneSweep.LANE_COUNT))
-                .mapToObj(source -> takeInput(group.getGroupIndex(), source))
-                .toList();
-        List<SweepResult> results = sweeper.sweepCell(group.program(), inputs, allPositions);
+  /** Sends the members' distances, and writes the group's part of the wave. */
+  private void sweepGroup(CellSweeper sweeper, GroupIndex group, Exchange.Outbox outbox) {
+    SweepProgram program = group.program();
+    int[] allPositions = IntStream.range(0, program.getPositionCount()).toArray();
+    int firstCell = groups.firstCells()[group.getGroupIndex()];
+    WavePart part = new WavePart(sourceCount);
+    for (int first = 0; first < sourceCount; first += IntLaneSweep.LANE_COUNT) {
+      exchange.checkAborted();
+      List<SweepInput> inputs =
+          IntStream.range(first, Math.min(sourceCount, first + IntLaneSweep.LANE_COUNT))
+              .mapToObj(source -> takeInput(group.getGroupIndex(), source))
+              .toList();
+      List<SweepResult> results = sweeper.sweepCell(program, inputs, allPositions);
+      for (int lane = 0; lane < inputs.size(); lane++) {
+        SweepInput input = inputs.get(lane);
+        SweepResult result = results.get(lane);
+        StoredColumn.appendColumn(part, input, program.inputCount(), result.checksum());
         for (int member = 0; member < group.memberPositions().size(); member++) {
-          for (int lane = 0; lane < inputs.size(); lane++) {
-            sendColumn(
-                outbox,
-                new ColumnKey(groups.firstCells()[group.getGroupIndex()] + member, first + lane),
-                selectDistances(group, member, inputs.get(lane), results.get(lane)));
-          }
+          long[] distances =
+              selectDistances(program, group.memberPositions().get(member), input, result);
+          sendColumn(outbox, new ColumnKey(firstCell + member, first + lane), distances);
         }
       }
     }
+    worker.writePart(groups.getWavePartIndex(group.getGroupIndex()), part.toByteArray());
   }
 
   private SweepInput takeInput(int group, int source) {
@@ -144,8 +155,7 @@ final class CoreSearch implements WaveSearch {
   }
 
   private static long[] selectDistances(
-      GroupIndex group, int member, SweepInput input, SweepResult result) {
-    int[] positions = group.memberPositions().get(member);
+      SweepProgram program, int[] positions, SweepInput input, SweepResult result) {
     long[] byPosition = result.targetDistances();
     long[] distances = new long[positions.length];
     for (int coreIndex = 0; coreIndex < distances.length; coreIndex++) {
@@ -153,7 +163,7 @@ final class CoreSearch implements WaveSearch {
       distances[coreIndex] =
           position < byPosition.length
               ? byPosition[position]
-              : input.coreDistances()[group.program().getCoreIndex(position)];
+              : input.coreDistances()[program.getCoreIndex(position)];
     }
     return distances;
   }

@@ -72,7 +72,7 @@ public final class IndexBuilder {
       Cell cell = Cell.decode(snapshot.parts().readPart(cellIndex));
       CellIndex index =
           CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
-      worker.writePart(cellIndex, index.encodeProgram());
+      worker.writePart(cellIndex, index.encodePart(snapshot.layout().countCells()));
       cores.add(index.core());
       sweepArcCount += index.program().inArcs().getArcCount();
       worker.reportProgress("contract", CELL_PROGRESS_SHARE * cores.size() / cellIndexes.length);
@@ -115,7 +115,7 @@ public final class IndexBuilder {
       CellIndex index =
           CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
       worker.writePart(
-          groups.getPartIndex(cell.layout().cellIndex()),
+          groups.getIndexPartIndex(cell.layout().cellIndex()),
           GroupIndex.encode(index, merger.listMemberIndexes()));
       SearchGraph top = index.core().buildGraph(directed);
       topVertexCount += top.getLayout().ownedCount();

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class IndexSummary {
   private static final int FORMAT_VERSION = 1;
 
-  /** One worker searches this many arcs in about the time of a distributed search's barriers. */
-  private static final long MAX_REPLICATED_BYTES = 128 << 20;
-
   private static final PartSource.Decoder<IndexSummary> DECODER =
       new PartSource.Decoder<>(
           IndexSummary::new, summary -> 4L * summary.groups.firstCells().length);
@@ -66,12 +63,7 @@ final class IndexSummary {
   }
 
   GroupIndex loadGroup(PartSource indexParts, int group) {
-    return indexParts.getDecoded(groups.getPartIndex(group), GroupIndex.DECODER);
-  }
-
-  /** Returns whether a worker with {@code freeBytes} can merge and search the whole top graph. */
-  boolean canReplicate(long freeBytes) {
-    return topBytes <= MAX_REPLICATED_BYTES && 6 * topBytes <= freeBytes;
+    return indexParts.getDecoded(groups.getIndexPartIndex(group), GroupIndex.DECODER);
   }
 
   /** Returns the whole top graph. A node's workers share it, and only one of them merges it. */
@@ -79,7 +71,7 @@ final class IndexSummary {
     MergedEntry entry;
     // The cache decodes a part twice if two threads miss it at once.
     synchronized (MERGED) {
-      entry = indexParts.getDecoded(groups.getPartIndex(0) - 1, MERGED);
+      entry = indexParts.getDecoded(groups.getIndexPartIndex(0) - 1, MERGED);
     }
     return entry.getGraph(indexParts);
   }

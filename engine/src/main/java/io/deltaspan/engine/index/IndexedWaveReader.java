@@ -4,17 +4,21 @@ import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.sssp.DistanceChecksum;
 import io.deltaspan.engine.sssp.WavePart;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Reads the distances that {@link IndexedWaveRunner} stored, by sweeping a cell again. Distances
- * are encoded, with {@link WeightFormat#UNREACHABLE} where the source has no path. A read throws
- * {@code DATA_LOST} if a source's distances do not have the stored checksum. Thread-safe.
+ * Reads the distances that {@link IndexedWaveRunner} stored, by sweeping a cell's group and then
+ * the cell. Distances are encoded, with {@link WeightFormat#UNREACHABLE} where the source has no
+ * path. A read throws {@code DATA_LOST} if a sweep does not yield the stored checksum. Thread-safe.
  */
 public final class IndexedWaveReader {
+  private static final PartSource.Decoder<byte[]> CONTENT =
+      new PartSource.Decoder<>(content -> content, content -> content.length);
+
   private final PartSource waveParts;
   private final PartSource indexParts;
 
@@ -25,11 +29,14 @@ public final class IndexedWaveReader {
 
   /** Returns the distances of the cell's owned vertices by local index. */
   public long[] readDistances(int cellIndex, int sourceIndexInWave) {
-    SweepProgram program = CellIndex.loadProgram(indexParts, cellIndex);
+    CellIndex.Part cell = CellIndex.loadPart(indexParts, cellIndex);
+    int[] sources = {sourceIndexInWave};
+    long[] coreDistances =
+        readCoreDistances(new CellSweeper(), cellIndex, cell.cellCount(), sources)[0];
     WavePart.Column column = WavePart.readColumn(waveParts, cellIndex, sourceIndexInWave);
-    long[] distances =
-        ScalarSweep.computeDistances(
-            program, StoredColumn.decodeColumn(program, column.distances()));
+    SweepInput input =
+        new SweepInput(coreDistances, StoredColumn.decodeSearch(column.distances(), 0));
+    long[] distances = ScalarSweep.computeDistances(cell.program(), input);
     DistanceChecksum.verifyChecksum(distances, column.checksum(), cellIndex, sourceIndexInWave);
     return distances;
   }
@@ -39,35 +46,98 @@ public final class IndexedWaveReader {
    * localIndexes[j]} as element {@code [i][j]}. Both arrays may be in any order, with duplicates.
    */
   public long[][] readDistances(int cellIndex, int[] sourceIndexesInWave, int[] localIndexes) {
-    SweepProgram program = CellIndex.loadProgram(indexParts, cellIndex);
-    List<WavePart.Column> columns = WavePart.readColumns(waveParts, cellIndex, sourceIndexesInWave);
+    CellIndex.Part cell = CellIndex.loadPart(indexParts, cellIndex);
+    SweepProgram program = cell.program();
+    CellSweeper sweeper = new CellSweeper();
+    long[][] coreDistances =
+        readCoreDistances(sweeper, cellIndex, cell.cellCount(), sourceIndexesInWave);
+    List<WavePart.Column> columns = readColumns(cellIndex, sourceIndexesInWave);
     List<SweepInput> inputs =
-        columns.stream()
-            .map(column -> StoredColumn.decodeColumn(program, column.distances()))
+        IntStream.range(0, columns.size())
+            .mapToObj(
+                row ->
+                    new SweepInput(
+                        coreDistances[row],
+                        StoredColumn.decodeSearch(columns.get(row).distances(), 0)))
             .toList();
     int[] positionOfVertex = program.computePositions();
     int[] positions =
         Arrays.stream(localIndexes)
             .map(vertex -> positionOfVertex[Objects.checkIndex(vertex, program.getPositionCount())])
             .toArray();
-    int[] targets = IntStream.range(0, positions.length).toArray();
-    IntArrays.radixSort(positions, targets);
-    List<SweepResult> results = new CellSweeper().sweepCell(program, inputs, positions);
-    long[][] distances = new long[results.size()][];
-    long[] byPosition = new long[targets.length];
-    for (int source = 0; source < distances.length; source++) {
-      SweepResult result = results.get(source);
-      DistanceChecksum.verifyChecksum(
-          result.checksum(),
-          columns.get(source).checksum(),
-          cellIndex,
-          sourceIndexesInWave[source]);
-      distances[source] = result.targetDistances();
-      System.arraycopy(distances[source], 0, byPosition, 0, targets.length);
-      for (int index = 0; index < targets.length; index++) {
-        distances[source][targets[index]] = byPosition[index];
-      }
+    List<SweepResult> results = sweepTargets(sweeper, program, inputs, positions);
+    return verifyResults(results, columns, cellIndex, sourceIndexesInWave);
+  }
+
+  /** Returns each source's distances by the cell's core index. */
+  private long[][] readCoreDistances(
+      CellSweeper sweeper, int cellIndex, int cellCount, int[] sources) {
+    IndexSummary summary = IndexSummary.load(indexParts, cellCount);
+    int groupIndex = summary.groups.findGroup(cellIndex);
+    GroupIndex group = summary.loadGroup(indexParts, groupIndex);
+    int coreCount = group.program().inputCount();
+    List<WavePart.Column> columns =
+        readColumns(summary.groups.getWavePartIndex(groupIndex), sources);
+    List<SweepInput> inputs =
+        columns.stream()
+            .map(WavePart.Column::distances)
+            .map(column -> new SweepInput(column, StoredColumn.decodeSearch(column, coreCount)))
+            .toList();
+    int[] positions =
+        group.memberPositions().get(cellIndex - summary.groups.firstCells()[groupIndex]);
+    return verifyResults(
+        sweepTargets(sweeper, group.program(), inputs, positions), columns, cellIndex, sources);
+  }
+
+  /** Caches the part for several sources, since all cells of a group read the same one. */
+  private List<WavePart.Column> readColumns(int partIndex, int[] sources) {
+    if (sources.length == 1) {
+      return List.of(WavePart.readColumn(waveParts, partIndex, sources[0]));
     }
-    return distances;
+    byte[] content = waveParts.getDecoded(partIndex, CONTENT);
+    return Arrays.stream(sources).mapToObj(source -> WavePart.readColumn(content, source)).toList();
+  }
+
+  /** Sweeps with {@code positions} as targets; they may be in any order, and may be mirrors. */
+  private static List<SweepResult> sweepTargets(
+      CellSweeper sweeper, SweepProgram program, List<SweepInput> inputs, int[] positions) {
+    int[] ascending = positions.clone();
+    int[] targets = IntStream.range(0, positions.length).toArray();
+    IntArrays.radixSort(ascending, targets);
+    int[] owned =
+        Arrays.stream(ascending)
+            .filter(position -> position < program.getPositionCount())
+            .toArray();
+    List<SweepResult> results = new ArrayList<>(sweeper.sweepCell(program, inputs, owned));
+    for (int row = 0; row < results.size(); row++) {
+      SweepResult result = results.get(row);
+      long[] distances = new long[targets.length];
+      for (int index = 0; index < targets.length; index++) {
+        distances[targets[index]] =
+            index < owned.length
+                ? result.targetDistances()[index]
+                : inputs.get(row).coreDistances()[program.getCoreIndex(ascending[index])];
+      }
+      results.set(
+          row,
+          new SweepResult(
+              result.reachedCount(),
+              result.maxDistance(),
+              result.highSum(),
+              result.lowSum(),
+              result.checksum(),
+              distances));
+    }
+    return results;
+  }
+
+  /** Returns the target distances of {@code results}, once their checksums are verified. */
+  private static long[][] verifyResults(
+      List<SweepResult> results, List<WavePart.Column> columns, int cellIndex, int[] sources) {
+    for (int row = 0; row < sources.length; row++) {
+      DistanceChecksum.verifyChecksum(
+          results.get(row).checksum(), columns.get(row).checksum(), cellIndex, sources[row]);
+    }
+    return results.stream().map(SweepResult::targetDistances).toArray(long[][]::new);
   }
 }

@@ -24,18 +24,23 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Computes and stores one wave of sources with an index: an upward search in each source's cell, a
  * {@link CoreSearch}, and a sweep of every cell. The sweep computes every distance, but only the
- * core's distances and the checksums of all are stored; {@link IndexedWaveReader} repeats it.
+ * top graph's distances and the checksums of all are stored; {@link IndexedWaveReader} repeats it.
  */
 public final class IndexedWaveRunner {
   private static final double ESTIMATED_NANOS_PER_TOP_ARC = 10;
   private static final double ESTIMATED_NANOS_PER_SWEEP_ARC = 0.1;
   private static final double SEARCH_PROGRESS_SHARE = 0.5;
+
+  /** One worker needs about 0.2 s for a search of a graph of this size. */
+  private static final long MAX_REPLICATED_BYTES = 128 << 20;
+
+  /** Merging the top graph briefly takes this many times its size. */
+  private static final int MERGE_MEMORY_FACTOR = 6;
 
   private final Worker worker;
   private final Exchange exchange;
@@ -57,32 +62,40 @@ public final class IndexedWaveRunner {
     }
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       exchange.checkAborted();
-      programsByCell.put(cellIndex, CellIndex.loadProgram(indexParts, cellIndex));
+      programsByCell.put(cellIndex, CellIndex.loadPart(indexParts, cellIndex).program());
     }
   }
 
   /**
    * Collective: computes a prefix of the request's sources, and writes a {@link WavePart} for each
-   * cell as the part with the cell's index.
+   * cell, with the cell's index, and then for each group.
    */
   public static WaveOutput runWave(
       Worker worker, AssignedSnapshot snapshot, PartSource indexParts, WaveRequest request) {
-    return new IndexedWaveRunner(worker, snapshot, indexParts).runWave(request);
+    return runWave(worker, snapshot, indexParts, request, MAX_REPLICATED_BYTES);
   }
 
-  private WaveOutput runWave(WaveRequest request) {
+  /** Searches a top graph of more than {@code maxReplicatedBytes} with {@link DeltaStepping}. */
+  static WaveOutput runWave(
+      Worker worker,
+      AssignedSnapshot snapshot,
+      PartSource indexParts,
+      WaveRequest request,
+      long maxReplicatedBytes) {
+    return new IndexedWaveRunner(worker, snapshot, indexParts).runWave(request, maxReplicatedBytes);
+  }
+
+  private WaveOutput runWave(WaveRequest request, long maxReplicatedBytes) {
     long freeBytes = worker.getMemoryBudgetBytes() - estimateFixedBytes();
+    boolean fits =
+        summary.topBytes <= Math.min(maxReplicatedBytes, freeBytes / MERGE_MEMORY_FACTOR);
     boolean replicated =
-        exchange
-                .allReduce(
-                    new long[] {summary.canReplicate(freeBytes) ? 1 : 0}, Exchange.Reducer.MIN)[0]
-            == 1;
+        exchange.allReduce(new long[] {fits ? 1 : 0}, Exchange.Reducer.MIN)[0] == 1;
     int width = describeCosts(replicated).chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
     WaveSearch topSearch = createTopSearch(replicated, width, request.delta());
     WaveSearch search =
-        new CoreSearch(
-            exchange, snapshot.rankOfCell(), summary.groups, ownGroups, topSearch, width);
+        new CoreSearch(worker, snapshot.rankOfCell(), summary.groups, ownGroups, topSearch, width);
     UpwardSearch[] upwardSearches = new UpwardSearch[width];
     for (int source = 0; source < width; source++) {
       int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
@@ -134,7 +147,7 @@ public final class IndexedWaveRunner {
             + programs.stream()
                 .mapToLong(program -> WavePart.getMaxColumnBytes(program.inputCount()))
                 .sum(),
-        1 + programs.stream().mapToInt(SweepProgram::inputCount).max().orElse(0),
+        ownGroups.stream().mapToInt(group -> group.program().inputCount()).max().orElse(0),
         ESTIMATED_NANOS_PER_TOP_ARC * (double) summary.topArcCount / exchange.getWorkerCount()
             + ESTIMATED_NANOS_PER_SWEEP_ARC * (double) sweepArcCount,
         Math.max(IntLaneSweep.LANE_COUNT, replicated ? exchange.getWorkerCount() : 0));
@@ -160,8 +173,7 @@ public final class IndexedWaveRunner {
     int remainingCount = programsByCell.size();
     for (Map.Entry<Integer, SweepProgram> cell : programsByCell.entrySet()) {
       int cellIndex = cell.getKey();
-      IntPredicate startsHere =
-          source -> VertexAddress.getCellIndex(sourceAddresses[source]) == cellIndex;
+
       WavePart part = new WavePart(sourceAddresses.length);
       for (int first = 0; first < sourceAddresses.length; first += IntLaneSweep.LANE_COUNT) {
         exchange.checkAborted();
@@ -172,7 +184,9 @@ public final class IndexedWaveRunner {
                     source ->
                         new SweepInput(
                             search.takeDistances(cellIndex, source),
-                            startsHere.test(source) ? upwardSearches[source] : UpwardSearch.EMPTY))
+                            VertexAddress.getCellIndex(sourceAddresses[source]) == cellIndex
+                                ? upwardSearches[source]
+                                : UpwardSearch.EMPTY))
                 .toList();
         List<SweepResult> results = sweeper.sweepCell(cell.getValue(), inputs, new int[0]);
         for (int lane = 0; lane < inputs.size(); lane++) {
@@ -184,16 +198,7 @@ public final class IndexedWaveRunner {
               result.maxDistance(),
               result.highSum(),
               result.lowSum());
-          int localIndex =
-              startsHere.test(source)
-                  ? VertexAddress.getLocalIndex(sourceAddresses[source])
-                  : StoredColumn.NO_SOURCE;
-          StoredColumn.appendColumn(
-              part,
-              cell.getValue(),
-              inputs.get(lane).coreDistances(),
-              localIndex,
-              result.checksum());
+          StoredColumn.appendColumn(part, inputs.get(lane), 0, result.checksum());
         }
       }
       worker.writePart(cellIndex, part.toByteArray());

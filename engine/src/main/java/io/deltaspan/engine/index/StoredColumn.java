@@ -4,36 +4,30 @@ import io.deltaspan.engine.sssp.WavePart;
 import java.util.Arrays;
 
 /**
- * What a {@link WavePart} holds of one source in one cell: the distances by core index and, in the
- * source's own cell, its local index, from which a read repeats the upward search.
+ * What the {@link WavePart} of a cell or group holds of one source: the core's distances (in a
+ * group only), then the positions of the upward search, then their distances.
  */
 final class StoredColumn {
-  static final int NO_SOURCE = -1;
-
   private StoredColumn() {}
 
-  static void appendColumn(
-      WavePart part,
-      SweepProgram program,
-      long[] coreDistances,
-      int sourceLocalIndex,
-      int checksum) {
-    int inputCount = program.inputCount();
-    if (sourceLocalIndex == NO_SOURCE) {
-      part.appendColumn(coreDistances, inputCount, checksum);
-    } else {
-      long[] column = Arrays.copyOf(coreDistances, inputCount + 1);
-      column[inputCount] = sourceLocalIndex;
-      part.appendColumn(column, column.length, checksum);
+  /** Appends {@code input} with its first {@code coreCount} core distances. */
+  static void appendColumn(WavePart part, SweepInput input, int coreCount, int checksum) {
+    UpwardSearch search = input.upwardSearch();
+    int count = search.positions().length;
+    long[] column = Arrays.copyOf(input.coreDistances(), coreCount + 2 * count);
+    for (int index = 0; index < count; index++) {
+      column[coreCount + index] = search.positions()[index];
+      column[coreCount + count + index] = search.distances()[index];
     }
+    part.appendColumn(column, column.length, checksum);
   }
 
-  static SweepInput decodeColumn(SweepProgram program, long[] column) {
-    int inputCount = program.inputCount();
-    return new SweepInput(
-        column,
-        column.length > inputCount
-            ? UpwardSearch.runSearch(program, (int) column[inputCount])
-            : UpwardSearch.EMPTY);
+  /** Returns the stored upward search, without the distances of its core vertices. */
+  static UpwardSearch decodeSearch(long[] column, int coreCount) {
+    int firstDistance = coreCount + (column.length - coreCount) / 2;
+    return new UpwardSearch(
+        Arrays.stream(column, coreCount, firstDistance).mapToInt(Math::toIntExact).toArray(),
+        Arrays.copyOfRange(column, firstDistance, column.length),
+        new long[0]);
   }
 }

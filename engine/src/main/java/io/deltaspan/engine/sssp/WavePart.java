@@ -5,12 +5,11 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.PartSource;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 
 /**
  * The stored result of one wave in one cell: a column of distances per source, behind an offset
- * table. A plain wave stores all owned vertices and an indexed wave only the core; both store the
+ * table. A plain wave stores all owned vertices and an indexed wave far fewer; both store the
  * {@link DistanceChecksum} of all owned vertices. The layout is in docs/formats.md.
  */
 public final class WavePart {
@@ -54,26 +53,25 @@ public final class WavePart {
     return content;
   }
 
-  public static Column readColumn(PartSource waveParts, int cellIndex, int sourceIndex) {
-    return readColumns(waveParts, cellIndex, new int[] {sourceIndex}).getFirst();
+  /** Makes two range reads: the start of the offset table, then the column. */
+  public static Column readColumn(PartSource waveParts, int partIndex, int sourceIndex) {
+    byte[] table = waveParts.readRange(partIndex, 0, getOffsetPosition(sourceIndex + 2));
+    checkSourceIndex(table, sourceIndex);
+    int start = readOffset(table, sourceIndex);
+    int length = readOffset(table, sourceIndex + 1) - start;
+    return decodeColumn(new ByteReader(waveParts.readRange(partIndex, start, length)));
   }
 
-  /** Makes two range reads: the start of the offset table, then the span of the columns. */
-  public static List<Column> readColumns(PartSource waveParts, int cellIndex, int[] sourceIndexes) {
-    if (sourceIndexes.length == 0) {
-      return List.of();
-    }
-    int first = Arrays.stream(sourceIndexes).min().orElseThrow();
-    int last = Arrays.stream(sourceIndexes).max().orElseThrow();
-    byte[] table = waveParts.readRange(cellIndex, 0, getOffsetPosition(last + 2));
-    Objects.checkFromToIndex(
-        first, last + 1, FormatVersion.openPart(table, "wave part", FORMAT_VERSION).getInt());
-    int start = readOffset(table, first);
-    byte[] span = waveParts.readRange(cellIndex, start, readOffset(table, last + 1) - start);
-    return Arrays.stream(sourceIndexes)
-        .map(sourceIndex -> readOffset(table, sourceIndex) - start)
-        .mapToObj(offset -> decodeColumn(new ByteReader(span, offset, span.length - offset)))
-        .toList();
+  /** Reads one column of a part whose whole {@code content} is in memory. */
+  public static Column readColumn(byte[] content, int sourceIndex) {
+    checkSourceIndex(content, sourceIndex);
+    int start = readOffset(content, sourceIndex);
+    return decodeColumn(new ByteReader(content, start, content.length - start));
+  }
+
+  private static void checkSourceIndex(byte[] table, int sourceIndex) {
+    Objects.checkIndex(
+        sourceIndex, FormatVersion.openPart(table, "wave part", FORMAT_VERSION).getInt());
   }
 
   private static int readOffset(byte[] table, int sourceIndex) {

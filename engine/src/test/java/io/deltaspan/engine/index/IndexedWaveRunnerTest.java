@@ -174,13 +174,16 @@ class IndexedWaveRunnerTest {
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     WaveRequest request = new WaveRequest(findAddresses(snapshot, sourceIds), 0, null, 0);
     MemoryArtifact wave = new MemoryArtifact();
+    long maxReplicatedBytes = orderSeed % 4 < 2 ? Long.MAX_VALUE : -1;
     Supplier<List<WaveOutput>> job =
         () ->
             TestWorkers.runWorkers(
                 workerCount,
                 orderSeed,
                 wave,
-                worker -> IndexedWaveRunner.runWave(worker, assigned, index, request));
+                worker ->
+                    IndexedWaveRunner.runWave(
+                        worker, assigned, index, request, maxReplicatedBytes));
     if (Arrays.stream(expected)
         .flatMapToLong(Arrays::stream)
         .anyMatch(distance -> distance == OVERFLOW)) {
