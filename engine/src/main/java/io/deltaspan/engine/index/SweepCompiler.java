@@ -82,7 +82,7 @@ final class SweepCompiler {
   private void appendContractedVertices() {
     ReadyVertices ready = new ReadyVertices(contracted.order(), ranks, arcSets);
     IntArrayList stack = new IntArrayList();
-    for (int root : orderByLocality()) {
+    for (int root = 0; root < layout.firstHub(); root++) {
       stack.push(root);
       while (!stack.isEmpty()) {
         int vertex = stack.topInt();
@@ -95,21 +95,6 @@ final class SweepCompiler {
         }
       }
     }
-  }
-
-  private int[] orderByLocality() {
-    IntArrayList endpoints = new IntArrayList();
-    for (Arcs arcs : arcSets) {
-      for (int rank = 0; rank < contracted.order().length; rank++) {
-        for (int arc = arcs.starts()[rank]; arc < arcs.starts()[rank + 1]; arc++) {
-          if (arcs.neighbors()[arc] < layout.firstHub()) {
-            endpoints.add(contracted.order()[rank]);
-            endpoints.add(arcs.neighbors()[arc]);
-          }
-        }
-      }
-    }
-    return ClusterOrder.orderVertices(layout.firstHub(), endpoints);
   }
 
   private void pushNeighbors(int vertex, IntArrayList stack) {
