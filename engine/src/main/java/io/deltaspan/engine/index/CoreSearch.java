@@ -37,6 +37,7 @@ final class CoreSearch implements WaveSearch {
   private final Map<Integer, GroupIndex> ownGroups = new TreeMap<>();
   private final WaveSearch topSearch;
   private final int sourceCount;
+  private final ByteWriter columnBuffer = new ByteWriter();
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<SearchKey, UpwardSearch> upwardSearches = new HashMap<>();
 
@@ -169,14 +170,14 @@ final class CoreSearch implements WaveSearch {
   }
 
   private void sendColumn(Exchange.Outbox outbox, ColumnKey key, long[] distances) {
-    ByteWriter column = new ByteWriter(64 + 4 * distances.length);
-    DistanceCodec.writeDistances(column, distances, 0, distances.length);
+    columnBuffer.clear();
+    DistanceCodec.writeDistances(columnBuffer, distances, 0, distances.length);
     outbox
         .beginRecord(rankOfCell[key.cellIndex()])
         .putVarLong(key.cellIndex())
         .putVarLong(key.source())
-        .putVarLong(column.getSize())
-        .putBytes(column.getArray(), 0, column.getSize());
+        .putVarLong(columnBuffer.getSize())
+        .putBytes(columnBuffer.getArray(), 0, columnBuffer.getSize());
   }
 
   private void receiveColumns(int senderRank, ByteReader records) {

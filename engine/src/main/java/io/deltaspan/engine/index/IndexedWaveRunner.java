@@ -32,9 +32,12 @@ import java.util.stream.IntStream;
  * top graph's distances and the checksums of all are stored; {@link IndexedWaveReader} repeats it.
  */
 public final class IndexedWaveRunner {
-  private static final double ESTIMATED_NANOS_PER_TOP_ARC = 10;
-  private static final double ESTIMATED_NANOS_PER_SWEEP_ARC = 0.1;
+  private static final double ESTIMATED_NANOS_PER_TOP_ARC = 40;
+  private static final double ESTIMATED_NANOS_PER_SWEEP_ARC = 0.25;
   private static final double SEARCH_PROGRESS_SHARE = 0.5;
+
+  /** The lane count with AVX-512. A constant, since nodes with other processors must agree. */
+  private static final int WIDTH_STEP = 64;
 
   /** One worker needs about 0.2 s for a search of a graph of this size. */
   private static final long MAX_REPLICATED_BYTES = 128 << 20;
@@ -150,7 +153,8 @@ public final class IndexedWaveRunner {
         ownGroups.stream().mapToInt(group -> group.program().inputCount()).max().orElse(0),
         ESTIMATED_NANOS_PER_TOP_ARC * (double) summary.topArcCount / exchange.getWorkerCount()
             + ESTIMATED_NANOS_PER_SWEEP_ARC * (double) sweepArcCount,
-        Math.max(IntLaneSweep.LANE_COUNT, replicated ? exchange.getWorkerCount() : 0));
+        Math.max(WIDTH_STEP, replicated ? exchange.getWorkerCount() : 0),
+        WIDTH_STEP);
   }
 
   private WaveSearch createTopSearch(boolean replicated, int width, long delta) {

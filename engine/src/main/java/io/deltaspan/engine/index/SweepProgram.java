@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * the contracted ones, each after all its neighbors of higher rank. A distance is kept in a
  * <em>slot</em>. The first slots belong to the core vertices and mirrors, by core index. The others
  * are reused like registers: one is free again after the block of positions that reads it last. A
- * sweep therefore needs memory for a few percent of the cell, which stays in the processor's cache.
+ * sweep therefore needs memory for a few percent of the cell, and most reads hit the cache.
  *
  * @param ownedCoreCount the positions of core vertices
  * @param inputCount the slots of core vertices and mirrors

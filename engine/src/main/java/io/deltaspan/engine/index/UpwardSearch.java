@@ -28,11 +28,8 @@ record UpwardSearch(int[] positions, long[] distances, long[] coreDistances) {
 
   /** Searches from an owned vertex. */
   static UpwardSearch runSearch(SweepProgram program, int sourceLocalIndex) {
-    int sourcePosition = 0;
-    while (program.localIndexes()[sourcePosition] != sourceLocalIndex) {
-      sourcePosition++;
-    }
-    return runSearch(program, List.of(new Start(sourcePosition, 0)));
+    int position = IntArrayList.wrap(program.localIndexes()).indexOf(sourceLocalIndex);
+    return runSearch(program, List.of(new Start(position, 0)));
   }
 
   /** Searches from several vertices at once. */
@@ -50,20 +47,20 @@ record UpwardSearch(int[] positions, long[] distances, long[] coreDistances) {
       }
     }
     pending.sort(Comparator.comparingInt(Start::position));
-    int firstPosition = pending.isEmpty() ? -1 : pending.getLast().position();
     IntArrayList positions = new IntArrayList();
     LongArrayList distances = new LongArrayList();
-    for (int position = firstPosition; position >= program.ownedCoreCount(); position--) {
+    int position = pending.isEmpty() ? -1 : pending.getLast().position();
+    while (position >= program.ownedCoreCount()) {
       long distance = values[slots[position]];
       while (!pending.isEmpty() && pending.getLast().position() == position) {
         distance = Math.min(distance, pending.removeLast().distance());
       }
-      if (distance != UNREACHABLE) {
-        values[slots[position]] = UNREACHABLE;
-        positions.add(position);
-        distances.add(distance);
-        relaxArcs(program.outArcs(), position, distance, values);
-      }
+      values[slots[position]] = UNREACHABLE;
+      positions.add(position);
+      distances.add(distance);
+      relaxArcs(program.outArcs(), position, distance, values);
+      int floor = pending.isEmpty() ? program.ownedCoreCount() - 1 : pending.getLast().position();
+      position = findReachedPosition(slots, values, position - 1, floor);
     }
     return new UpwardSearch(
         positions.toIntArray(),
@@ -78,6 +75,15 @@ record UpwardSearch(int[] positions, long[] distances, long[] coreDistances) {
         search.addSeed(source, cellIndex, coreIndex, coreDistances[coreIndex]);
       }
     }
+  }
+
+  /** Returns the last position up to {@code from} that is reached, but at least {@code floor}. */
+  private static int findReachedPosition(int[] slots, long[] values, int from, int floor) {
+    int position = from;
+    while (position > floor && values[slots[position]] == UNREACHABLE) {
+      position--;
+    }
+    return position;
   }
 
   private static void relaxArcs(SweepArcs arcs, int position, long distance, long[] values) {

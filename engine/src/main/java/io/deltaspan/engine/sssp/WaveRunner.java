@@ -56,7 +56,8 @@ public final class WaveRunner {
         graphs.stream().mapToInt(graph -> graph.layout.ownedCount()).max().orElse(0),
         ESTIMATED_NANOS_PER_SLOT * graphs.stream().mapToDouble(SearchGraph::getSlotCount).sum()
             + ESTIMATED_NANOS_PER_ARC * graphs.stream().mapToDouble(SearchGraph::getArcCount).sum(),
-        MIN_WIDTH);
+        MIN_WIDTH,
+        1);
   }
 
   private static byte[] encodeCell(

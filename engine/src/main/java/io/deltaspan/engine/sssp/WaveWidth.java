@@ -15,13 +15,15 @@ import java.util.Arrays;
  * @param largestColumnLength the most distances that this worker stores per source in one part
  * @param estimatedNanosPerSource this worker's time per source, used for a job's first wave
  * @param minWidth the width below which barriers and imbalance dominate; only memory overrides it
+ * @param widthStep the sources that cost as much as one, being the lanes of one SIMD pass
  */
 public record WaveWidth(
     long fixedBytes,
     long bytesPerSource,
     int largestColumnLength,
     double estimatedNanosPerSource,
-    int minWidth) {
+    int minWidth,
+    int widthStep) {
 
   private static final double TARGET_NANOS = 2e9;
 
@@ -40,7 +42,9 @@ public record WaveWidth(
     long memoryWidth = (budgetBytes - fixedBytes) / (bytesPerSource + columnBytes);
     long partWidth = Math.max(1, WavePart.MAX_BYTES / columnBytes);
     long timeWidth = Math.max(minWidth, (long) (TARGET_NANOS / estimateNanosPerSource(request)));
-    long width = Math.min(Math.min(memoryWidth, partWidth), Math.min(timeWidth, MAX_WIDTH));
+    long width =
+        Math.min(
+            Math.min(memoryWidth, partWidth), roundUpToStep((int) Math.min(timeWidth, MAX_WIDTH)));
     long[] narrowest =
         worker
             .getExchange()
@@ -56,7 +60,12 @@ public record WaveWidth(
     // Equal waves, so that the last one is not narrow.
     int remainingCount = request.sourceAddresses().length;
     int waveCount = Math.max(1, Math.ceilDiv(remainingCount, (int) narrowest[0]));
-    return Math.ceilDiv(remainingCount, waveCount);
+    int equalWidth = roundUpToStep(Math.ceilDiv(remainingCount, waveCount));
+    return Math.min(equalWidth, Math.min(remainingCount, (int) narrowest[0]));
+  }
+
+  private int roundUpToStep(int width) {
+    return Math.ceilDiv(width, widthStep) * widthStep;
   }
 
   private double estimateNanosPerSource(WaveRequest request) {

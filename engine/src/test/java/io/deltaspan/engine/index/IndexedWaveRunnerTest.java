@@ -25,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -75,6 +76,34 @@ class IndexedWaveRunnerTest {
     TestGraph graph = scaleWeights(createGrid(200, false, random), 300_000, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, NO_HUBS, 0);
     assertThat(verifyJob(graph, snapshot, drawSources(graph, 4, random), 2, 0).useful()).isTrue();
+  }
+
+  @Test
+  void narrowsWaveToMemoryBudget() {
+    SplittableRandom random = new SplittableRandom(4);
+    TestGraph graph = createGrid(30, false, random);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 8, NO_HUBS, 0);
+    AssignedSnapshot assigned = snapshot.assignCells(1);
+    MemoryArtifact index = new MemoryArtifact();
+    buildIndex(assigned, 1, index);
+    WaveRequest request =
+        new WaveRequest(findAddresses(snapshot, drawSources(graph, 500, random)), 0, null, 0);
+    LongFunction<List<SourceTotals>> runWave =
+        budgetBytes ->
+            TestWorkers.runWorkers(
+                    1,
+                    0,
+                    budgetBytes,
+                    new MemoryArtifact(),
+                    worker -> IndexedWaveRunner.runWave(worker, assigned, index, request))
+                .getFirst()
+                .sources();
+    List<SourceTotals> narrowWave = runWave.apply(1 << 20);
+    assertThat(narrowWave).hasSizeBetween(1, 499);
+    assertThat(runWave.apply(1 << 30))
+        .hasSize(500)
+        .startsWith(narrowWave.toArray(SourceTotals[]::new));
+    assertThatThrownBy(() -> runWave.apply(1000)).hasMessageContaining("memory budget");
   }
 
   @Test
