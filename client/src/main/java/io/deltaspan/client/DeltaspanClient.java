@@ -36,7 +36,12 @@ public final class DeltaspanClient {
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(60);
 
   private static final Duration POLL_DURATION = Duration.ofMillis(900);
-  private static final int MAX_LOAD_ATTEMPTS = 10;
+
+  /**
+   * A queued load loses its input whenever a holder fails, so it gets as many attempts as a step.
+   */
+  private static final int MAX_LOAD_ATTEMPTS = 100;
+
   private static final long MAX_EXPORT_MEMORY_BYTES = 1L << 30;
 
   private final FailoverTransport transport;

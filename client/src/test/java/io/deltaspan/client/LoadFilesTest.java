@@ -121,9 +121,9 @@ class LoadFilesTest {
 
   @Test
   void uploadsAgainAfterInputIsLost() throws IOException {
-    lostLoadCount = 2;
+    lostLoadCount = 12;
     LoadRequest.InputFile file = loadFiles(writeGzip(createRows())).getFirst();
-    assertThat(submissions).hasSize(3);
+    assertThat(submissions).hasSize(13);
     assertThat(file.chunks())
         .doesNotContainAnyElementsOf(submissions.getFirst().files().getFirst().chunks());
     assertThat(joinChunks(file)).isEqualTo(createRows());

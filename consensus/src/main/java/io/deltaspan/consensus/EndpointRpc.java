@@ -86,6 +86,10 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     recordLeaderContact();
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   boolean hasReceivedWrite() {
     return receivedWrite;
   }

@@ -59,7 +59,7 @@ final class RaftMember {
     this.settings = settings;
     StorageSync storageSync = new StorageSync(directory);
     rpc = new EndpointRpc(endpoint, directory.lineage().computeGeneration(), settings, storageSync);
-    adapter = new StateAdapter(directory, state, storageSync, listener);
+    adapter = new StateAdapter(directory, state, storageSync, listener, rpc::close);
 
     server =
         RaftServer.newBuilder()
@@ -103,11 +103,13 @@ final class RaftMember {
   }
 
   /**
-   * Returns false once Ratis has closed itself or its log. After a failed write it closes only the
-   * log, and would answer messages forever without appending.
+   * Returns false after a storage error or the member's removal. Ratis itself keeps running after a
+   * failed write: a leader closes only its log, and a follower closes nothing.
    */
   boolean isAlive() {
-    return division.getInfo().isAlive() && ((RaftLogBase) division.getRaftLog()).isOpened();
+    return !rpc.isClosed()
+        && division.getInfo().isAlive()
+        && ((RaftLogBase) division.getRaftLog()).isOpened();
   }
 
   long getTerm() {

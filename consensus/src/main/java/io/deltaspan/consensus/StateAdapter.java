@@ -35,6 +35,7 @@ final class StateAdapter extends BaseStateMachine {
   private final ReplicatedState state;
   private final StorageSync storageSync;
   private final LeadershipListener listener;
+  private final Runnable logFailureHandler;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final Object stateLock = new Object();
@@ -46,7 +47,9 @@ final class StateAdapter extends BaseStateMachine {
       MemberDirectory directory,
       ReplicatedState state,
       StorageSync storageSync,
-      LeadershipListener listener) {
+      LeadershipListener listener,
+      Runnable logFailureHandler) {
+    this.logFailureHandler = logFailureHandler;
     this.directory = directory;
     this.state = state;
     this.storageSync = storageSync;
@@ -154,6 +157,15 @@ final class StateAdapter extends BaseStateMachine {
   @Override
   public StateMachineStorage getStateMachineStorage() {
     return storage;
+  }
+
+  /**
+   * Ratis calls this before it fails the append. The entry stays in its cache, so a follower that
+   * kept running would acknowledge the leader's retry, and all later entries, without storing them.
+   */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    logFailureHandler.run();
   }
 
   @Override

@@ -36,21 +36,25 @@ final class VoterRecoveryTest {
     cluster.close();
   }
 
-  @Test
-  void voterRejoinsAfterItsLogFailedAWrite() throws IOException {
-    int follower = (cluster.awaitLeader().index() + 1) % VOTERS.length;
-    Member failed = cluster.surveyNode(follower).server().member();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voterRejoinsAfterItsLogFailedAWrite(boolean isLeader) throws IOException {
+    int index = (cluster.awaitLeader().index() + (isLeader ? 0 : 1)) % VOTERS.length;
+    Member failed = cluster.surveyNode(index).server().member();
     Path segment =
-        cluster.listFiles(follower).stream()
+        cluster.listFiles(index).stream()
             .filter(file -> file.getFileName().toString().startsWith("log_inprogress"))
             .findFirst()
             .orElseThrow();
-    // The log cannot close this segment, which it does when the segment is full.
-    Files.delete(segment);
+    // Opening the next segment fails with an IOException, wherever that segment starts.
+    for (int start = 20; start < 500; start++) {
+      Files.createSymbolicLink(
+          segment.resolveSibling("log_inprogress_" + start), Path.of("missing", "file"));
+    }
     cluster.commitCommands(200);
     cluster.awaitEqualStates(VOTERS);
     assertRecovered();
-    assertThat(cluster.surveyNode(follower).server().member()).isNotEqualTo(failed);
+    assertThat(cluster.surveyNode(index).server().member()).isNotEqualTo(failed);
   }
 
   @Test
