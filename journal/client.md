@@ -55,6 +55,8 @@ alternating runs; each row has its own baseline, since the host's load moved bet
 |---|---|---|---|
 | Control calls on platform threads | 1.30 to 0.93 | 1.20 to 1.24 | yes |
 | No method profiles in the cache | 0.93 to 0.86; 1.05 to 0.85 | 1.24 to 1.01; 1.53 to 1.02 | yes |
+| Reflection without generated method handles | 1.19 to 1.12 | 1.20 to 1.04 | yes |
+| picocli without closures and SQL or time converters | 1.19 to 1.26 | 1.20 to 1.28 | no |
 | picocli rewritten to Java 8 class files, so that it is cached | 0.95 to 0.86; 0.85 to 0.77 | 1.40 to 1.22; 1.02 to 0.93 | no |
 | Cache without class linking | 0.85 to 1.03 | 1.02 to 1.29 | no |
 | Interpreter only | 0.85 to 0.99 | 1.26 to 0.73 | no |
@@ -70,3 +72,7 @@ With profiles in the cache, the JVM compiles the profiled methods at every start
 Rewriting picocli takes ten lines with `java.lang.classfile`, but 0.08 s does not justify shipping a library with altered
 bytecode. What remains is spread thinly: annotation proxies for picocli, and method handles for Jackson's record
 constructors, both of which are generated at run time and not cached.
+
+Together, on a new graph (seed 9) at a load average of 66, `mst` went from 1.64 s (1.22 to 2.00) to 1.12 s (0.88 to
+1.53), and from 1.58 to 1.04 s of CPU. At a load average of 46 and before the reflection change, `sssp` went from 1.47 to
+0.87 s. The final version was not timed on an idle host.

@@ -40,7 +40,7 @@ class BenchmarkCommandTest {
     assertThat(exitCode).as(output.toString()).isZero();
     assertThat(output.toString())
         .contains("depots s", "reads p99 ms", "export M rows/s", "mst s", "speedup of depots")
-        .contains("first night s", "speedup of first night")
+        .contains("index core-us/vertex", "first night s", "speedup of first night")
         .containsPattern("GAPBS s/source +1.250");
     assertThat(directory).isEmptyDirectory();
   }
