@@ -124,7 +124,9 @@ public final class IndexedWaveRunner {
             .mapToLong(
                 program ->
                     CellSweeper.estimateBytes(program)
-                        + 16L * IntLaneSweep.LANE_COUNT * program.getPositionCount())
+                        + 8L
+                            * IntLaneSweep.LANE_COUNT
+                            * (program.getPositionCount() + program.inputCount()))
             .max()
             .orElse(0);
     long cellSweepBytes =
