@@ -23,13 +23,16 @@ import java.util.concurrent.Future;
 final class ExportDownloader {
   private static final int WINDOW_PIECE_COUNT = 16;
 
+  /** With targets a piece is a few rows that cost a sweep, so the nodes' cores are the limit. */
+  private static final int TABLE_WINDOW_PIECE_COUNT = 64;
+
   private final FailoverTransport transport;
-  private final long pieceMemoryBytes;
+  private final long memoryBytes;
 
   /** Buffers at most {@code memoryBytes} of pieces in memory. */
   ExportDownloader(FailoverTransport transport, long memoryBytes) {
     this.transport = transport;
-    this.pieceMemoryBytes = memoryBytes / WINDOW_PIECE_COUNT;
+    this.memoryBytes = memoryBytes;
   }
 
   void download(
@@ -43,13 +46,14 @@ final class ExportDownloader {
         HttpCall.ResponseReader.decodeJson(ExportPlan.class);
     List<ExportPlan.Piece> pieces =
         transport.send(createCall(jobPath + "/export-plan", request, planReader)).pieces();
+    int windowSize = request.targets() == null ? WINDOW_PIECE_COUNT : TABLE_WINDOW_PIECE_COUNT;
     HttpCall.ResponseReader<PieceBuffer> pieceReader =
-        input -> PieceBuffer.readPiece(input, pieceMemoryBytes, temporaryDirectory);
+        input -> PieceBuffer.readPiece(input, memoryBytes / windowSize, temporaryDirectory);
     Deque<Future<PieceBuffer>> window = new ArrayDeque<>();
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     try {
       for (int index = 0; index < pieces.size(); index++) {
-        while (window.size() < WINDOW_PIECE_COUNT && index + window.size() < pieces.size()) {
+        while (window.size() < windowSize && index + window.size() < pieces.size()) {
           ExportPlan.Piece piece = pieces.get(index + window.size());
           ExportRequest pieceRequest =
               new ExportRequest(
