@@ -100,5 +100,6 @@ Shares are from a profile of one node in a warm run, which takes about 100 core-
 | Writing 411 MB | | 0.4 s at 1 GB/s | |
 
 The first run also reads and decodes the index, and runs vector code before it is compiled; nothing warms either up.
-An export of 500 sources by 10,000 targets sweeps every cell on the one node that serves it. It took 22 s and then 12 s
-on the loaded host, against the job's 8 s.
+An export of 500 sources by 10,000 targets sweeps every cell again. It took 22 s and then 12 s on the loaded host,
+against the job's 8 s. The first guess, that one node did all the sweeps, was wrong: each cell goes to a node that stores
+it, but the client asked for only 16 at a time. It now asks for 64.
