@@ -68,6 +68,9 @@ record FaultCampaign(
       SplittableRandom clientRandom = random.split();
       tasks.add(() -> workload.runClient(client, clientIndex, clientRandom));
     }
+    RecordingClient waveClient = createClient.apply("waves", "waves");
+    SplittableRandom waveRandom = random.split();
+    tasks.add(() -> workload.runMultiWaveClient(waveClient, waveRandom));
     RecordingClient burstClient = createClient.apply("burst", "burst");
     tasks.add(() -> workload.runBurst(burstClient));
     tasks.add(

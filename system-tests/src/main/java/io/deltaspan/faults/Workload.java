@@ -6,6 +6,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.faults.Event.Query;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the clients do. Traffic is uneven: client i pauses i + 1 times as long as client 0, and most
@@ -32,6 +34,9 @@ final class Workload {
   /** More than the 64 unfinished jobs that one user may have. */
   private static final int BURST_JOB_COUNT = 80;
 
+  /** A wave has at most 1,024 sources, so this many need three. */
+  private static final int MULTI_WAVE_SOURCE_COUNT = 2100;
+
   private record LoadedGraph(String name, List<String> sampleVertexIds, int vertexCount) {}
 
   private record SubmittedJob(String jobId, String actor, Query query, LoadedGraph graph) {}
@@ -45,7 +50,9 @@ final class Workload {
   void loadSharedGraphs(RecordingClient client, SplittableRandom random) {
     for (int maxVertexCount :
         List.of(SMALL_VERTEX_COUNT, MEDIUM_VERTEX_COUNT, 5000, SMALL_VERTEX_COUNT)) {
-      sharedGraphs.add(loadGraph(client, random, maxVertexCount).orElseThrow());
+      sharedGraphs.add(
+          loadGraph(client, new GraphSpec(random.nextLong(), maxVertexCount), random)
+              .orElseThrow());
     }
   }
 
@@ -59,7 +66,8 @@ final class Workload {
           deleteGraph(client, ownGraphs.removeFirst());
         }
         int maxVertexCount = random.nextInt(6) == 0 ? MEDIUM_VERTEX_COUNT : SMALL_VERTEX_COUNT;
-        loadGraph(client, random, maxVertexCount).ifPresent(ownGraphs::add);
+        loadGraph(client, new GraphSpec(random.nextLong(), maxVertexCount), random)
+            .ifPresent(ownGraphs::add);
       } else if (choice < 55) {
         boolean useOwnGraph = !ownGraphs.isEmpty() && random.nextBoolean();
         runJob(
@@ -76,6 +84,31 @@ final class Workload {
           readResult(client, chooseSkewed(jobs, random), random);
         }
       }
+    }
+  }
+
+  /** Runs one job of several waves after another, until {@link #stopClients} is called. */
+  void runMultiWaveClient(RecordingClient client, SplittableRandom random) {
+    GraphSpec spec =
+        Stream.generate(() -> new GraphSpec(random.nextLong(), 2 * MULTI_WAVE_SOURCE_COUNT))
+            .filter(
+                candidate ->
+                    candidate.createGraph().listVertexIds().length >= MULTI_WAVE_SOURCE_COUNT)
+            .findFirst()
+            .orElseThrow();
+    List<String> sources =
+        Arrays.stream(spec.createGraph().listVertexIds())
+            .limit(MULTI_WAVE_SOURCE_COUNT)
+            .mapToObj(Long::toString)
+            .toList();
+    Optional<LoadedGraph> graph = loadGraph(client, spec, random);
+    while (graph.isPresent() && pauseClient(random.nextLong(2L * BASE_PAUSE_MILLIS))) {
+      List<SubmittedJob> previousJobs = listJobs(job -> job.actor().equals(client.getActor()));
+      Query query = new Query(graph.get().name(), sources, random.nextBoolean());
+      submitJob(client, createName("key"), query, graph.get())
+          .filter(job -> client.awaitCompletion(job.jobId()))
+          .ifPresent(job -> readResult(client, job, random));
+      previousJobs.forEach(job -> deleteJob(client, job));
     }
   }
 
@@ -144,9 +177,8 @@ final class Workload {
   }
 
   private Optional<LoadedGraph> loadGraph(
-      RecordingClient client, SplittableRandom random, int maxVertexCount) {
+      RecordingClient client, GraphSpec spec, SplittableRandom random) {
     String name = createName("graph");
-    GraphSpec spec = new GraphSpec(random.nextLong(), maxVertexCount);
     if (!client.loadGraph(name, spec).hasSucceeded()) {
       return Optional.empty();
     }

@@ -1,0 +1,50 @@
+# Fault testing on real processes
+
+**Problem.** The modules' own fault tests run in one JVM, on an in-memory network, without the client or a failing
+disk. The harness of [docs/testing.md](../docs/testing.md) runs the whole product. All runs below shared a 32-core
+host with builds and benchmarks (load average 15 to 120), so their times mean little.
+
+## Design
+- **The checker reads only the history.** Exports are recorded as two hashes: one ignores the order of lines and is
+  compared with the oracle, the other is compared between reads.
+- **Redundancy is checked on the disks.** `under_replicated_count` is 0 until the scrubber has found damage, so a
+  round also waits until each damaged blob has three intact files, or none. This found bug 3.
+- **A full disk is `prlimit --fsize=0`.** Replacing the blob directory by a file came first, and never touches the
+  Raft log: 444 faults passed with bugs 5 and 6 present. A limit on the process needs no mount and hits every write.
+
+## Bugs found
+Each has a regression test. Those of 1, 2 and 6 were also run without the fix, and failed.
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | A load failed with `INPUT_LOST` ten times in 1.5 s | After a restart of the cluster the client suspected every node but an excluded one, and uploaded there | Nodes reported `up` are no longer suspected |
+| 2 | A successful delete returned `NOT_FOUND` | `HttpURLConnection` resent the request to the dead node, so the client saw only a refused connection | A refusal counts as "not executed" only on the first connect |
+| 3 | Files of deleted artifacts stayed forever | Garbage collection used the listing, which omits lost and damaged copies | It lists the directory |
+| 4 | An export of a lost part reported "no node is reachable" | The CSV header started the HTTP response | The header is buffered |
+| 5 | The cluster lost its leader for good after several full disks | After a failed write a Ratis leader closes its log but not its server | The member stops and rejoins under a new id |
+| 6 | **Commits were acknowledged while only the leader stored them** | A Ratis follower keeps a failed entry in its cache and acknowledges the retry. Four followers' log files were unchanged for 20 to 100 s while jobs committed | `notifyLogFailed` closes the member's RPC before the append fails |
+| 7 | A load failed after ten uploads in 290 s | Behind index builds a load waited about 30 s in the queue, and a holder of its input failed meanwhile each time | 100 attempts, like a step |
+
+Wrong guess: bug 5 looked like the whole story, and its first regression test passed. The same seed then stalled
+again, and the modification times of the log files showed bug 6.
+
+The fix of 7 treats the symptom. Uploads still have one copy, and a load still waits behind index builds: with a
+fault every 4 s the median load took 10 to 16 s, against 2 s before the index existed.
+
+Two defects were the harness's. A client that had never reached the cluster failed at once during a restart of all
+nodes, as documented; clients now connect first. And no job had more than one wave, since 200 sources fit in one;
+a client now runs jobs of 2,100 sources.
+
+## Runs
+40 clients and all kinds unless noted. A run without a verdict was stopped by hand.
+
+| Code | Seeds | Faults | Result |
+|---|---|---|---|
+| 694298f | 1, 2, 3, 4 | 18, 54, 90, 84 | Bugs 1 to 4; seed 2 stopped; seed 4 clean |
+| db0aa20 | 5, 6, 7, 8 | 114, 108, 108, 114 | No violation; no index and no `FULL_DISK` yet |
+| db0aa20 with the fix of 4 | 9 (20 clients) | 35 | Stopped to free the host |
+| the same | 10 (`FULL_DISK` only, 20 clients) | 40 | Stalled: bug 5 |
+| 8fbde8a with the fix of 5 | 10, as above | 34 | Stalled: bug 6 |
+| 8fbde8a, with the index | 11, 12, 13 | 114, 132, 114 | Bug 7 with seed 11 |
+| de4af61 with the fixes of 6 and 7 | 10, as above; 16 (full disks and restarts, 20 clients) | 72, 54 | No violation |
+| 436e7fa | 18; 1 (6 clients, pinned to two cores) | 66, 12 | No violation |
