@@ -48,3 +48,28 @@ a client now runs jobs of 2,100 sources.
 | 8fbde8a, with the index | 11, 12, 13 | 114, 132, 114 | Bug 7 with seed 11 |
 | de4af61 with the fixes of 6 and 7 | 10, as above; 16 (full disks and restarts, 20 clients) | 72, 54 | No violation |
 | 436e7fa | 18; 1 (6 clients, pinned to two cores) | 66, 12 | No violation |
+| cebe95e | 21, 22, 23, 24 | 203, 198, 168, 185 | **No violation** |
+| 1d659ac with the multi-wave client | 25, 26 (6 clients) | 54, 66 | **No violation** |
+
+## The final campaign
+The last two rows: 874 faults and 90,253 events, with one and two threads per node. The product code of the two
+commits differs only in the client's export downloader.
+
+| Kind | Count | Kind | Count |
+|---|---|---|---|
+| `RESTART` | 55 | `PAUSE` | 54 |
+| `RESTART_OLD_DISK` | 55 | `SLOW_LINKS` | 56 |
+| `RESTART_EMPTY_DISK` | 55 | `ONE_WAY_CUT` | 54 |
+| `RESTART_CORRUPTED_DISK` | 57 | `PAIR_CUT` | 52 |
+| `DAMAGED_BLOBS` | 56 | `ISOLATION` | 56 |
+| `DELETED_BLOBS` | 56 | `ADD_AND_DRAIN` | 53 |
+| `UNWRITABLE_BLOBS` | 54 | `CLUSTER_RESTART` | 55 |
+| `FULL_DISK` | 53 | `CLUSTER_RESTART_OLD_DISKS` | 53 |
+
+- All 1,466 loads succeeded. Of 6,187 acknowledged queries, 5,873 completed and 314 were cancelled on request.
+- 244 complete jobs had a step restarted. Only 48 had several waves, all with seeds 25 and 26.
+- 11,128 exports and 8,391 distances matched the oracles. 367 submissions were refused as `BUSY`.
+- After the excess loss, 290 exports were exact, 345 were `UNAVAILABLE`, and 9 were of jobs that were not complete.
+- Redundancy returned at most 20 s after the end of a round.
+- **Loads can be very slow under continuous faults.** The medians were 1 to 12 s, but the slowest loads of seeds 21
+  and 23 took 505 and 417 s. Repeated uploads and the build queue are the likely causes; this was not investigated.
