@@ -1,0 +1,117 @@
+# Independent check of the promises
+
+The fault tests share their authors, oracles and host with the product. This check was written from the documents
+alone, by someone who wrote none of the product, and ran on separate virtual machines, where a power loss really drops
+unsynced writes. It found no wrong answer, no lost snapshot or job, and no stall.
+
+## Promises and checks
+
+| Promise | Check on the record |
+|---|---|
+| P1: a loaded snapshot survives two machines and never changes | It is found, with the oracle's counts, until its deletion is requested. At the end each remaining snapshot gives Kruskal's forest. |
+| P2: an acknowledged job is never lost | No `NOT_FOUND` before its deletion is requested, no `cancelled` without a request, and every job is terminal at the end. Any failure other than `INPUT_LOST` counts as a violation. |
+| P3: exact results for one snapshot | Every summary, distance and export equals Dijkstra's or Kruskal's. Names are deleted and reloaded with other graphs. |
+| P4: results reread identically; none is partial | Equal requests give equal SHA-256, through HTTP and the CLI. Terminal states never change. An incomplete job has no summary or rows. |
+| P5: refusal instead of a stall | A burst of 120 submissions by one user gets `BUSY` for the excess, and all accepted jobs complete. |
+| Linearizable reads | A read that starts after a terminal state or a deletion was observed agrees with it, on any node. |
+| Idempotency keys | One key gives one job, and the final list has no unacknowledged job of the HTTP clients. |
+| Recovery, repair and replacement need no operator | Five voters and `under_replicated_count` 0 return after each fault, with only `deltaspan node` restarted. |
+| Beyond two losses, errors and no short result | Every successful response is still checked. |
+
+## Method
+
+Eight servers (2 cores, 8 GiB, AMD EPYC) were set up as in `docs/cli.md`, with TLS. A ninth machine ran 24 client
+processes in Python with uneven request rates, node choice and result popularity. They loaded, submitted, cancelled,
+read, exported and deleted; about a fifth of the loads and a twentieth of the exports used the CLI. They dropped the
+response of 15% of the submissions on purpose and repeated them. Each request and response was recorded with its
+times; an export as its SHA-256, row count and an order-independent digest.
+
+The inputs were 14 graphs: twelve of 30 to 250,000 vertices (directed or not, integer or decimal weights, 62-bit ids,
+zero weights, ties, loops, parallel edges), `transport-19` and `kronecker-16`. The oracles share no code with the
+product. The client and checker are not in the repository.
+
+**The checker can fail.** Eight single changes to the records of rounds 1 and 3 were each reported: a wrong distance,
+a short export, changed export bytes, a lost job, a stale state, a wrong forest weight, a lost snapshot, and a second
+job for one key.
+
+## Results
+
+Each round used a new cluster. Counts are at the final audit, before the losses beyond the tolerance.
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Commit | `cf15a35`, no index | `c06ee01` | `cebe95e` |
+| Requests | 51,195 | 13,143 | 15,688 |
+| Jobs acknowledged over HTTP | 4,475 | 1,240 | 1,451 |
+| Complete / cancelled on request / `INPUT_LOST` | 4,043 / 377 / 55 | 1,139 / 77 / 24 | 1,340 / 76 / 35 |
+| CLI loads | 184 | 57 | 56 |
+| Exports checked (repeated ones) | 6,678 (2,781) | 2,073 (901) | 2,438 (1,038) |
+| Rows checked, millions | 887 | 245 | 329 |
+| Distances checked | 12,090 | 3,030 | 3,515 |
+| `BUSY` responses in the burst (slowest) | 56 (0.4 s) | Not run | 39 (0.9 s) |
+| Longest interval under load without a completed query | 26 s | 15 s | 17 s |
+| **Violations** | **0** | **0** | **0** |
+
+The longest intervals were all at a power loss of the whole cluster.
+
+| Fault under load | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Power loss of two machines | 1 | 1 | 1 |
+| Power loss of all machines | 1 | | |
+| The same, with two disks rolled back | 1 | 1 | 1 |
+| Leader paused for 6 to 15 s | 1 | | 1 |
+| Leader killed and wiped | | 1 | |
+| Two machines cut off | 1 | 1, one-way | |
+| One-way partition of the leader | 1 | | 1 |
+| Partition between two nodes only | 1 | | 1 |
+| Full disk on the leader and another node | 1 | | 1 |
+| Disk at 20 operations/s; link with 200 ms and 5% loss | 1 each | | 1 each |
+| One bit flipped in every blob of two machines | | 1 | |
+| Clocks off by +10 days (the leader) and -3 days | | 1 | |
+| Leader drained | | 1 | |
+| Leader and another voter destroyed | 2 | | 2 |
+| Machines replaced | 4 | | 2 |
+
+Full redundancy returned about 30 s after the first destroyed pair, under load, in both rounds.
+
+**Beyond the tolerance.** With three machines killed at once and a majority of the voters left, round 1 gave 597
+correct responses, one `UNAVAILABLE` and six exports cut off without their final chunk. In round 3 the same fault
+happened to leave a copy of every sampled part, and 372 responses were correct. Without a majority (rounds 2 and 3),
+every request that reached a live node failed with `UNAVAILABLE`. After the restart in round 3, full redundancy
+returned in 6 s and 411 more responses were correct.
+
+## Findings
+
+1. **The HTTP manual said to upload to any node.** An `excluded`, draining or drained node accepts the chunk, and the
+   load then fails with `INPUT_LOST` although no node was lost. The manual now says to choose nodes that are `up`, as
+   the CLI does. The checking client kept choosing any node, which explains most of its `INPUT_LOST` loads. Refusing
+   such an upload would be better, and is not done.
+2. **Healthy machines are excluded after a power loss elsewhere.** About 10 s after two nodes had restarted, a replica
+   write to each failed with a connection reset. The likely cause is an idle connection to the previous process, which
+   a power loss does not close. Each reset cost an attempt and excluded one end for 30 s, so three of eight machines
+   were excluded at once. Only time is lost. It was not fixed at `cebe95e`; one retry on a new connection should do it.
+3. **The CLI depends on the addresses in `client.json`.** With all three listed machines destroyed, a command exits with 4
+   although the cluster works. This is as documented; list more than three addresses.
+
+Not covered: `BUSY` or `INSUFFICIENT_CAPACITY` from memory and disk estimates, the 3-minute stall bounds, more than two
+rolled-back disks, float64 weights, several nodes per machine, and jobs of many steps under faults.
+
+## Timings
+
+`generate transport --scale 22 --seed 5` (4,194,304 vertices, 16,547,814 edges, 48 cells) on the eight servers at
+`cebe95e`, without other load. The network is tunnelled and uses the servers' cores, and processor speeds vary between
+virtual machines, so these are not comparable with the single-host figures. Times are the jobs' `elapsed_seconds`; a CLI
+command took 1.1 to 1.4 s more on the client machine.
+
+| Job | Seconds |
+|---|---|
+| Generate and load | 17.4 |
+| Index | 6.5 |
+| 500 depots, three runs in order | 3.86, 1.41, 1.33 |
+| 500 depots, a machine (not the leader) killed after 0.75 s; two attempts | 2.34 |
+| Tree, three runs in order | 0.78, 0.28, 0.37 |
+| `verify` of the tree | 0.93 |
+| `verify` of all 500 depots: the third run; the run with the kill, on seven machines | 35.9; 45.8 |
+
+Every `verify` reported valid, and all four depot runs had equal summaries, as had the three trees. After the faults of
+round 3, the tree and a sample of the depots were verified again. The tree was not timed with a kill.
