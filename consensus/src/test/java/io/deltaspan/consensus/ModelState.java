@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * mask. A state is copied before each step, and never changes afterwards.
  */
 final class ModelState {
-  static final int NODE_COUNT = 6;
+  static final int CLUSTER_SIZE = 6;
 
   /** {@code entries} includes those that earlier generations passed on. */
   record Log(LogSummary summary, long currentTerm, List<LogPosition> entries) {}
@@ -68,7 +68,7 @@ final class ModelState {
     List<Member> members =
         IntStream.range(0, 5).mapToObj(index -> new Member("first", getAddress(index))).toList();
     LogPosition position = new LogPosition(1, 2, 2);
-    nodes = new Node[NODE_COUNT];
+    nodes = new Node[CLUSTER_SIZE];
     Arrays.fill(nodes, new Node(Disk.EMPTY, Role.STOPPED, 0, Damage.NONE, Set.of()));
     for (int index = 0; index < members.size(); index++) {
       LogSummary summary =
@@ -117,7 +117,7 @@ final class ModelState {
   }
 
   int findDamaged(Damage damage) {
-    return IntStream.range(0, NODE_COUNT)
+    return IntStream.range(0, CLUSTER_SIZE)
         .map(index -> nodes[index].damage() == damage ? 1 << index : 0)
         .sum();
   }

@@ -1,6 +1,6 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.ModelState.NODE_COUNT;
+import static io.deltaspan.consensus.ModelState.CLUSTER_SIZE;
 import static io.deltaspan.consensus.ModelState.formatMask;
 import static io.deltaspan.consensus.ModelState.listIndexes;
 
@@ -24,7 +24,7 @@ final class RaftModel {
 
   /** Elects any electable leader, whose first entry then reaches only itself or a quorum. */
   static void electLeader(ModelState state, Consumer<ModelState> successors) {
-    for (int leader = 0; leader < NODE_COUNT; leader++) {
+    for (int leader = 0; leader < CLUSTER_SIZE; leader++) {
       if (state.nodes[leader].role() == Role.STOPPED) {
         continue;
       }
@@ -63,10 +63,10 @@ final class RaftModel {
     for (int leader : listLeaders(state)) {
       Log log = state.nodes[leader].getLog();
       List<Member> members = log.summary().configuration().members();
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < CLUSTER_SIZE; index++) {
         String address = ModelState.getAddress(index);
         List<Member> others = members.stream().filter(m -> !m.address().equals(address)).toList();
-        if (index != leader && members.size() == NODE_COUNT) {
+        if (index != leader && members.size() == CLUSTER_SIZE) {
           ModelState next = state.copyState(leader + " removes " + index);
           appendEntry(next, leader, new Configuration(others, members), successors);
         }
@@ -183,7 +183,7 @@ final class RaftModel {
   }
 
   private static int[] listLeaders(ModelState state) {
-    return IntStream.range(0, NODE_COUNT)
+    return IntStream.range(0, CLUSTER_SIZE)
         .filter(index -> state.nodes[index].role() == Role.LEADER)
         .toArray();
   }

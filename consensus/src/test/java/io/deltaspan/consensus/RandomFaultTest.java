@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @SuppressWarnings(
     "FutureReturnValueIgnored") // Any request may fail; acknowledgements are recorded.
 final class RandomFaultTest {
-  private static final int NODE_COUNT = 7;
+  private static final int CLUSTER_SIZE = 7;
   private static final int ROUND_COUNT = 4;
 
   private final List<List<Path>> backups = new ArrayList<>();
@@ -51,8 +51,8 @@ final class RandomFaultTest {
     random = new Random(new SplittableRandom(seed).nextLong());
     cluster = new TestCluster(root);
     try (TestCluster _ = cluster) {
-      cluster.setSeeds(IntStream.range(0, NODE_COUNT).toArray());
-      cluster.formCluster(NODE_COUNT);
+      cluster.setSeeds(IntStream.range(0, CLUSTER_SIZE).toArray());
+      cluster.formCluster(CLUSTER_SIZE);
       Thread client = Thread.ofPlatform().start(this::submitCommands);
       try {
         runRounds();
@@ -68,10 +68,10 @@ final class RandomFaultTest {
   }
 
   private void runRounds() throws IOException {
-    IntStream.range(0, NODE_COUNT).forEach(_ -> backups.add(new ArrayList<>()));
+    IntStream.range(0, CLUSTER_SIZE).forEach(_ -> backups.add(new ArrayList<>()));
     for (int round = 0; round < ROUND_COUNT; round++) {
       paused = true;
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < CLUSTER_SIZE; index++) {
         backups.get(index).add(cluster.backUpDisk(index));
       }
       paused = false;
@@ -116,8 +116,8 @@ final class RandomFaultTest {
   }
 
   private void injectFault() {
-    int[] order = shuffleNodes(IntStream.range(0, NODE_COUNT).toArray());
-    int[] subset = Arrays.copyOf(order, 1 + random.nextInt(NODE_COUNT));
+    int[] order = shuffleNodes(IntStream.range(0, CLUSTER_SIZE).toArray());
+    int[] subset = Arrays.copyOf(order, 1 + random.nextInt(CLUSTER_SIZE));
     switch (random.nextInt(7)) {
       case 0 -> killNodes(subset);
       case 1 -> killNodes(cluster.leadingNodes.stream().mapToInt(Integer::intValue).toArray());

@@ -1,6 +1,6 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.ModelState.NODE_COUNT;
+import static io.deltaspan.consensus.ModelState.CLUSTER_SIZE;
 import static io.deltaspan.consensus.ModelState.formatMask;
 import static io.deltaspan.consensus.ModelState.listIndexes;
 
@@ -49,7 +49,7 @@ record RecoveryModel(Defect defect) {
 
   /** A node restarts with its disk intact, empty, or as it was at any earlier time. */
   void restartNode(ModelState state, Consumer<ModelState> successors) {
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       Node node = state.nodes[index];
       Map<Disk, Damage> disks = new LinkedHashMap<>();
       node.backups().forEach(backup -> disks.put(backup, Damage.ROLLED_BACK));
@@ -70,7 +70,7 @@ record RecoveryModel(Defect defect) {
     for (Node remote : state.nodes) {
       LogSummary log = remote.role() == Role.STOPPED ? null : remote.getLog().summary();
       for (int index = 0;
-          log != null && log.committed().equals(log.last()) && index < NODE_COUNT;
+          log != null && log.committed().equals(log.last()) && index < CLUSTER_SIZE;
           index++) {
         ServerStatus status =
             new ServerStatus(log.member(), log.lineage(), true, log.last(), log.configuration());
@@ -90,7 +90,7 @@ record RecoveryModel(Defect defect) {
 
   /** The seal of a recovery reaches one node; {@link #recoverCluster} may continue it later. */
   void sealOneNode(ModelState state, Consumer<ModelState> successors) {
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       long generation = RecoveryRules.chooseGeneration(state.createReports(1 << index));
       ModelState next = state.copyState(index + " is sealed for " + generation);
       sealNode(next, index, generation);
@@ -113,7 +113,7 @@ record RecoveryModel(Defect defect) {
 
   /** A delayed install request arrives. */
   void deliverInstall(ModelState state, Consumer<ModelState> successors) {
-    for (int index = 0; state.pendingInstall != null && index < NODE_COUNT; index++) {
+    for (int index = 0; state.pendingInstall != null && index < CLUSTER_SIZE; index++) {
       installGeneration(state, 1 << index, successors);
     }
   }
@@ -236,7 +236,7 @@ record RecoveryModel(Defect defect) {
   /** Lists the sets of two or more responding nodes; a node that was never used adds nothing. */
   private static int[] listSurveys(ModelState state) {
     int spareMask = state.nodes[5].disk().equals(Disk.EMPTY) ? ~state.voterMask & (1 << 5) : 0;
-    return IntStream.range(0, 1 << NODE_COUNT)
+    return IntStream.range(0, 1 << CLUSTER_SIZE)
         .filter(mask -> (mask & spareMask) == 0 && Integer.bitCount(mask) >= 2)
         .filter(mask -> isAssumed(state, mask))
         .toArray();

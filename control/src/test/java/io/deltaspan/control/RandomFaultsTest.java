@@ -27,10 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
  * {@code deltaspan.seed} and {@code deltaspan.rounds} select another or a longer schedule.
  */
 class RandomFaultsTest {
-  private static final int NODE_COUNT = 7;
+  private static final int CLUSTER_SIZE = 7;
 
   /** The clients' node, which is never faulty. */
-  private static final int CLIENT_NODE = NODE_COUNT - 1;
+  private static final int CLIENT_NODE = CLUSTER_SIZE - 1;
 
   @TempDir Path directory;
   private final SplittableRandom random = new SplittableRandom(Long.getLong("deltaspan.seed", 1));
@@ -39,7 +39,7 @@ class RandomFaultsTest {
 
   @Test
   void completesEveryJobAndEndsWithExactlyTheListedCopies() throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, NODE_COUNT, 2, TestCluster.TIMINGS);
+    try (TestCluster cluster = TestCluster.start(directory, CLUSTER_SIZE, 2, TestCluster.TIMINGS);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
       List<Future<?>> clients = new ArrayList<>();

@@ -23,7 +23,7 @@ import java.util.Set;
 
 /** A local cluster whose processes and links can be impaired. One node is a stopped spare. */
 final class FaultyCluster implements AutoCloseable {
-  private static final int NODE_COUNT = 9;
+  private static final int CLUSTER_SIZE = 9;
   private static final int MACHINE_COUNT = 8;
   private static final int VOTER_COUNT = 5;
   private static final long HEAP_BYTES = 512L << 20;
@@ -42,7 +42,7 @@ final class FaultyCluster implements AutoCloseable {
         LocalCluster.configure(
             directory,
             new ClusterOptions()
-                .setNodeCount(NODE_COUNT)
+                .setNodeCount(CLUSTER_SIZE)
                 .setMachineCount(MACHINE_COUNT)
                 .setHeapBytes(HEAP_BYTES)
                 .setThreadCount(threadCount));
