@@ -28,6 +28,7 @@ import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.server.record.MstSpec;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.VerifySpec;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -101,11 +102,12 @@ public record JobSubmitter(
   }
 
   public JobRecord submitSssp(Caller caller, SsspRequest request) {
-    long[] sourceIds = UserValues.parseIds("source", requireField("sources", request.sources()));
-    if (sourceIds.length == 0 || sourceIds.length > MAX_SOURCE_COUNT) {
+    List<String> sourceNames =
+        requireField("sources", request.sources()).stream().distinct().toList();
+    if (sourceNames.isEmpty() || sourceNames.size() > MAX_SOURCE_COUNT) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          "a job takes 1 to " + MAX_SOURCE_COUNT + " sources, not " + sourceIds.length);
+          "a job takes 1 to " + MAX_SOURCE_COUNT + " sources, not " + sourceNames.size());
     }
     SnapshotRecord snapshot = control.getSnapshot(requireField("snapshot", request.snapshot()));
     SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
@@ -114,19 +116,21 @@ public record JobSubmitter(
             ? 0
             : Math.max(
                 1, UserValues.parseDistance("delta", request.delta(), layout.weightFormat()));
+    VertexResolver.Vertices sources = resolver.resolveVertices(snapshot, "source", sourceNames);
     SsspSpec spec =
         new SsspSpec(
             layout.weightFormat(),
-            sourceIds,
-            resolver.resolveIds(snapshot, "source", sourceIds),
+            sources.names(),
+            sources.keys(),
+            sources.addresses(),
             delta,
             request.noIndex());
     boolean indexable = !request.noIndex() && IndexBuilder.isWorthBuilding(layout);
     IndexState index = indexable ? IndexState.readState(snapshot, control) : IndexState.NONE;
     boolean usesIndex =
         index == IndexState.READY
-            || (index == IndexState.BUILDING && sourceIds.length >= MIN_SOURCES_TO_WAIT);
-    Footprint footprint = Footprint.estimateSssp(layout, sourceIds.length, usesIndex);
+            || (index == IndexState.BUILDING && sourceNames.size() >= MIN_SOURCES_TO_WAIT);
+    Footprint footprint = Footprint.estimateSssp(layout, sourceNames.size(), usesIndex);
     return submitOnSnapshot(caller, JobKind.SSSP, snapshot, null, usesIndex, footprint, spec);
   }
 

@@ -70,7 +70,7 @@ public final class JobViews {
     for (SourceTotals totals : SsspDetail.listSourceTotals(job)) {
       sources.add(
           new Job.SourceSummary(
-              Long.toString(spec.sourceIds()[sources.size()]),
+              spec.sourceNames().get(sources.size()),
               totals.reachedCount(),
               spec.weightFormat().format(totals.maxDistance()),
               spec.weightFormat().formatSum(totals.distanceSum())));

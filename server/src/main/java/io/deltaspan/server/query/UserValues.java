@@ -25,7 +25,7 @@ public final class UserValues {
     if (text == null || !ID.matcher(text).matches() || Long.parseUnsignedLong(text) < 0) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          "unknown %s '%s': vertex ids are integers from 0 to 2^63 - 1, without leading zeros"
+          "unknown %s '%s': the snapshot's vertex ids are integers from 0 to 2^63 - 1, without leading zeros"
               .formatted(role, text));
     }
     return Long.parseLong(text);

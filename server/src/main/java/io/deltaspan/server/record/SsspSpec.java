@@ -3,14 +3,18 @@ package io.deltaspan.server.record;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.graph.WeightFormat;
+import java.util.List;
 
 /**
  * The distinct sources of a shortest-path job, in the order given.
  *
+ * @param sourceNames each source as outputs print it
+ * @param sourceIds each source's value in {@code Cell.vertexIds}
  * @param delta an encoded weight, or 0 for automatic
  */
 public record SsspSpec(
     WeightFormat weightFormat,
+    List<String> sourceNames,
     long[] sourceIds,
     long[] sourceAddresses,
     long delta,

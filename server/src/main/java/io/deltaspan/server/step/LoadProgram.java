@@ -53,7 +53,7 @@ final class LoadProgram implements StepProgram {
             edges.weightFormat(),
             PartitionOptions.DEFAULT);
     return new Outcome(
-        new LoadDetail(layout, edges.notes()),
+        new LoadDetail(layout, null, edges.notes()),
         WorkCounters.collectTraffic(worker.getExchange()),
         true);
   }

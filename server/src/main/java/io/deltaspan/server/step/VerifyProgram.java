@@ -89,7 +89,7 @@ final class VerifyProgram implements StepProgram {
           || totals.distanceSum().compareTo(expected.sum()) != 0) {
         mismatches.add(
             "the summary of source "
-                + stored.getSpec().sourceIds()[indexes[source]]
+                + stored.getSpec().sourceNames().get(indexes[source])
                 + " does not match its distances");
       }
     }
