@@ -1,14 +1,14 @@
 package io.deltaspan.server.query;
 
-import io.deltaspan.TextIds;
-import io.deltaspan.VertexNames;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.DirectoryShard;
+import io.deltaspan.graph.TextIds;
 import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.graph.VertexNames;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.storage.BlobId;

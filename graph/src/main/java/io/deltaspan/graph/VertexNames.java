@@ -1,4 +1,4 @@
-package io.deltaspan;
+package io.deltaspan.graph;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
