@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "deltaspan",
     description = "Exact shortest paths and minimum spanning trees on a cluster.",
+    versionProvider = Main.VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND",
     footer = {
       "%nExample:",
@@ -42,6 +43,9 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
 
   @Option(
       names = "--config",
@@ -63,6 +67,14 @@ public final class Main {
   private Main(OutputStream standardOutput, PrintStream standardError) {
     this.standardOutput = standardOutput;
     this.standardError = standardError;
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"deltaspan " + Main.class.getPackage().getImplementationVersion()};
+    }
   }
 
   private static Map<String, Class<?>> listCommands() {

@@ -79,6 +79,12 @@ public interface Exchange {
     return runSuperstep(_ -> operand.clone(), (_, _) -> {}, reducer);
   }
 
+  /**
+   * Adds to this worker's work in the running superstep, or else in the next one, for the job's
+   * trace. {@code repeatedWork} is the part of {@code work} that an earlier relaxation had done.
+   */
+  default void recordWork(long work, long repeatedWork) {}
+
   /** Throws if the computation was aborted. Long local phases call this now and then. */
   void checkAborted();
 
