@@ -26,6 +26,11 @@ final class Measurements {
     metricsByName.put(name, job.metrics());
   }
 
+  /** Returns the counters of the last job called {@code name}. */
+  Job.Metrics getMetrics(String name) {
+    return Objects.requireNonNull(metricsByName.get(name));
+  }
+
   boolean contains(String name) {
     return valuesByName.containsKey(name);
   }

@@ -49,7 +49,7 @@ final class ScenarioRunner {
     this.measurements = measurements;
   }
 
-  Snapshot timeLoad(Workload workload) {
+  Snapshot timeLoad(Workload workload) throws IOException {
     long startNanos = System.nanoTime();
     Job load = workload.loadSnapshot(client);
     measurements.addJob("load", getSecondsSince(startNanos), load);

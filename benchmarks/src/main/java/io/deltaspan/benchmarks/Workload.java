@@ -11,14 +11,18 @@ import io.deltaspan.formats.VertexListReader;
 import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,7 +30,9 @@ import picocli.CommandLine.Option;
 final class Workload {
   static final String SNAPSHOT = "benchmark";
 
-  @Option(names = "--model", description = "transport (default) or kronecker.")
+  @Option(
+      names = "--model",
+      description = "transport (default), kronecker, or a workload of scale-failures.")
   String model = "transport";
 
   @Option(names = "--scale", description = "About 2^scale vertices (default: 20).")
@@ -69,15 +75,39 @@ final class Workload {
     if (edgesFile != null) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, "--edges requires --sources-file");
     }
-    return LongStream.of(GraphGenerator.create(model, scale, seed).drawDepots(count))
+    return LongStream.of(
+            findSkewedWorkload()
+                .map(skewed -> skewed.drawDepots(getSideLength(), count, seed))
+                .orElseGet(() -> GraphGenerator.create(model, scale, seed).drawDepots(count)))
         .mapToObj(Long::toString)
         .toList();
   }
 
-  Job loadSnapshot(DeltaspanClient client) {
+  private Optional<SkewedWorkload> findSkewedWorkload() {
+    return Stream.of(SkewedWorkload.values())
+        .filter(each -> each.getLabel().equals(model))
+        .findAny();
+  }
+
+  private int getSideLength() {
+    return (int) Math.pow(2, scale / 2.0);
+  }
+
+  Job loadSnapshot(DeltaspanClient client) throws IOException {
     if (edgesFile != null) {
       LoadOptions options = new LoadOptions(SNAPSHOT, directed, null, weightType, null);
       return client.loadFiles(List.of(edgesFile), options, ProgressListener.NONE);
+    }
+    if (findSkewedWorkload().isPresent()) {
+      TestGraph graph = readGraph();
+      Path file = Files.createTempFile("deltaspan-", ".csv");
+      try {
+        graph.writeCsv(file);
+        LoadOptions options = new LoadOptions(SNAPSHOT, graph.directed(), null, weightType, null);
+        return client.loadFiles(List.of(file), options, ProgressListener.NONE);
+      } finally {
+        Files.delete(file);
+      }
     }
     Job job = client.submitGenerate(new GenerateRequest(SNAPSHOT, model, scale, seed));
     return client.awaitCompletion(job, ProgressListener.NONE);
@@ -89,6 +119,10 @@ final class Workload {
   TestGraph readGraph() throws IOException {
     if (edgesFile != null) {
       return new TestGraph(IntegerEdgeList.readEdges(edgesFile), directed, WeightFormat.INTEGER);
+    }
+    Optional<SkewedWorkload> skewed = findSkewedWorkload();
+    if (skewed.isPresent()) {
+      return skewed.get().createGraph(getSideLength(), seed);
     }
     GraphGenerator generator = GraphGenerator.create(model, scale, seed);
     List<EdgeBatch> blocks =

@@ -46,6 +46,23 @@ class BenchmarkCommandTest {
   }
 
   @Test
+  void reportsScaleFailuresWithRemedyOnAndOff() {
+    int exitCode =
+        BenchmarkCommand.createCommandLine()
+            .setOut(new PrintWriter(output, true))
+            .execute(
+                ("scale-failures --nodes=1 --fault-tolerance=0 --memory-per-node=512m --threads-per-node=2 --scale=12"
+                        + " --sources=4 --no-index-sources=4 --failures=F2 --models=medium-hubs --work-dir="
+                        + directory)
+                    .split(" "));
+    assertThat(exitCode).isZero();
+    // With a fixed delta of 1, the supersteps have four or more digits.
+    assertThat(output.toString())
+        .containsPattern("no-index +1 +- +\\S+ +\\S+ +\\d{1,3} ")
+        .containsPattern("no-index +1 +adaptive-delta +\\S+ +\\S+ +\\d{4,} ");
+  }
+
+  @Test
   void failsOnUnexpectedAnswer(@TempDir Path inputDirectory) throws IOException {
     Path edges = Files.writeString(inputDirectory.resolve("edges.wel"), "0 1 2\n1 2 3");
     Path sources = Files.writeString(inputDirectory.resolve("sources.txt"), "0\n");

@@ -5,6 +5,7 @@ import io.deltaspan.client.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** A started cluster in a new directory, which is killed and deleted on close or on JVM exit. */
@@ -15,6 +16,11 @@ public final class TemporaryCluster implements AutoCloseable {
 
   /** Starts a cluster in a new subdirectory of {@code parentDirectory}. */
   public TemporaryCluster(Path parentDirectory, ClusterOptions options) {
+    this(parentDirectory, options, List.of());
+  }
+
+  /** Also passes {@code javaOptions} to every node's JVM. */
+  public TemporaryCluster(Path parentDirectory, ClusterOptions options, List<String> javaOptions) {
     try {
       directory = Files.createTempDirectory(parentDirectory, "deltaspan-");
     } catch (IOException failure) {
@@ -22,7 +28,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
-      cluster = LocalCluster.configure(directory, options).start();
+      cluster = LocalCluster.configure(directory, options).setExtraJavaOptions(javaOptions).start();
     } catch (RuntimeException failure) {
       close();
       throw failure;

@@ -2,6 +2,7 @@ package io.deltaspan.engine.sssp;
 
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
+import io.deltaspan.engine.Remedy;
 import io.deltaspan.graph.WeightFormat;
 
 /**
@@ -61,7 +62,7 @@ final class BucketSchedule {
 
   BucketSchedule(WeightFormat format, SearchOptions options) {
     this.format = format;
-    adaptive = options.adaptiveDelta();
+    adaptive = options.remedies().contains(Remedy.ADAPTIVE_DELTA);
     delta = toNumber(options.delta());
     arcLimit = adaptive ? MIN_ARC_LIMIT : Long.MAX_VALUE;
   }

@@ -10,9 +10,11 @@ import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.partition.PartitionOptions;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,7 +54,7 @@ class ScaleFailureTest {
   void fixedLargeDeltaRelaxesArcsRepeatedly() {
     Scenario scenario =
         createScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC, SIDE_LENGTH);
-    assertThat(getRelaxationsPerArc(scenario.runSearch(new SearchOptions(LARGE_DELTA, false))))
+    assertThat(getRelaxationsPerArc(scenario.runSearch(new SearchOptions(LARGE_DELTA, Set.of()))))
         .isGreaterThan(2);
   }
 
@@ -62,7 +64,7 @@ class ScaleFailureTest {
         createScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC, SIDE_LENGTH);
     long adaptiveCount =
         scenario.runSearch(SearchOptions.withInitialDelta(SMALL_DELTA)).superstepCount();
-    assertThat(scenario.runSearch(new SearchOptions(SMALL_DELTA, false)).superstepCount())
+    assertThat(scenario.runSearch(new SearchOptions(SMALL_DELTA, Set.of())).superstepCount())
         .isGreaterThan(10 * adaptiveCount);
   }
 

@@ -3,6 +3,7 @@ package io.deltaspan.server.step;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.Json;
+import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.partition.PartitionOptions;
@@ -51,7 +52,9 @@ final class LoadProgram implements StepProgram {
             edges.batches(),
             edges.directed(),
             edges.weightFormat(),
-            PartitionOptions.DEFAULT);
+            Remedy.collectEnabled(worker.getExchange()).contains(Remedy.HUB_DELEGATION)
+                ? PartitionOptions.DEFAULT
+                : new PartitionOptions(PartitionOptions.NO_HUBS, PartitionOptions.AUTOMATIC));
     return new Outcome(
         new LoadDetail(layout, null, edges.notes()),
         WorkCounters.collectTraffic(worker.getExchange()),

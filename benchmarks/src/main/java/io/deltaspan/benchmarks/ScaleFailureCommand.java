@@ -1,0 +1,202 @@
+package io.deltaspan.benchmarks;
+
+import io.deltaspan.api.Job;
+import io.deltaspan.cli.TextTable;
+import io.deltaspan.cli.launcher.ClusterOptions;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import io.deltaspan.client.LocalFiles;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.engine.Remedy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs every {@link ScaleFailureCase}, on one cluster per disabled remedy, and prints a table. */
+@Command(
+    name = "scale-failures",
+    description =
+        "Provoke the failures that appear at scale, with all remedies and with each one off.",
+    sortOptions = false,
+    footer = {"%nExample:", "  bin/benchmark scale-failures --nodes 64 --scale 22"})
+final class ScaleFailureCommand implements Callable<Integer> {
+  private static final String ALL_REMEDIES = "-";
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--scale", description = "About 2^scale vertices (default: 20).")
+  int scale = 20;
+
+  @Option(names = "--seed", description = "Seed of the graphs and depots (default: 1).")
+  long seed = 1;
+
+  @Option(
+      names = "--failures",
+      split = ",",
+      paramLabel = "F",
+      description = "Any of F1, F2, F3 (default: all).")
+  List<String> failures = new ArrayList<>();
+
+  @Option(
+      names = "--models",
+      split = ",",
+      paramLabel = "MODEL",
+      description = "Only the cases of these workloads (default: all).")
+  List<String> models = new ArrayList<>();
+
+  @Option(names = "--sources", paramLabel = "N", description = "Sources of depots (default: 500).")
+  int sourceCount = 500;
+
+  @Option(
+      names = "--no-index-sources",
+      paramLabel = "N",
+      description = "Sources of no-index (default: 128).")
+  int noIndexSourceCount = 128;
+
+  @Option(
+      names = "--work-dir",
+      paramLabel = "DIR",
+      description = "Where the clusters' temporary directories go.")
+  Path workDirectory = LocalFiles.getTemporaryDirectory();
+
+  @Mixin ClusterOptions clusterOptions;
+  @Spec CommandLine.Model.CommandSpec commandSpec;
+
+  private final Map<ScaleFailureCase, List<Object[]>> rowsByCase = new LinkedHashMap<>();
+  private final Map<String, AnswerChecker> checkersByModel = new HashMap<>();
+  private String clusterDescription = "";
+
+  @Override
+  public Integer call() throws IOException {
+    List<ScaleFailureCase> cases =
+        ScaleFailureCase.listCases().stream()
+            .filter(each -> failures.isEmpty() || failures.contains(each.failure()))
+            .filter(each -> models.isEmpty() || models.contains(each.model()))
+            .toList();
+    if (cases.isEmpty() || Math.min(sourceCount, noIndexSourceCount) < 1) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "--failures %s and --models %s must select a case, and source counts must be at least 1"
+              .formatted(failures, models));
+    }
+    cases.forEach(each -> rowsByCase.put(each, new ArrayList<>()));
+    runCluster(ALL_REMEDIES, cases);
+    for (Remedy remedy : Remedy.values()) {
+      runCluster(
+          remedy.getLabel(),
+          cases.stream().filter(each -> each.remedies().contains(remedy)).toList());
+    }
+    printReport();
+    return CommandLine.ExitCode.OK;
+  }
+
+  private void runCluster(String disabledRemedy, List<ScaleFailureCase> cases) throws IOException {
+    if (cases.isEmpty()) {
+      return;
+    }
+    List<String> javaOptions = List.of("-D" + Remedy.PROPERTY + "=" + disabledRemedy);
+    try (TemporaryCluster temporary =
+        new TemporaryCluster(workDirectory, clusterOptions, javaOptions)) {
+      clusterDescription = temporary.getCluster().describeNodes();
+      for (String model : cases.stream().map(ScaleFailureCase::model).distinct().toList()) {
+        runModel(
+            temporary.getCluster(),
+            disabledRemedy,
+            cases.stream().filter(each -> each.model().equals(model)).toList());
+      }
+    }
+  }
+
+  /** Loads the workload that {@code cases} share, runs them, and deletes it. */
+  private void runModel(LocalCluster cluster, String disabledRemedy, List<ScaleFailureCase> cases)
+      throws IOException {
+    Workload workload = new Workload();
+    workload.model = cases.getFirst().model();
+    workload.scale = scale;
+    workload.seed = seed;
+    List<String> depots = workload.listDepots(Math.max(sourceCount, noIndexSourceCount));
+    AnswerChecker checker = checkersByModel.get(workload.model);
+    if (checker == null) {
+      checker = new AnswerChecker();
+      checker.computeExpectations(
+          workload, depots, cases.stream().anyMatch(each -> each.job() == Scenario.MST));
+      checkersByModel.put(workload.model, checker);
+    }
+    Measurements measurements = new Measurements();
+    ScenarioRunner runner = new ScenarioRunner(cluster, checker, measurements);
+    runner.timeLoad(workload);
+    for (ScaleFailureCase each : cases) {
+      int count = each.job() == Scenario.NO_INDEX ? noIndexSourceCount : sourceCount;
+      runner.timeScenario(
+          each.job(),
+          depots.subList(0, Math.min(count, depots.size())),
+          each.delta() == null ? null : each.delta().toString());
+      addRow(each, disabledRemedy, measurements.getMetrics(each.job().getLabel()));
+    }
+    runner.deleteResults();
+    cluster.createClient().deleteSnapshot(Workload.SNAPSHOT);
+  }
+
+  private void addRow(ScaleFailureCase each, String disabledRemedy, Job.Metrics metrics) {
+    Object[] row = {
+      each.failure(),
+      each.model(),
+      each.job().getLabel(),
+      Objects.toString(each.delta(), "auto"),
+      disabledRemedy,
+      Measurements.formatValue(metrics.workImbalance()),
+      Measurements.formatValue(metrics.relaxationsPerArc()),
+      metrics.superstepCount(),
+      metrics.bytesSent() / Math.max(1, metrics.frameCount()),
+      Measurements.formatValue(metrics.receiveImbalance()),
+      Measurements.formatValue(metrics.elapsedSeconds())
+    };
+    System.err.println(Arrays.toString(row));
+    Objects.requireNonNull(rowsByCase.get(each)).add(row);
+  }
+
+  private void printReport() {
+    TextTable table = new TextTable();
+    table.addRow(
+        "failure",
+        "workload",
+        "job",
+        "delta",
+        "remedy off",
+        "work_imbalance",
+        "relaxations/arc",
+        "supersteps",
+        "bytes/frame",
+        "receive_imbalance",
+        "seconds");
+    rowsByCase.values().forEach(rows -> rows.forEach(table::addRow));
+    java.io.PrintWriter output = commandSpec.commandLine().getOut();
+    output.printf(
+        Locale.ROOT,
+        "scale %d, seed %d; %s%n%n%s%n%n%s%n",
+        scale,
+        seed,
+        clusterDescription,
+        table,
+        checkersByModel.values().iterator().next().describeChecks());
+    output.flush();
+  }
+}

@@ -1,0 +1,46 @@
+package io.deltaspan.engine;
+
+import io.deltaspan.transport.Exchange;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The remedies of the failures that appear only at scale. All are on by default. A node switches
+ * some off with {@code -Ddeltaspan.disabledRemedies=hub-delegation,adaptive-delta}. That gains
+ * nothing and changes no result; use it only to measure a remedy by itself, as {@code bin/benchmark
+ * scale-failures} does. journal/scale-failures.md has the measurements.
+ */
+public enum Remedy {
+  /** Stores a hub's edges with their other ends. Without it one worker scans all of them. */
+  HUB_DELEGATION,
+
+  /** Lets Δ follow the measured re-relaxation. Without it the first Δ is used throughout. */
+  ADAPTIVE_DELTA;
+
+  /** The system property that lists the labels of the disabled remedies, separated by commas. */
+  public static final String PROPERTY = "deltaspan.disabledRemedies";
+
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Returns the remedies enabled in this JVM, for choices on which workers need not agree. */
+  public static Set<Remedy> listEnabled() {
+    Set<Remedy> enabled = EnumSet.allOf(Remedy.class);
+    List<String> disabledLabels = List.of(System.getProperty(PROPERTY, "").split(","));
+    enabled.removeIf(remedy -> disabledLabels.contains(remedy.getLabel()));
+    return enabled;
+  }
+
+  /** Collective: returns the remedies that are enabled on every node. */
+  public static Set<Remedy> collectEnabled(Exchange exchange) {
+    Set<Remedy> enabled = listEnabled();
+    long[] flags = Stream.of(values()).mapToLong(each -> enabled.contains(each) ? 1 : 0).toArray();
+    long[] commonFlags = exchange.allReduce(flags, Exchange.Reducer.MIN);
+    enabled.removeIf(remedy -> commonFlags[List.of(values()).indexOf(remedy)] == 0);
+    return enabled;
+  }
+}
