@@ -138,7 +138,7 @@ final class CoreSearch implements WaveSearch {
       for (int lane = 0; lane < inputs.size(); lane++) {
         SweepInput input = inputs.get(lane);
         SweepResult result = results.get(lane);
-        StoredColumn.appendColumn(part, input, program.inputCount(), result.checksum());
+        StoredColumn.appendColumn(part, input, program.inputCount(), result);
         for (int member = 0; member < group.memberPositions().size(); member++) {
           long[] distances =
               selectDistances(program, group.memberPositions().get(member), input, result);

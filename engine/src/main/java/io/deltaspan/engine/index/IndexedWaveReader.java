@@ -122,6 +122,7 @@ public final class IndexedWaveReader {
           row,
           new SweepResult(
               result.reachedCount(),
+              result.minDistance(),
               result.maxDistance(),
               result.highSum(),
               result.lowSum(),

@@ -204,7 +204,7 @@ public final class IndexedWaveRunner {
               result.maxDistance(),
               result.highSum(),
               result.lowSum());
-          StoredColumn.appendColumn(part, inputs.get(lane), 0, result.checksum());
+          StoredColumn.appendColumn(part, inputs.get(lane), 0, result);
         }
       }
       worker.writePart(cellIndex, part.toByteArray());

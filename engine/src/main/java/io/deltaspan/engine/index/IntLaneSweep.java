@@ -1,6 +1,7 @@
 package io.deltaspan.engine.index;
 
 import io.deltaspan.engine.sssp.DistanceChecksum;
+import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,7 @@ final class IntLaneSweep extends LaneSweep {
   private final int[] vertexKeys = new int[SweepProgram.BLOCK_LENGTH];
   private final int[] foldedBases = new int[LANE_COUNT];
   private final int[] reachedCounts = new int[LANE_COUNT];
+  private final int[] minOffsets = new int[LANE_COUNT];
   private final int[] maxOffsets = new int[LANE_COUNT];
   private final int[] checksums = new int[LANE_COUNT];
 
@@ -45,6 +47,7 @@ final class IntLaneSweep extends LaneSweep {
       Arrays.fill(summary, 0);
     }
     Arrays.fill(offsetSums, 0);
+    Arrays.fill(minOffsets, INFINITY);
   }
 
   @Override
@@ -105,6 +108,7 @@ final class IntLaneSweep extends LaneSweep {
     IntVector infinities = IntVector.broadcast(SPECIES, INFINITY);
     IntVector foldedBase = IntVector.fromArray(SPECIES, foldedBases, lane);
     IntVector count = IntVector.fromArray(SPECIES, reachedCounts, lane);
+    IntVector minimum = IntVector.fromArray(SPECIES, minOffsets, lane);
     IntVector maximum = IntVector.fromArray(SPECIES, maxOffsets, lane);
     IntVector checksum = IntVector.fromArray(SPECIES, checksums, lane);
     IntVector wrappingSum = IntVector.fromArray(SPECIES, wrappingSums, lane);
@@ -115,12 +119,14 @@ final class IntLaneSweep extends LaneSweep {
       IntVector offset = value.and(reachedMask);
       IntVector key = IntVector.broadcast(SPECIES, vertexKeys[position - from]);
       count = count.sub(reachedMask);
+      minimum = minimum.min(value);
       maximum = maximum.max(offset);
       checksum = checksum.add(value.add(foldedBase).and(reachedMask).mul(key));
       wrappingSum = wrappingSum.add(offset);
       highSum = highSum.add(offset.lanewise(VectorOperators.LSHR, 16));
     }
     count.intoArray(reachedCounts, lane);
+    minimum.intoArray(minOffsets, lane);
     maximum.intoArray(maxOffsets, lane);
     checksum.intoArray(checksums, lane);
     wrappingSum.intoArray(wrappingSums, lane);
@@ -141,6 +147,7 @@ final class IntLaneSweep extends LaneSweep {
     long count = reachedCounts[lane];
     return new SweepResult(
         count,
+        count == 0 ? WeightFormat.UNREACHABLE : base + minOffsets[lane],
         count == 0 ? 0 : base + maxOffsets[lane],
         (base >>> 32) * count,
         (base & 0xffffffffL) * count + offsetSums[lane],

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.index;
 
 import io.deltaspan.engine.sssp.DistanceChecksum;
+import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ final class LongLaneSweep extends LaneSweep {
 
   private long[] offsets = new long[0];
   private final long[] reachedCounts = new long[LANE_COUNT];
+  private final long[] minDistances = new long[LANE_COUNT];
   private final long[] maxDistances = new long[LANE_COUNT];
 
   /** Only the low 32 bits are significant. */
@@ -38,6 +40,7 @@ final class LongLaneSweep extends LaneSweep {
     for (long[] summary : List.of(reachedCounts, maxDistances, checksums, wrappingSums, highSums)) {
       Arrays.fill(summary, 0);
     }
+    Arrays.fill(minDistances, INFINITY);
   }
 
   @Override
@@ -89,6 +92,7 @@ final class LongLaneSweep extends LaneSweep {
     LongVector ones = LongVector.broadcast(SPECIES, 1);
     LongVector highFactor = LongVector.broadcast(SPECIES, DistanceChecksum.HIGH_FACTOR);
     LongVector count = LongVector.fromArray(SPECIES, reachedCounts, lane);
+    LongVector minimum = LongVector.fromArray(SPECIES, minDistances, lane);
     LongVector maximum = LongVector.fromArray(SPECIES, maxDistances, lane);
     LongVector checksum = LongVector.fromArray(SPECIES, checksums, lane);
     LongVector wrappingSum = LongVector.fromArray(SPECIES, wrappingSums, lane);
@@ -103,12 +107,14 @@ final class LongLaneSweep extends LaneSweep {
       LongVector key =
           LongVector.broadcast(SPECIES, DistanceChecksum.getVertexKey(localIndexes[position]));
       count = count.sub(reachedMask);
+      minimum = minimum.min(value);
       maximum = maximum.max(distance);
       checksum = checksum.add(folded.mul(key));
       wrappingSum = wrappingSum.add(distance);
       highSum = highSum.add(distance.lanewise(VectorOperators.LSHR, 32));
     }
     count.intoArray(reachedCounts, lane);
+    minimum.intoArray(minDistances, lane);
     maximum.intoArray(maxDistances, lane);
     checksum.intoArray(checksums, lane);
     wrappingSum.intoArray(wrappingSums, lane);
@@ -119,6 +125,7 @@ final class LongLaneSweep extends LaneSweep {
   SweepResult getResult(int lane, long base, long[] targetDistances) {
     return new SweepResult(
         reachedCounts[lane],
+        reachedCounts[lane] == 0 ? WeightFormat.UNREACHABLE : minDistances[lane],
         maxDistances[lane],
         highSums[lane],
         wrappingSums[lane] - (highSums[lane] << 32),

@@ -4,6 +4,7 @@ import static io.deltaspan.graph.WeightFormat.OVERFLOW;
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.sssp.DistanceChecksum;
+import io.deltaspan.engine.sssp.WavePart;
 import java.util.Arrays;
 
 /** The sweep of one source, in saturating 64-bit arithmetic. It is exact for all inputs. */
@@ -48,7 +49,14 @@ final class ScalarSweep {
     Arrays.setAll(
         targetDistances, target -> distances[program.localIndexes()[targetPositions[target]]]);
     int checksum = DistanceChecksum.computeChecksum(distances, distances.length);
-    return new SweepResult(reachedCount, maxDistance, highSum, lowSum, checksum, targetDistances);
+    return new SweepResult(
+        reachedCount,
+        WavePart.findMinimum(distances, distances.length),
+        maxDistance,
+        highSum,
+        lowSum,
+        checksum,
+        targetDistances);
   }
 
   private static long relaxArcs(SweepArcs arcs, int position, long[] values) {

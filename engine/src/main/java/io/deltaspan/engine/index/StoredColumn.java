@@ -11,7 +11,7 @@ final class StoredColumn {
   private StoredColumn() {}
 
   /** Appends {@code input} with its first {@code coreCount} core distances. */
-  static void appendColumn(WavePart part, SweepInput input, int coreCount, int checksum) {
+  static void appendColumn(WavePart part, SweepInput input, int coreCount, SweepResult result) {
     UpwardSearch search = input.upwardSearch();
     int count = search.positions().length;
     long[] column = Arrays.copyOf(input.coreDistances(), coreCount + 2 * count);
@@ -19,7 +19,7 @@ final class StoredColumn {
       column[coreCount + index] = search.positions()[index];
       column[coreCount + count + index] = search.distances()[index];
     }
-    part.appendColumn(column, column.length, checksum);
+    part.appendColumn(column, column.length, result.checksum(), result.minDistance());
   }
 
   /** Returns the stored upward search, without the distances of its core vertices. */

@@ -4,6 +4,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.PartSource;
+import io.deltaspan.graph.WeightFormat;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -24,6 +25,7 @@ public final class WavePart {
 
   private final int sourceCount;
   private final ByteWriter header = new ByteWriter();
+  private final ByteWriter minima = new ByteWriter();
   private final ByteWriter columns = new ByteWriter();
 
   /** Starts a part, to which the caller appends {@code sourceCount} columns in order. */
@@ -35,11 +37,26 @@ public final class WavePart {
 
   /** Returns an upper bound on the bytes that a column of {@code count} distances adds. */
   public static long getMaxColumnBytes(int count) {
-    return 64 + 8L * count + count / 16;
+    return 72 + 8L * count + count / 16;
   }
 
-  /** Appends the first {@code count} of {@code distances} as the next source's column. */
-  public void appendColumn(long[] distances, int count, int checksum) {
+  /**
+   * Returns the smallest of the first {@code count} of {@code distances}, or {@code UNREACHABLE}.
+   */
+  public static long findMinimum(long[] distances, int count) {
+    long minimum = WeightFormat.UNREACHABLE;
+    for (int index = 0; index < count; index++) {
+      minimum = Math.min(minimum, distances[index]);
+    }
+    return minimum;
+  }
+
+  /**
+   * Appends the first {@code count} of {@code distances} as the next source's column. {@code
+   * checksum} and {@code minDistance} describe all owned vertices, stored or not.
+   */
+  public void appendColumn(long[] distances, int count, int checksum, long minDistance) {
+    minima.putLong(minDistance);
     DistanceCodec.writeDistances(columns.putInt(checksum), distances, 0, count);
     appendOffset();
   }
@@ -48,9 +65,22 @@ public final class WavePart {
     if (header.getSize() != getOffsetPosition(sourceCount + 1)) {
       throw new IllegalStateException("a wave part needs exactly " + sourceCount + " columns");
     }
-    byte[] content = Arrays.copyOf(header.getArray(), header.getSize() + columns.getSize());
-    System.arraycopy(columns.getArray(), 0, content, header.getSize(), columns.getSize());
-    return content;
+    return new ByteWriter(header.getSize() + minima.getSize() + columns.getSize())
+        .putBytes(header.getArray(), 0, header.getSize())
+        .putBytes(minima.getArray(), 0, minima.getSize())
+        .putBytes(columns.getArray(), 0, columns.getSize())
+        .getArray();
+  }
+
+  /** Returns each source's smallest distance in the cell; queries skip cells by it. */
+  public static long[] readMinima(PartSource waveParts, int partIndex, int sourceCount) {
+    byte[] table = waveParts.readRange(partIndex, 0, getColumnsPosition(sourceCount));
+    checkSourceIndex(table, sourceCount - 1);
+    ByteReader input =
+        new ByteReader(table, getOffsetPosition(sourceCount + 1), sourceCount * Long.BYTES);
+    long[] minima = new long[sourceCount];
+    Arrays.setAll(minima, _ -> input.getLong());
+    return minima;
   }
 
   /** Makes two range reads: the start of the offset table, then the column. */
@@ -84,7 +114,11 @@ public final class WavePart {
   }
 
   private void appendOffset() {
-    header.putInt(Math.addExact(getOffsetPosition(sourceCount + 1), columns.getSize()));
+    header.putInt(Math.addExact(getColumnsPosition(sourceCount), columns.getSize()));
+  }
+
+  private static int getColumnsPosition(int sourceCount) {
+    return getOffsetPosition(sourceCount + 1) + sourceCount * Long.BYTES;
   }
 
   private static int getOffsetPosition(int sourceIndex) {

@@ -68,7 +68,10 @@ public final class WaveRunner {
       long[] distances = search.takeDistances(layout.cellIndex(), source);
       totals.addDistances(source, distances, ownedCount);
       part.appendColumn(
-          distances, ownedCount, DistanceChecksum.computeChecksum(distances, ownedCount));
+          distances,
+          ownedCount,
+          DistanceChecksum.computeChecksum(distances, ownedCount),
+          WavePart.findMinimum(distances, ownedCount));
     }
     return part.toByteArray();
   }

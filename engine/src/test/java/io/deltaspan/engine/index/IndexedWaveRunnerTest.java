@@ -15,9 +15,11 @@ import io.deltaspan.engine.TestWorkers;
 import io.deltaspan.engine.sssp.SourceTotals;
 import io.deltaspan.engine.sssp.TestJobs;
 import io.deltaspan.engine.sssp.WaveOutput;
+import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.engine.sssp.WaveRequest;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
@@ -229,14 +231,19 @@ class IndexedWaveRunnerTest {
     }
     long[] addresses = findAddresses(snapshot, oracle.getVertexIds());
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
-      verifyCell(new IndexedWaveReader(wave, index), cellIndex, addresses, expected);
+      verifyCell(
+          new IndexedWaveReader(wave, index),
+          WavePart.readMinima(wave, cellIndex, expected.length),
+          cellIndex,
+          addresses,
+          expected);
     }
     return indexOutput;
   }
 
   /** Checks the scalar read of each source, and the SIMD read of all sources in reverse order. */
   private static void verifyCell(
-      IndexedWaveReader reader, int cellIndex, long[] addresses, long[][] expected) {
+      IndexedWaveReader reader, long[] minima, int cellIndex, long[] addresses, long[][] expected) {
     int[] vertices =
         IntStream.range(0, addresses.length)
             .filter(vertex -> VertexAddress.getCellIndex(addresses[vertex]) == cellIndex)
@@ -257,6 +264,8 @@ class IndexedWaveRunnerTest {
       assertThat(Arrays.stream(localIndexes).mapToLong(localIndex -> column[localIndex]).toArray())
           .isEqualTo(cellDistances);
       assertThat(matrix[row]).isEqualTo(cellDistances);
+      assertThat(minima[sources[row]])
+          .isEqualTo(Arrays.stream(cellDistances).min().orElse(WeightFormat.UNREACHABLE));
     }
   }
 }

@@ -58,7 +58,10 @@ class WavePartTest {
     WavePart part = new WavePart(columns.length);
     for (long[] column : columns) {
       part.appendColumn(
-          column, column.length, DistanceChecksum.computeChecksum(column, column.length));
+          column,
+          column.length,
+          DistanceChecksum.computeChecksum(column, column.length),
+          WavePart.findMinimum(column, column.length));
     }
     return part.toByteArray();
   }
