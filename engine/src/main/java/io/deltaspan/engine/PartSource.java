@@ -2,12 +2,17 @@ package io.deltaspan.engine;
 
 import io.deltaspan.graph.Cell;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Read access to the parts of one immutable artifact. Thread-safe. */
 public interface PartSource {
   /** Derives an immutable value from a part's bytes; also the cache key, so keep it constant. */
   record Decoder<T>(
       Function<byte[], T> function, java.util.function.ToLongFunction<T> sizeInBytes) {}
+
+  /** Identifies, by {@code equals}, a cached value of type T that no single part determines. */
+  @SuppressWarnings("UnusedTypeParameter")
+  interface DerivedKey<T> {}
 
   Decoder<Cell> CELL = new Decoder<>(Cell::decode, Cell::getMemoryBytes);
 
@@ -18,4 +23,11 @@ public interface PartSource {
 
   /** Returns the decoded part, from the node's cache when it is there. */
   <T> T getDecoded(int partIndex, Decoder<T> decoder);
+
+  /**
+   * Returns the value that {@link #putDerived} gave the node's cache, or null if it is not there.
+   */
+  <T> @Nullable T findDerived(DerivedKey<T> key);
+
+  <T> void putDerived(DerivedKey<T> key, T value, long sizeInBytes);
 }

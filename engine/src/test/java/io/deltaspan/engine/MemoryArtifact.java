@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of one artifact, in memory. */
 public final class MemoryArtifact implements PartSource {
@@ -13,6 +14,8 @@ public final class MemoryArtifact implements PartSource {
 
   private final Map<Integer, byte[]> parts = new ConcurrentHashMap<>();
   private final Map<CacheKey, Object> decodedParts = new ConcurrentHashMap<>();
+
+  private final Map<DerivedKey<?>, Object> derivedValues = new ConcurrentHashMap<>();
 
   /** Stores a part, which must be new. */
   public void writePart(int partIndex, byte[] content) {
@@ -42,5 +45,16 @@ public final class MemoryArtifact implements PartSource {
       decodedParts.putIfAbsent(key, decoder.function().apply(readPart(partIndex)));
     }
     return (T) decodedParts.get(key);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> @Nullable T findDerived(DerivedKey<T> key) {
+    return (T) derivedValues.get(key);
+  }
+
+  @Override
+  public <T> void putDerived(DerivedKey<T> key, T value, long sizeInBytes) {
+    derivedValues.put(key, value);
   }
 }

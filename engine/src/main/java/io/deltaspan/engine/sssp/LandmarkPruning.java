@@ -5,14 +5,13 @@ import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,61 +19,70 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes arcs that lie on no shortest path from any source. With D the distance from a landmark,
- * an undirected edge (u, v) that weighs more than D(u) + D(v) is longer than the detour over the
- * landmark. In a small-world graph with the largest hub as the landmark that holds for most edges,
- * so one extra search makes all further ones several times cheaper (journal/landmark-pruning.md).
+ * Builds and caches each worker's {@link LaneGraph}, after one search from a landmark, the largest
+ * hub. In a small-world graph most edges are longer than the detour over it and lie on no shortest
+ * path, so that search makes all further ones cheaper (journal/landmark-pruning.md).
  *
  * <p>The argument regroups additions and walks edges backwards, so it is used only for undirected
- * fixed-point snapshots. It holds for each arc separately, so pruned and full cells can be mixed.
+ * fixed-point snapshots.
  */
 final class LandmarkPruning {
-  /** The search graphs of one worker's cells, and the cluster-wide work spent on pruning them. */
-  record Result(List<SearchGraph> graphs, WorkCounters work) {}
+  /**
+   * @param graph null on all workers if the wave must search the snapshot's own graph
+   * @param work the cluster-wide work spent on the landmark's search
+   */
+  record Result(@Nullable LaneGraph graph, WorkCounters work) {}
 
-  /** A cache entry that reserves memory for one cell's pruned graph; the first wave fills it. */
-  private static final class CachedGraph {
-    final long reservedBytes;
-    volatile @Nullable SearchGraph graph;
-    volatile boolean evaluated;
+  private record CacheKey(int rank, IntList rankOfCell) implements PartSource.DerivedKey<Result> {}
 
-    CachedGraph(byte[] cellContent) {
-      reservedBytes = cellContent.length + 4096L;
-    }
-  }
-
-  private static final PartSource.Decoder<CachedGraph> CACHED_GRAPH =
-      new PartSource.Decoder<>(CachedGraph::new, cached -> cached.reservedBytes);
+  private static final Result NOT_PRUNED = new Result(null, WorkCounters.ZERO);
 
   /** The fewest sources that repay the landmark's search. */
   private static final int MIN_SOURCE_COUNT = 4;
 
-  /** A snapshot with more than one boundary vertex in this many counts as a small-world graph. */
+  /** A snapshot with more than one boundary vertex in this many may be a small-world graph. */
   private static final int BOUNDARY_SHARE_DIVISOR = 8;
+
+  /** Sums of four potentials, and a lane's guard bit, fit 63 bits. */
+  private static final long MAX_POTENTIAL = 1L << 60;
+
+  /** Lanes pay if the pruning keeps at most this share of the arcs, as most arcs are then heavy. */
+  private static final double MAX_KEPT_SHARE = 0.5;
+
+  /** They also pay if the mean potential of the arcs' sources leaves few distinct savings. */
+  private static final double MAX_MEAN_POTENTIAL = 8;
 
   private LandmarkPruning() {}
 
-  /** Collective: returns graphs that have the snapshot's distances, pruned where that pays. */
-  static Result loadGraphs(Exchange exchange, AssignedSnapshot snapshot, int sourceCount) {
-    int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
-    List<CachedGraph> entries = new ArrayList<>();
-    WorkCounters work = WorkCounters.ZERO;
-    if (sourceCount >= MIN_SOURCE_COUNT && isApplicable(snapshot.layout())) {
-      for (int cellIndex : cellIndexes) {
-        entries.add(snapshot.parts().getDecoded(cellIndex, CACHED_GRAPH));
-      }
-      long missingCount = entries.stream().filter(entry -> !entry.evaluated).count();
-      if (exchange.allReduce(new long[] {missingCount}, Exchange.Reducer.SUM)[0] > 0) {
-        work = pruneGraphs(exchange, snapshot, cellIndexes, entries);
-      }
+  /**
+   * Collective: returns the graph from the cache, or builds it if {@code sourceCount} repays it.
+   */
+  static Result loadGraph(Worker worker, AssignedSnapshot snapshot, int sourceCount) {
+    if (!isApplicable(snapshot.layout())) {
+      return NOT_PRUNED;
     }
-    List<SearchGraph> graphs = new ArrayList<>();
-    for (int index = 0; index < cellIndexes.length; index++) {
-      exchange.checkAborted();
-      SearchGraph pruned = entries.isEmpty() ? null : entries.get(index).graph;
-      graphs.add(pruned != null ? pruned : SearchGraph.load(snapshot, cellIndexes[index]));
+    Exchange exchange = worker.getExchange();
+    CacheKey key = new CacheKey(exchange.getRank(), IntList.of(snapshot.rankOfCell()));
+    Result cached = snapshot.parts().findDerived(key);
+    // A worker keeps its entry when the others rebuild theirs with a different outcome.
+    long[] counts = {cached == null ? 1 : 0, cached != null && cached.graph() == null ? 1 : 0};
+    counts = exchange.allReduce(counts, Exchange.Reducer.SUM);
+    if (counts[1] > 0) {
+      return NOT_PRUNED;
     }
-    return new Result(graphs, work);
+    if (counts[0] == 0) {
+      return Objects.requireNonNull(cached);
+    }
+    if (sourceCount < MIN_SOURCE_COUNT) {
+      return NOT_PRUNED;
+    }
+    Result result = buildGraph(worker, snapshot);
+    LaneGraph graph = result.graph();
+    snapshot
+        .parts()
+        .putDerived(
+            key, new Result(graph, WorkCounters.ZERO), graph == null ? 0 : graph.getMemoryBytes());
+    return result;
   }
 
   private static boolean isApplicable(SnapshotLayout layout) {
@@ -84,86 +92,112 @@ final class LandmarkPruning {
         && layout.boundaryVertexCount() > layout.vertexCount() / BOUNDARY_SHARE_DIVISOR;
   }
 
-  private static WorkCounters pruneGraphs(
-      Exchange exchange, AssignedSnapshot snapshot, int[] cellIndexes, List<CachedGraph> entries) {
-    WeightFormat format = snapshot.layout().weightFormat();
-    List<SearchGraph> graphs = new ArrayList<>();
-    for (int cellIndex : cellIndexes) {
-      exchange.checkAborted();
-      graphs.add(SearchGraph.load(snapshot, cellIndex));
-    }
+  private static Result buildGraph(Worker worker, AssignedSnapshot snapshot) {
+    Exchange exchange = worker.getExchange();
+    worker.reportProgress("read", 0);
+    List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
+    worker.reportProgress("landmark", 0);
     DeltaStepping search =
         new DeltaStepping(
-            exchange, snapshot.rankOfCell(), graphs, format, 1, SearchOptions.withInitialDelta(0));
+            exchange,
+            snapshot.rankOfCell(),
+            graphs,
+            snapshot.layout().weightFormat(),
+            1,
+            SearchOptions.withInitialDelta(0));
     if (snapshot.rankOfCell()[0] == exchange.getRank()) {
       // Hub 0 is among the largest, and is the first hub that cell 0 owns.
       search.addSeed(0, 0, graphs.getFirst().layout.firstHub(), 0);
     }
     WorkCounters work = search.runSearch(_ -> {});
+    worker.reportProgress("prune", 0);
     Map<Integer, long[]> distancesByCell = new HashMap<>();
-    for (int cellIndex : cellIndexes) {
-      distancesByCell.put(cellIndex, search.takeDistances(cellIndex, 0));
+    List<LaneGraph.CellInput> inputs = new ArrayList<>();
+    for (SearchGraph graph : graphs) {
+      long[] distances = search.takeDistances(graph.layout.cellIndex(), 0);
+      distancesByCell.put(graph.layout.cellIndex(), distances);
+      inputs.add(new LaneGraph.CellInput(graph, distances));
     }
     List<CellLayout> layouts = graphs.stream().map(SearchGraph::getLayout).toList();
     GhostValues.fetchGhostValues(exchange, snapshot.rankOfCell(), layouts, distancesByCell);
-    for (int index = 0; index < cellIndexes.length; index++) {
-      exchange.checkAborted();
-      long[] distances = Objects.requireNonNull(distancesByCell.remove(cellIndexes[index]));
-      SearchGraph pruned = pruneGraph(graphs.get(index), distances, format);
-      CachedGraph entry = entries.get(index);
-      entry.graph = pruned.getMemoryBytes() <= entry.reservedBytes ? pruned : null;
-      entry.evaluated = true;
-    }
-    return work;
+    long detachedPotential = assignDetachedPotential(exchange, inputs);
+    boolean useLanes =
+        detachedPotential <= MAX_POTENTIAL && decideOnLanes(worker, snapshot.layout(), inputs);
+    return new Result(
+        useLanes ? new LaneGraph(snapshot.layout(), inputs, detachedPotential) : null, work);
   }
 
-  private static SearchGraph pruneGraph(SearchGraph graph, long[] distances, WeightFormat format) {
-    ArcColumns arcs = new ArcColumns(graph.layout.ownedCount());
-    for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
-      for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
-        int target = graph.getTarget(arc);
-        long weight = graph.getWeight(arc);
-        // The ends of an undirected edge are both reachable or both unreachable.
-        if (distances[source] == UNREACHABLE
-            || weight <= format.add(distances[source], distances[target])) {
-          arcs.appendArc(source, target, weight);
+  /**
+   * Collective: gives the vertices that the landmark does not reach one potential, above all other
+   * potentials and above half of any distance between them, and returns it.
+   */
+  private static long assignDetachedPotential(Exchange exchange, List<LaneGraph.CellInput> inputs) {
+    WeightFormat integers = WeightFormat.INTEGER;
+    long largestPotential = 0;
+    long detachedWeight = 0;
+    for (LaneGraph.CellInput input : inputs) {
+      SearchGraph graph = input.graph();
+      for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
+        if (input.potentials()[source] != UNREACHABLE) {
+          largestPotential = Math.max(largestPotential, input.potentials()[source]);
+          continue;
+        }
+        for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
+          detachedWeight = integers.add(detachedWeight, graph.getWeight(arc));
         }
       }
     }
-    return arcs.buildGraph(dropUnusedCopies(graph.layout, arcs.sources(), arcs.targets()));
+    long[] totals =
+        exchange.allReduce(
+            new long[] {largestPotential, detachedWeight},
+            (left, right) ->
+                new long[] {Math.max(left[0], right[0]), integers.add(left[1], right[1])});
+    // Each edge is counted as two arcs. A saturated sum gives a potential above MAX_POTENTIAL.
+    long potential = 1 + Math.max(totals[0], totals[1] / 4);
+    for (LaneGraph.CellInput input : inputs) {
+      long[] potentials = input.potentials();
+      for (int index = 0; index < potentials.length; index++) {
+        potentials[index] = Math.min(potentials[index], potential);
+      }
+    }
+    return potential;
   }
 
-  /** Returns the layout without the mirrors and ghosts of no arc, and renumbers the arcs to it. */
-  private static CellLayout dropUnusedCopies(
-      CellLayout layout, IntArrayList sources, IntArrayList targets) {
-    boolean[] used = new boolean[layout.getLocalCount()];
-    Arrays.fill(used, 0, layout.ownedCount(), true);
-    for (int arc = 0; arc < sources.size(); arc++) {
-      used[sources.getInt(arc)] = true;
-      used[targets.getInt(arc)] = true;
-    }
-    int[] newIndexes = new int[used.length];
-    IntArrayList hubIndexes = new IntArrayList();
-    LongArrayList ghostAddresses = new LongArrayList();
-    int usedCount = 0;
-    for (int index = 0; index < used.length; index++) {
-      if (used[index]) {
-        newIndexes[index] = usedCount++;
-        if (index >= layout.getFirstGhost()) {
-          ghostAddresses.add(layout.ghostAddresses()[index - layout.getFirstGhost()]);
-        } else if (index >= layout.firstHub()) {
-          hubIndexes.add(layout.hubIndexes()[index - layout.firstHub()]);
+  /** Collective: returns whether lanes pay, and fit every worker's memory. */
+  private static boolean decideOnLanes(
+      Worker worker, SnapshotLayout layout, List<LaneGraph.CellInput> inputs) {
+    long arcCount = 0;
+    long keptCount = 0;
+    double potentialSum = 0;
+    long rowCount = layout.hubCount();
+    long inputBytes = 0;
+    for (LaneGraph.CellInput input : inputs) {
+      worker.getExchange().checkAborted();
+      SearchGraph graph = input.graph();
+      arcCount += graph.getArcCount();
+      rowCount += graph.layout.firstHub();
+      inputBytes += graph.getMemoryBytes() + graph.getBytesPerSource();
+      for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
+        for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
+          keptCount += input.isArcKept(source, arc) ? 1 : 0;
+          potentialSum += (double) input.potentials()[source];
         }
       }
     }
-    sources.replaceAll((int index) -> newIndexes[index]);
-    targets.replaceAll((int index) -> newIndexes[index]);
-    return new CellLayout(
-        layout.cellIndex(),
-        layout.boundaryCount(),
-        layout.firstHub(),
-        layout.ownedCount(),
-        hubIndexes.toIntArray(),
-        ghostAddresses.toLongArray());
+    long requiredBytes =
+        inputBytes + rowCount * LaneGraph.BYTES_PER_ROW + keptCount * LaneGraph.MAX_BYTES_PER_ARC;
+    boolean fits =
+        requiredBytes <= worker.getMemoryBudgetBytes()
+            && Math.max(keptCount, rowCount * LaneFormat.MAX_LANE_COUNT) < Integer.MAX_VALUE - 8;
+    long[] totals =
+        worker
+            .getExchange()
+            .allReduce(
+                new long[] {
+                  fits ? 0 : 1, arcCount, keptCount, (long) Math.min(potentialSum, 0x1p52)
+                },
+                Exchange.Reducer.SUM);
+    return totals[0] == 0
+        && (totals[2] <= MAX_KEPT_SHARE * totals[1] || totals[3] <= MAX_MEAN_POTENTIAL * totals[1]);
   }
 }

@@ -4,9 +4,12 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
+import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The outgoing arcs of one cell in compressed sparse rows, each row in ascending weight order.
@@ -63,6 +66,16 @@ public final class SearchGraph {
     return snapshot
         .parts()
         .getDecoded(cellIndex, snapshot.layout().directed() ? DIRECTED : UNDIRECTED);
+  }
+
+  /** Returns the search graphs of this worker's cells, in ascending cell order. */
+  static List<SearchGraph> loadOwned(Exchange exchange, AssignedSnapshot snapshot) {
+    List<SearchGraph> graphs = new ArrayList<>();
+    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
+      exchange.checkAborted();
+      graphs.add(load(snapshot, cellIndex));
+    }
+    return graphs;
   }
 
   /**

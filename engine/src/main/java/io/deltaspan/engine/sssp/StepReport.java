@@ -54,15 +54,28 @@ final class StepReport {
   }
 
   void addVisit(int source, CellSearch visit) {
+    addVisit(
+        source,
+        visit.largestDistance,
+        visit.scannedArcCount,
+        visit.repeatedArcCount,
+        visit.reachedArcCount);
+  }
+
+  void addVisit(
+      int source,
+      long largestDistance,
+      long scannedArcCount,
+      long repeatedArcCount,
+      long reachedArcCount) {
     int offset = getSourceOffset(source);
-    words[offset + LARGEST_DISTANCE] =
-        Math.max(words[offset + LARGEST_DISTANCE], visit.largestDistance);
-    words[offset + LARGEST_VISIT] = Math.max(words[offset + LARGEST_VISIT], visit.scannedArcCount);
-    words[offset + SCANNED_ARCS] += visit.scannedArcCount;
-    words[offset + REPEATED_ARCS] += visit.repeatedArcCount;
-    words[offset + REACHED_ARCS] += visit.reachedArcCount;
-    words[TOTAL_WORK] += visit.scannedArcCount;
-    words[BUSIEST_WORK] += visit.scannedArcCount;
+    words[offset + LARGEST_DISTANCE] = Math.max(words[offset + LARGEST_DISTANCE], largestDistance);
+    words[offset + LARGEST_VISIT] = Math.max(words[offset + LARGEST_VISIT], scannedArcCount);
+    words[offset + SCANNED_ARCS] += scannedArcCount;
+    words[offset + REPEATED_ARCS] += repeatedArcCount;
+    words[offset + REACHED_ARCS] += reachedArcCount;
+    words[TOTAL_WORK] += scannedArcCount;
+    words[BUSIEST_WORK] += scannedArcCount;
   }
 
   /** Returns the operand of the barrier, with {@code hubDistances} keyed by {@link #packHubKey}. */

@@ -7,11 +7,15 @@ import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.WeightFormat;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored result of one wave in one cell: a column of distances per source, behind an offset
  * table. A plain wave stores all owned vertices and an indexed wave far fewer; both store the
  * {@link DistanceChecksum} of all owned vertices. The layout is in docs/formats.md.
+ *
+ * <p>A part may have a reference column. Columns that differ little from it, apart from an offset,
+ * then store only the differences.
  */
 public final class WavePart {
   /** The size that a wave's width keeps every part below. */
@@ -19,6 +23,14 @@ public final class WavePart {
 
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  private static final int DISTANCES = 0;
+  private static final int SAVINGS = 1;
+
+  /** Reads {@code length} bytes of one part, from {@code offset}. */
+  private interface RangeReader {
+    ByteReader readRange(int offset, int length);
+  }
 
   /** One source's stored distances, and the checksum of the distances of all owned vertices. */
   public record Column(long[] distances, int checksum) {}
@@ -30,7 +42,15 @@ public final class WavePart {
 
   /** Starts a part, to which the caller appends {@code sourceCount} columns in order. */
   public WavePart(int sourceCount) {
+    this(sourceCount, null);
+  }
+
+  /** Starts a part with the {@code reference} distances that {@link #appendSavings} needs. */
+  WavePart(int sourceCount, long @Nullable [] reference) {
     this.sourceCount = sourceCount;
+    if (reference != null) {
+      DistanceCodec.writeDistances(columns, reference, 0, reference.length);
+    }
     header.putByte(FORMAT_VERSION).putInt(sourceCount);
     appendOffset();
   }
@@ -57,7 +77,15 @@ public final class WavePart {
    */
   public void appendColumn(long[] distances, int count, int checksum, long minDistance) {
     minima.putLong(minDistance);
-    DistanceCodec.writeDistances(columns.putInt(checksum), distances, 0, count);
+    DistanceCodec.writeDistances(columns.putInt(checksum).putByte(DISTANCES), distances, 0, count);
+    appendOffset();
+  }
+
+  /** Appends the column that {@link DistanceCodec#applySavings} derives from the reference. */
+  void appendSavings(long offset, long[] savings, int checksum, long minDistance) {
+    minima.putLong(minDistance);
+    DistanceCodec.writeSavings(
+        columns.putInt(checksum).putByte(SAVINGS).putVarLong(offset), savings);
     appendOffset();
   }
 
@@ -75,7 +103,7 @@ public final class WavePart {
   /** Returns each source's smallest distance in the cell; queries skip cells by it. */
   public static long[] readMinima(PartSource waveParts, int partIndex, int sourceCount) {
     byte[] table = waveParts.readRange(partIndex, 0, getColumnsPosition(sourceCount));
-    checkSourceIndex(table, sourceCount - 1);
+    Objects.checkIndex(sourceCount - 1, readSourceCount(table));
     ByteReader input =
         new ByteReader(table, getOffsetPosition(sourceCount + 1), sourceCount * Long.BYTES);
     long[] minima = new long[sourceCount];
@@ -83,34 +111,43 @@ public final class WavePart {
     return minima;
   }
 
-  /** Makes two range reads: the start of the offset table, then the column. */
+  /** Reads the start of the offset table, the column and, if it needs it, the reference. */
   public static Column readColumn(PartSource waveParts, int partIndex, int sourceIndex) {
-    byte[] table = waveParts.readRange(partIndex, 0, getOffsetPosition(sourceIndex + 2));
-    checkSourceIndex(table, sourceIndex);
-    int start = readOffset(table, sourceIndex);
-    int length = readOffset(table, sourceIndex + 1) - start;
-    return decodeColumn(new ByteReader(waveParts.readRange(partIndex, start, length)));
+    return readColumn(
+        waveParts.readRange(partIndex, 0, getOffsetPosition(sourceIndex + 2)),
+        sourceIndex,
+        (offset, length) -> new ByteReader(waveParts.readRange(partIndex, offset, length)));
   }
 
   /** Reads one column of a part whose whole {@code content} is in memory. */
   public static Column readColumn(byte[] content, int sourceIndex) {
-    checkSourceIndex(content, sourceIndex);
-    int start = readOffset(content, sourceIndex);
-    return decodeColumn(new ByteReader(content, start, content.length - start));
+    return readColumn(
+        content, sourceIndex, (offset, length) -> new ByteReader(content, offset, length));
   }
 
-  private static void checkSourceIndex(byte[] table, int sourceIndex) {
-    Objects.checkIndex(
-        sourceIndex, FormatVersion.openPart(table, "wave part", FORMAT_VERSION).getInt());
+  private static Column readColumn(byte[] table, int sourceIndex, RangeReader part) {
+    int sourceCount = readSourceCount(table);
+    int start = readOffset(table, Objects.checkIndex(sourceIndex, sourceCount));
+    ByteReader input = part.readRange(start, readOffset(table, sourceIndex + 1) - start);
+    int checksum = input.getInt();
+    if (input.getByte() == DISTANCES) {
+      return new Column(DistanceCodec.readDistances(input), checksum);
+    }
+    int tableEnd = getColumnsPosition(sourceCount);
+    long[] reference =
+        DistanceCodec.readDistances(part.readRange(tableEnd, readOffset(table, 0) - tableEnd));
+    long offset = input.getVarLong();
+    long[] values = DistanceCodec.readSavings(input);
+    DistanceCodec.applySavings(reference, offset, values, values);
+    return new Column(values, checksum);
+  }
+
+  private static int readSourceCount(byte[] table) {
+    return FormatVersion.openPart(table, "wave part", FORMAT_VERSION).getInt();
   }
 
   private static int readOffset(byte[] table, int sourceIndex) {
     return new ByteReader(table, getOffsetPosition(sourceIndex), Integer.BYTES).getInt();
-  }
-
-  private static Column decodeColumn(ByteReader input) {
-    int checksum = input.getInt();
-    return new Column(DistanceCodec.readDistances(input), checksum);
   }
 
   private void appendOffset() {

@@ -24,8 +24,11 @@ public final class WaveRunner {
     Exchange exchange = worker.getExchange();
     SnapshotLayout layout = snapshot.layout();
     LandmarkPruning.Result pruning =
-        LandmarkPruning.loadGraphs(exchange, snapshot, request.sourceAddresses().length);
-    List<SearchGraph> graphs = pruning.graphs();
+        LandmarkPruning.loadGraph(worker, snapshot, request.sourceAddresses().length);
+    if (pruning.graph() != null) {
+      return LaneWaveRunner.runWave(worker, snapshot, request, pruning.graph(), pruning.work());
+    }
+    List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
     int width = describeCosts(graphs).chooseWidth(worker, request);
     DeltaStepping search =
         new DeltaStepping(

@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
+import org.jspecify.annotations.Nullable;
 
 /** Opens artifacts for reading, from the local disk or from any replica. */
 public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator locator) {
@@ -29,6 +30,16 @@ public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator 
       public <T> T getDecoded(int partIndex, Decoder<T> decoder) {
         return cache.getDecoded(
             new BlobId(artifactId, partIndex), decoder, () -> readPart(partIndex));
+      }
+
+      @Override
+      public <T> @Nullable T findDerived(DerivedKey<T> key) {
+        return cache.findDerived(artifactId, key);
+      }
+
+      @Override
+      public <T> void putDerived(DerivedKey<T> key, T value, long sizeInBytes) {
+        cache.putDerived(artifactId, key, value, sizeInBytes);
       }
     };
   }

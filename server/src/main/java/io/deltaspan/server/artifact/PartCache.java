@@ -5,12 +5,20 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.storage.BlobId;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The node's decoded parts. Values are softly held, so a step's allocations take precedence. */
 public final class PartCache {
-  private record Key(long artifactId, int partIndex, PartSource.Decoder<?> decoder) {}
+  /** The {@code kind} is a decoder or, with {@link #NO_PART}, the key of a derived value. */
+  private record Key(long artifactId, int partIndex, Object kind) {}
 
-  private record Entry(Object value, int sizeKibibytes) {}
+  private static final int NO_PART = -1;
+
+  private record Entry(Object value, int sizeKibibytes) {
+    static Entry create(Object value, long sizeInBytes) {
+      return new Entry(value, 1 + (int) (sizeInBytes >> 10));
+    }
+  }
 
   private final Cache<Key, Entry> entries;
 
@@ -33,7 +41,17 @@ public final class PartCache {
       return (T) entry.value();
     }
     T value = decoder.function().apply(content.get());
-    entries.put(key, new Entry(value, 1 + (int) (decoder.sizeInBytes().applyAsLong(value) >> 10)));
+    entries.put(key, Entry.create(value, decoder.sizeInBytes().applyAsLong(value)));
     return value;
+  }
+
+  @SuppressWarnings("unchecked")
+  <T> @Nullable T findDerived(long artifactId, PartSource.DerivedKey<T> key) {
+    Entry entry = entries.getIfPresent(new Key(artifactId, NO_PART, key));
+    return entry == null ? null : (T) entry.value();
+  }
+
+  <T> void putDerived(long artifactId, PartSource.DerivedKey<T> key, T value, long sizeInBytes) {
+    entries.put(new Key(artifactId, NO_PART, key), Entry.create(value, sizeInBytes));
   }
 }

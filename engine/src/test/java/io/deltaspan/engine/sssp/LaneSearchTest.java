@@ -1,0 +1,115 @@
+package io.deltaspan.engine.sssp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.MemoryArtifact;
+import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.TestWorkers;
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.testing.TestGraph;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LaneSearchTest {
+  private static final int VERTEX_COUNT = 600;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3, 255, 100_000, 1L << 33, 1L << 55})
+  void equalsDijkstraAtEveryLaneWidth(long maxWeight) {
+    TestGraph graph = createSmallWorld(maxWeight, maxWeight, false);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+    assertThat(loadGraphs(snapshot, 3, 8).getFirst().graph()).isNotNull();
+    // Two waves; the second has sources that the landmark does not reach.
+    long[] sourceIds = Arrays.stream(graph.listVertexIds()).filter(id -> id % 8 == 0).toArray();
+    TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 3, 0, maxWeight);
+    TestJobs.runAndVerifyJob(graph, snapshot, new long[] {sourceIds[5]}, 3, 0, 0);
+  }
+
+  @Test
+  void equalsDijkstraForRandomShapesAssignmentsAndDeltas() {
+    for (long seed = 1; seed <= 25; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      TestGraph graph = createSmallWorld(seed, 1L << random.nextInt(40), false);
+      TestSnapshot snapshot =
+          TestSnapshots.createSnapshot(graph, random.nextInt(2, 12), random.nextInt(25, 90), seed);
+      long[] vertexIds = graph.listVertexIds();
+      long[] sourceIds =
+          random
+              .ints(random.nextInt(5, 65), 0, vertexIds.length)
+              .distinct()
+              .mapToLong(index -> vertexIds[index])
+              .toArray();
+      long delta = random.nextBoolean() ? 0 : 1L << random.nextInt(62);
+      TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, random.nextInt(1, 10), delta, seed);
+    }
+  }
+
+  @Test
+  void relaxesFewerArcsThanSeparateSearches() {
+    TestGraph graph = createSmallWorld(1, 255, false);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+    long[] sourceIds = Arrays.copyOf(graph.listVertexIds(), 64);
+    WorkCounters counters = TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 3, 0, 0);
+    assertThat(counters.relaxationCount()).isLessThan((long) (1.3 * counters.reachedArcCount()));
+    assertThat(counters.reachedArcCount()).isLessThan(64L * graph.edges().getEdgeCount());
+  }
+
+  @Test
+  void searchesFromTheLandmarkOncePerAssignment() {
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(createSmallWorld(1, 255, false), 7, 60, 1);
+    assertThat(loadGraphs(snapshot, 3, 1).getFirst().graph()).isNull();
+    LandmarkPruning.Result first = loadGraphs(snapshot, 3, 8).getFirst();
+    LandmarkPruning.Result second = loadGraphs(snapshot, 3, 1).getFirst();
+    assertThat(first.work().relaxationCount()).isPositive();
+    assertThat(second.graph()).isNotNull().isSameAs(first.graph());
+    assertThat(second.work()).isEqualTo(WorkCounters.ZERO);
+    assertThat(loadGraphs(snapshot, 4, 8).getFirst().work().relaxationCount()).isPositive();
+  }
+
+  @Test
+  void leavesDirectedGraphsAndHugeDistancesToSeparateSearches() {
+    long hugeWeight = Long.MAX_VALUE / 4;
+    for (TestGraph graph :
+        List.of(createSmallWorld(1, 255, true), createSmallWorld(1, hugeWeight, false))) {
+      TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+      assertThat(loadGraphs(snapshot, 3, 8).getFirst().graph()).isNull();
+      TestJobs.runAndVerifyJob(graph, snapshot, new long[] {1, 2, 3, 4}, 3, 0, 1);
+    }
+  }
+
+  private static List<LandmarkPruning.Result> loadGraphs(
+      TestSnapshot snapshot, int workerCount, int sourceCount) {
+    return TestWorkers.runWorkers(
+        workerCount,
+        1,
+        new MemoryArtifact(),
+        worker ->
+            LandmarkPruning.loadGraph(worker, snapshot.assignCells(workerCount), sourceCount));
+  }
+
+  /** Returns a graph with skewed degrees, zero weights, pendant paths and detached components. */
+  private static TestGraph createSmallWorld(long seed, long maxWeight, boolean directed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    LongArrayList triples = new LongArrayList();
+    for (int edge = 0; edge < 12 * VERTEX_COUNT; edge++) {
+      triples.add(random.nextInt(1 + random.nextInt(1 + random.nextInt(VERTEX_COUNT))));
+      triples.add(random.nextInt(VERTEX_COUNT));
+      triples.add(random.nextInt(400) == 0 ? 0 : 1 + random.nextLong(maxWeight));
+    }
+    for (int vertex = VERTEX_COUNT; vertex < VERTEX_COUNT + 80; vertex++) {
+      boolean startsPath = vertex % 4 == 0;
+      if (!startsPath || vertex < VERTEX_COUNT + 60) {
+        triples.add(startsPath ? random.nextInt(VERTEX_COUNT) : vertex - 1);
+        triples.add(vertex);
+        triples.add(random.nextLong(maxWeight + 1));
+      }
+    }
+    return TestGraph.fromTriples(directed, triples.toLongArray());
+  }
+}
