@@ -88,6 +88,13 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
   int faultTolerance = 2;
 
   @Option(
+      names = "--timeout-scale",
+      paramLabel = "K",
+      description =
+          "Multiplies all failure timeouts; use the same on every node (default: 1). Raise it to a quarter of the workers per processor where many nodes share a host.")
+  int timeoutScale = 1;
+
+  @Option(
       names = "--tls",
       negatable = true,
       description = "Use TLS (default: unless listening on loopback).")
@@ -127,6 +134,9 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
     requireUsage(
         faultTolerance >= 0 && faultTolerance <= 2,
         "--fault-tolerance must be 0, 1 or 2, but is " + faultTolerance);
+    requireUsage(
+        timeoutScale >= 1 && timeoutScale <= 100,
+        "--timeout-scale must be between 1 and 100, but is " + timeoutScale);
     return new NodeConfig(
         dataDirectory.toAbsolutePath(),
         listen.toString(),
@@ -137,6 +147,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
         resources.threadCount(),
         resources.getBudgetBytes(),
         faultTolerance,
+        timeoutScale,
         tls != null ? tls : !listen.isLoopback(),
         importDirectories.stream().map(Path::toAbsolutePath).toList());
   }

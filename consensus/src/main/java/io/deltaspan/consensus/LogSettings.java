@@ -19,6 +19,14 @@ record LogSettings(
 
   static final int MAX_COMMAND_BYTES = 16 << 20;
 
+  LogSettings scaleTimeouts(int factor) {
+    return new LogSettings(
+        electionTimeout.multipliedBy(factor),
+        absentVoterDelay.multipliedBy(factor),
+        snapshotEntryCount,
+        segmentBytes);
+  }
+
   /** Returns the interval of surveys, liveness probes and the leader's maintenance. */
   Duration getPollInterval() {
     return electionTimeout.dividedBy(6);

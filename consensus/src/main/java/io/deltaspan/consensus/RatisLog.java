@@ -72,7 +72,8 @@ public final class RatisLog implements ReplicatedLog {
       Supplier<List<String>> seedAddresses,
       ReplicatedState state,
       LeadershipListener listener) {
-    return start(directory, endpoint, seedAddresses, state, listener, LogSettings.DEFAULT);
+    LogSettings settings = LogSettings.DEFAULT.scaleTimeouts(endpoint.getTimeoutScale());
+    return start(directory, endpoint, seedAddresses, state, listener, settings);
   }
 
   static ReplicatedLog start(

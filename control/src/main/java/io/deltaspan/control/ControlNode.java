@@ -11,6 +11,7 @@ import io.deltaspan.control.agent.StepHost;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.leader.LeaderService;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobStore;
@@ -71,12 +72,20 @@ public final class ControlNode implements AutoCloseable {
     LeaderClient leader =
         new LeaderClient(endpoint, identity, settings.joinAddresses(), timings, tasks);
     controlPlane = new RemoteControlPlane(leader);
-    steps = new StepHost(driver);
+    AssignmentCodec assignments = new AssignmentCodec(endpoint, timings.callTimeout());
+    steps = new StepHost(driver, assignments::decodeAssignment);
     BlobKeeper blobs = new BlobKeeper(store, blobClient, registration.incarnation());
     agent =
         new NodeAgent(
-            identity, registration, settings.faultTolerance(), leader, steps, blobs, timings);
-    leaderService = new LeaderService(endpoint, timings);
+            endpoint,
+            identity,
+            registration,
+            settings.faultTolerance(),
+            leader,
+            steps,
+            blobs,
+            timings);
+    leaderService = new LeaderService(endpoint, timings, assignments);
     log =
         RatisLog.start(
             settings.dataDirectory().resolve(LOG_DIRECTORY),
@@ -85,7 +94,7 @@ public final class ControlNode implements AutoCloseable {
             leaderService.getState(),
             leaderService);
     leaderService.start(log);
-    agent.start(endpoint, log, tasks);
+    agent.start(log, tasks);
   }
 
   /** Makes the next start in {@code dataDirectory} the first node of a new cluster. */
@@ -100,7 +109,13 @@ public final class ControlNode implements AutoCloseable {
       BlobStore store,
       BlobClient blobClient,
       StepDriver driver) {
-    return new ControlNode(settings, endpoint, store, blobClient, driver, ControlTimings.DEFAULT);
+    return new ControlNode(
+        settings,
+        endpoint,
+        store,
+        blobClient,
+        driver,
+        ControlTimings.DEFAULT.scaleBy(endpoint.getTimeoutScale()));
   }
 
   public ControlPlane getControlPlane() {
@@ -112,7 +127,7 @@ public final class ControlNode implements AutoCloseable {
     return agent.getNodeId();
   }
 
-  /** Returns the nodes as the leader last reported them, without a remote call. */
+  /** Returns the nodes as of the leader's last probe; a remote call only if they have changed. */
   public List<NodeRecord> getKnownNodes() {
     return agent.getKnownNodes();
   }

@@ -36,4 +36,18 @@ public record ControlTimings(
           Duration.ofSeconds(2),
           Duration.ofSeconds(30),
           Duration.ofMinutes(1));
+
+  /** Lengthens the timeouts that a busy node could exceed, and the interval of the probes. */
+  public ControlTimings scaleBy(int factor) {
+    return new ControlTimings(
+        probeInterval.multipliedBy(factor),
+        probeTimeout.multipliedBy(factor),
+        replacementDelay.multipliedBy(factor),
+        callTimeout.multipliedBy(factor),
+        blockedTimeout,
+        stallTimeout,
+        maxRetryDelay,
+        exclusionDuration,
+        inventoryInterval.multipliedBy(factor));
+  }
 }

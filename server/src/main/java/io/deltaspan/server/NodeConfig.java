@@ -12,6 +12,7 @@ import java.util.List;
  * @param credentialsFile the cluster's secret, client token and TLS key
  * @param memoryBytes the heap that jobs and caches may use
  * @param faultTolerance machines that may be lost; used when the cluster is first formed
+ * @param timeoutScale multiplies the failure timeouts; equal on all nodes
  * @param tls whether both kinds of link use TLS
  */
 public record NodeConfig(
@@ -24,5 +25,6 @@ public record NodeConfig(
     int threadCount,
     long memoryBytes,
     int faultTolerance,
+    int timeoutScale,
     boolean tls,
     List<Path> importDirectories) {}

@@ -53,6 +53,7 @@ public final class NodeServer implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
+  private final CompletableFuture<NodeStepDriver> stepDriver = new CompletableFuture<>();
   private final CountDownLatch termination = new CountDownLatch(1);
 
   private NodeServer() {}
@@ -90,7 +91,8 @@ public final class NodeServer implements AutoCloseable {
                 config.advertisedAddress(),
                 credentials,
                 config.tls(),
-                config.threadCount()));
+                config.threadCount(),
+                config.timeoutScale()));
     String linkFaults = System.getProperty(LINK_FAULTS_PROPERTY);
     if (linkFaults != null) {
       LinkFaults.watchFile(endpoint, Path.of(linkFaults));
@@ -105,7 +107,8 @@ public final class NodeServer implements AutoCloseable {
             new ImportDirectories(config.importDirectories()),
             this::runWhenJobEnds);
     ScheduledExecutorService timer =
-        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("timer").daemon().factory());
     resources.push(timer::shutdownNow);
     var _ =
         timer.scheduleWithFixedDelay(inputs.uploads()::deleteExpiredChunks, 1, 1, TimeUnit.HOURS);
@@ -118,14 +121,8 @@ public final class NodeServer implements AutoCloseable {
             config.threadCount(),
             config.memoryBytes(),
             config.faultTolerance());
-    ControlNode node =
-        own(
-            ControlNode.start(
-                settings,
-                endpoint,
-                store,
-                blobs,
-                new NodeStepDriver(config, endpoint, blobs, cache, inputs)));
+    stepDriver.complete(new NodeStepDriver(config, endpoint, blobs, cache, inputs));
+    ControlNode node = own(ControlNode.start(settings, endpoint, store, blobs, stepDriver.join()));
     ControlPlane control = node.getControlPlane();
     controlPlane.complete(control);
 
@@ -172,24 +169,31 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void runWhenJobEnds(String jobId, Runnable action) {
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            while (!controlPlane
-                .join()
-                .awaitJob(jobId, Duration.ofSeconds(30))
-                .state()
-                .isTerminal()) {
-              LOG.debug("job {} is still running", jobId);
-            }
-          } catch (DeltaspanException failure) {
-            if (failure.getCode() != ErrorCode.NOT_FOUND) {
-              LOG.info("the uploads of job {} are left to expire: {}", jobId, failure.getMessage());
-              return;
-            }
-          }
-          action.run();
-        });
+    Thread.ofPlatform()
+        .name("upload-cleaner")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                // Long polls from every node would occupy the leader's handlers during the whole
+                // step.
+                stepDriver.join().awaitSteps(jobId);
+                while (!controlPlane
+                    .join()
+                    .awaitJob(jobId, Duration.ofSeconds(30))
+                    .state()
+                    .isTerminal()) {
+                  LOG.debug("job {} is still running", jobId);
+                }
+              } catch (DeltaspanException failure) {
+                if (failure.getCode() != ErrorCode.NOT_FOUND) {
+                  LOG.info(
+                      "the uploads of job {} are left to expire: {}", jobId, failure.getMessage());
+                  return;
+                }
+              }
+              action.run();
+            });
   }
 
   private <T extends AutoCloseable> T own(T resource) {

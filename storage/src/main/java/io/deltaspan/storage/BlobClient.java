@@ -42,9 +42,9 @@ public final class BlobClient {
   public BlobClient(RpcEndpoint endpoint, BlobStore store) {
     this.endpoint = endpoint;
     this.store = store;
-    endpoint.register(
+    endpoint.registerDiskHandler(
         READ, request -> store.readRange(request.id(), request.offset(), request.length()));
-    endpoint.register(
+    endpoint.registerDiskHandler(
         WRITE,
         bytes -> {
           WriteRequest request = WriteRequest.decode(bytes);

@@ -3,7 +3,6 @@ package io.deltaspan.storage;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,15 +19,20 @@ public final class ReplicaSelector {
    */
   public static List<StorageNode> selectNodes(
       List<StorageNode> candidates, int[] preferredIds, long key, int replicaCount) {
-    List<Integer> preferred = Arrays.stream(preferredIds).boxed().toList();
-    Comparator<StorageNode> order =
-        Comparator.<StorageNode>comparingLong(
-                node -> Integer.toUnsignedLong(preferred.indexOf(node.id())))
-            .thenComparingLong(node -> Hashing.mixBits(Hashing.mixBits(key) + node.id()));
     Map<String, StorageNode> nodeOfMachine = new LinkedHashMap<>();
-    candidates.stream()
-        .sorted(order)
-        .forEach(node -> nodeOfMachine.putIfAbsent(node.machine(), node));
+    for (int nodeId : preferredIds) {
+      candidates.stream()
+          .filter(node -> node.id() == nodeId)
+          .findFirst()
+          .ifPresent(node -> nodeOfMachine.putIfAbsent(node.machine(), node));
+    }
+    long seed = Hashing.mixBits(key);
+    for (int count = nodeOfMachine.size(); count < replicaCount; count++) {
+      candidates.stream()
+          .filter(node -> !nodeOfMachine.containsKey(node.machine()))
+          .min(Comparator.comparingLong(node -> Hashing.mixBits(seed + node.id())))
+          .ifPresent(node -> nodeOfMachine.put(node.machine(), node));
+    }
     if (nodeOfMachine.size() < replicaCount) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * silence of the peer. The timer runs only while the connection is in use.
  */
 abstract class Connection extends ChannelInboundHandlerAdapter {
-  static final Duration TICK_INTERVAL = Duration.ofMillis(500);
 
+  private static final int HANDSHAKE_TICK_COUNT = 20;
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int CHUNKS_PER_TASK = 4;
   private static final int MAX_PAYLOAD_BYTES = Integer.MAX_VALUE - 8;
@@ -130,7 +130,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   final void startTimer() {
     if (!isTimerRunning && !isClosed) {
       isTimerRunning = true;
-      scheduleTask(this::runTick, TICK_INTERVAL);
+      scheduleTask(this::runTick, network.getTickInterval());
     }
   }
 
@@ -140,8 +140,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     hasReadSinceTick = false;
     boolean isExpectingInput = !isClosed && handleTick(hasRead);
     silentTickCount = isExpectingInput && !(hasRead && isAuthenticated) ? silentTickCount + 1 : 0;
-    if (silentTickCount >= timeoutTickCount) {
-      close("no response for " + TICK_INTERVAL.toMillis() * timeoutTickCount + " ms");
+    // A peer that accepted the socket is reachable, and may have hundreds of handshakes to compute.
+    int tickLimit = channel != null && !isAuthenticated ? HANDSHAKE_TICK_COUNT : timeoutTickCount;
+    if (silentTickCount >= tickLimit) {
+      close("no response for " + network.getTickInterval().toMillis() * tickLimit + " ms");
     } else if (isExpectingInput) {
       startTimer();
     }

@@ -5,8 +5,6 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.GroupMessage.Kind;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -26,8 +24,7 @@ public final class ExchangeGroup implements AutoCloseable {
   private final GroupTopology topology;
   private final Link link;
   private final ExchangeTuning tuning;
-  private final Queue<GroupMessage> deferredFrames = new ConcurrentLinkedQueue<>();
-  private final AtomicLong finishedWorkerCount = new AtomicLong();
+  private final FrameRouter frameRouter;
   private final NodeBarrier barrier;
   private final WorkerExchange[] workers;
   private final AtomicReference<@Nullable DeltaspanException> failure = new AtomicReference<>();
@@ -43,11 +40,13 @@ public final class ExchangeGroup implements AutoCloseable {
     this.tuning = tuning;
     topology = new GroupTopology(members, localMember, tuning);
     barrierMessageCounts = new AtomicLongArray(members.size());
+    frameRouter = new FrameRouter(topology, tuning, link);
     workers = new WorkerExchange[topology.getLocalThreadCount()];
     barrier =
         new NodeBarrier(
             topology,
             message -> link.sendMessage(message.destination(), message),
+            frameRouter::handleRelease,
             this::wakeWorkers);
     Arrays.setAll(workers, index -> new WorkerExchange(this, barrier, topology, tuning, index));
   }
@@ -73,7 +72,10 @@ public final class ExchangeGroup implements AutoCloseable {
     }
   }
 
-  /** Leaves the group. Other members still complete every superstep that this one completed. */
+  /**
+   * Leaves the group. Other members still complete every superstep that this one completed,
+   * provided that the last one sent no records: a closed group relays nothing.
+   */
   @Override
   public void close() {
     failWorkers(new DeltaspanException(ErrorCode.UNAVAILABLE, "the exchange group is closed"));
@@ -94,7 +96,11 @@ public final class ExchangeGroup implements AutoCloseable {
 
   private void dispatchMessage(GroupMessage message) {
     switch (message.kind()) {
-      case FRAME, CREDIT -> sendToWorker(message);
+      case FRAME, CREDIT -> {
+        if (!deliverLocally(message)) {
+          frameRouter.relayMessage(message);
+        }
+      }
       case ARRIVAL -> {
         barrierMessageCounts.incrementAndGet(message.source());
         barrier.handleArrival(message);
@@ -116,31 +122,32 @@ public final class ExchangeGroup implements AutoCloseable {
     }
   }
 
-  void sendToWorker(GroupMessage message) {
-    int threadIndex = message.destination() - workers[0].getRank();
-    if (threadIndex >= 0 && threadIndex < workers.length) {
-      Mailbox mailbox = workers[threadIndex].getMailbox();
-      mailbox.addMessage(message);
-      // A release that is not visible here wakes the worker after the message was added.
-      if (!tuning.isSmallFrame(message)
-          || barrier.getLatestRelease().superstep() >= message.superstep()) {
-        mailbox.wakeWorker();
-      }
-    } else if (tuning.isSmallFrame(message)) {
-      deferredFrames.add(message);
-    } else {
-      link.sendMessage(topology.findMember(message.destination()), message);
+  /** Sends a local worker's message; see {@link FrameRouter#sendMessage} for {@code weight}. */
+  void sendToWorker(GroupMessage message, long weight) {
+    if (!deliverLocally(message)) {
+      frameRouter.sendMessage(message, weight);
     }
   }
 
-  /** Precedes each worker's arrival. The last one sends all small frames, so they share writes. */
-  void finishSending() {
-    if (finishedWorkerCount.incrementAndGet() % workers.length == 0) {
-      GroupMessage frame;
-      while ((frame = deferredFrames.poll()) != null) {
-        link.sendMessage(topology.findMember(frame.destination()), frame);
-      }
+  /** Returns false if the destination is a worker of another member. */
+  private boolean deliverLocally(GroupMessage message) {
+    int threadIndex = message.destination() - workers[0].getRank();
+    if (threadIndex < 0 || threadIndex >= workers.length) {
+      return false;
     }
+    Mailbox mailbox = workers[threadIndex].getMailbox();
+    mailbox.addMessage(message);
+    // A release that is not visible here wakes the worker after the message was added.
+    if (!tuning.isSmallFrame(message)
+        || barrier.getLatestRelease().superstep() >= message.superstep()) {
+      mailbox.wakeWorker();
+    }
+    return true;
+  }
+
+  /** Precedes each worker's arrival. */
+  void finishSending() {
+    frameRouter.finishSending();
   }
 
   /** Makes the links to the barrier neighbors carry traffic, so that their failure is detected. */

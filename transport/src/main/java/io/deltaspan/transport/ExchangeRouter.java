@@ -44,6 +44,7 @@ final class ExchangeRouter {
             .putVarLong(message.superstep())
             .putVarLong(message.source())
             .putVarLong(message.destination())
+            .putVarLong(message.sequence())
             .toByteArray();
     return new Message(
         Message.Type.EXCHANGE, header, message.payload(), message.length(), message.recycler());
@@ -58,7 +59,10 @@ final class ExchangeRouter {
             header.getVarLong(),
             header.getVarInt(),
             header.getVarInt(),
-            encoded.payload());
+            header.getVarInt(),
+            encoded.payload(),
+            encoded.length(),
+            GroupMessage.NO_RECYCLER);
     ExchangeGroup group = openGroups.get(epoch);
     if (group != null) {
       group.receiveMessage(message);

@@ -12,10 +12,13 @@ public final class ExchangeService {
   }
 
   /**
-   * Joins the group {@code epoch}. Every member passes the same {@code members}, which name nodes
-   * by their advertised addresses; they need not do so at the same time. An epoch is used once.
+   * Joins the group {@code epoch}. Every member passes the same arguments. {@code members} name
+   * nodes by their advertised addresses; they need not join at the same time. An epoch is used
+   * once.
+   *
+   * @param workerMemoryBytes the memory of the smallest worker, from which buffer sizes are derived
    */
-  public ExchangeGroup openGroup(long epoch, List<GroupMember> members) {
+  public ExchangeGroup openGroup(long epoch, List<GroupMember> members, long workerMemoryBytes) {
     List<String> addresses = members.stream().map(GroupMember::address).toList();
     int localMember = addresses.indexOf(endpoint.getAddress());
     if (localMember < 0 || new HashSet<>(addresses).size() < addresses.size()) {
@@ -25,7 +28,11 @@ public final class ExchangeService {
     ExchangeRouter router = endpoint.getExchangeRouter();
     NetworkLink link = new NetworkLink(endpoint.getNetwork(), router, epoch, addresses);
     ExchangeGroup group =
-        new ExchangeGroup(members, localMember, ExchangeTuning.forMembers(members), link);
+        new ExchangeGroup(
+            members,
+            localMember,
+            ExchangeTuning.forMembers(members, workerMemoryBytes, endpoint.getTimeoutScale()),
+            link);
     link.attachGroup(group);
     return group;
   }

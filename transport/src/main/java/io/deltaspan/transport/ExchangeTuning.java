@@ -9,28 +9,55 @@ import java.util.List;
  * @param windowBytes unconsumed bytes from one worker to another at which the sender waits
  * @param rootCount number of barrier trees, whose roots exchange their contributions directly
  * @param fanOut children per node of a barrier tree
+ * @param directWeight traffic in bytes from which a pair of nodes leaves the grid; 0 for no grid
+ * @param timeoutScale see {@link RpcEndpoint#getTimeoutScale}; may differ among the members
  */
-record ExchangeTuning(int frameBytes, int windowBytes, int rootCount, int fanOut) {
-  /** Bounds the frames in flight from one worker, and to one worker, in one superstep. */
-  private static final int WORKER_BUDGET_BYTES = 8 << 20;
+record ExchangeTuning(
+    int frameBytes,
+    int windowBytes,
+    int rootCount,
+    int fanOut,
+    int directWeight,
+    int timeoutScale) {
+  /** A worker that sends to few ranks multiplies its frame and window sizes by this. */
+  static final int SPARSE_FACTOR = 4;
 
-  private static final int MIN_FRAME_BYTES = 512;
-  private static final int MAX_FRAME_BYTES = 64 << 10;
+  static final int MAX_FRAME_BYTES = 64 << 10;
+
+  /** The windows of one worker add up to this, unless that leaves less than two full frames. */
+  private static final int PREFERRED_TOTAL_BYTES = 8 << 20;
+
+  /** The windows of one worker add up to at most its memory divided by this. */
+  private static final int MEMORY_DIVISOR = 16;
+
+  private static final int MIN_WINDOW_BYTES = 1 << 10;
   private static final int MAX_WINDOW_BYTES = 1 << 20;
   private static final int SMALL_FRAME_BYTES = 4 << 10;
 
   /** Up to this many nodes all are roots: one network hop per barrier instead of two. */
   private static final int MAX_ROOT_COUNT = 8;
 
-  /** Divides a fixed budget among the peers, so that memory is independent of their number. */
-  static ExchangeTuning forMembers(List<GroupMember> members) {
-    int workerCount = members.stream().mapToInt(GroupMember::threadCount).sum();
+  /** Up to this many nodes every pair connects directly. */
+  private static final int MAX_MESH_NODE_COUNT = 64;
+
+  private static final int DIRECT_WEIGHT = 256 << 10;
+
+  /** Divides a budget among the peers, so that memory is bounded whatever their number. */
+  static ExchangeTuning forMembers(
+      List<GroupMember> members, long workerMemoryBytes, int timeoutScale) {
+    int workerCount = Math.max(1, members.stream().mapToInt(GroupMember::threadCount).sum());
+    int preferredBytes =
+        Math.clamp(PREFERRED_TOTAL_BYTES / workerCount, 2 * MAX_FRAME_BYTES, MAX_WINDOW_BYTES);
     int windowBytes =
         Math.clamp(
-            WORKER_BUDGET_BYTES / Math.max(workerCount, 1), 2 * MIN_FRAME_BYTES, MAX_WINDOW_BYTES);
-    int frameBytes = Math.min(Integer.highestOneBit(windowBytes / 2), MAX_FRAME_BYTES);
-    int rootCount = members.size() <= MAX_ROOT_COUNT ? MAX_ROOT_COUNT : 1;
-    return new ExchangeTuning(frameBytes, windowBytes, rootCount, 32);
+            workerMemoryBytes / MEMORY_DIVISOR / workerCount, MIN_WINDOW_BYTES, preferredBytes);
+    return new ExchangeTuning(
+        Math.min(Integer.highestOneBit(windowBytes / 2), MAX_FRAME_BYTES),
+        windowBytes,
+        members.size() <= MAX_ROOT_COUNT ? MAX_ROOT_COUNT : 1,
+        32,
+        members.size() <= MAX_MESH_NODE_COUNT ? 0 : DIRECT_WEIGHT,
+        timeoutScale);
   }
 
   /**
@@ -40,5 +67,16 @@ record ExchangeTuning(int frameBytes, int windowBytes, int rootCount, int fanOut
   boolean isSmallFrame(GroupMessage message) {
     return message.kind() == GroupMessage.Kind.FRAME
         && message.length() < Math.min(frameBytes, SMALL_FRAME_BYTES);
+  }
+
+  /**
+   * Returns the weight of a frame for {@link FrameRouter#sendMessage}. In a sparse superstep a
+   * relay saves no writes and costs a hop, so 8 to 16 frames earn a direct connection.
+   */
+  long computeWeight(GroupMessage frame, boolean isSparse) {
+    if (isSparse) {
+      return Math.max(frame.length(), directWeight / 8);
+    }
+    return isSmallFrame(frame) ? 0 : frame.length();
   }
 }

@@ -4,14 +4,15 @@ import io.deltaspan.common.ByteReader;
 
 /**
  * A message inside an exchange group. {@code source} and {@code destination} are ranks for {@code
- * FRAME} and {@code CREDIT}, and member indexes otherwise. The last reader of {@code payload} runs
- * {@code recycler}.
+ * FRAME} and {@code CREDIT}, and member indexes otherwise. {@code sequence} numbers the frames from
+ * one rank to another within a superstep. The last reader of {@code payload} runs {@code recycler}.
  */
 record GroupMessage(
     Kind kind,
     long superstep,
     int source,
     int destination,
+    int sequence,
     byte[] payload,
     int length,
     Runnable recycler) {
@@ -36,7 +37,7 @@ record GroupMessage(
   }
 
   GroupMessage(Kind kind, long superstep, int source, int destination, byte[] payload) {
-    this(kind, superstep, source, destination, payload, payload.length, NO_RECYCLER);
+    this(kind, superstep, source, destination, 0, payload, payload.length, NO_RECYCLER);
   }
 
   ByteReader openPayload() {

@@ -17,12 +17,14 @@ final class GroupTopology {
   private final int localMember;
   private final int[] firstRanks;
   private final int parent;
+  private final int columnCount;
   private final List<Subtree> roots;
   private final List<Subtree> children;
 
   GroupTopology(List<GroupMember> members, int localMember, ExchangeTuning tuning) {
     this.members = List.copyOf(members);
     this.localMember = localMember;
+    columnCount = (int) Math.ceil(Math.sqrt(members.size()));
     firstRanks = new int[members.size() + 1];
     for (int member = 0; member < members.size(); member++) {
       firstRanks[member + 1] = firstRanks[member] + members.get(member).threadCount();
@@ -53,6 +55,24 @@ final class GroupTopology {
 
   int getLocalMember() {
     return localMember;
+  }
+
+  int getMemberCount() {
+    return members.size();
+  }
+
+  /**
+   * Returns the first hop towards {@code member} in the grid: the member in the local row and in
+   * the column of {@code member}, or the opposite corner if the last row is too short.
+   */
+  int findRelay(int member) {
+    int localColumn = localMember % columnCount;
+    int column = member % columnCount;
+    int relay = localMember - localColumn + column;
+    if (relay == localMember) {
+      return member;
+    }
+    return relay < members.size() ? relay : member - column + localColumn;
   }
 
   int getLocalThreadCount() {

@@ -20,7 +20,8 @@ public final class LocalWorkers {
    * workers and is rethrown.
    *
    * @param seed 0 for one node with production parameters; any other value selects several
-   *     simulated nodes, tiny frames and windows, and an interleaving of the links
+   *     simulated nodes, tiny frames and windows, with or without the grid, and an interleaving of
+   *     the links
    */
   public static <T> List<T> run(int workerCount, long seed, Function<Exchange, T> task) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -33,8 +34,14 @@ public final class LocalWorkers {
     int frameBytes = 32 << random.nextInt(5);
     ExchangeTuning tuning =
         seed == 0
-            ? ExchangeTuning.forMembers(members)
-            : new ExchangeTuning(frameBytes, 3 * frameBytes, random.nextInt(1, 4), 2);
+            ? ExchangeTuning.forMembers(members, Long.MAX_VALUE, 1)
+            : new ExchangeTuning(
+                frameBytes,
+                3 * frameBytes,
+                random.nextInt(1, 4),
+                2,
+                8 * frameBytes * random.nextInt(3),
+                1);
     try (SimulatedNetwork network = new SimulatedNetwork(members, tuning, seed)) {
       return runGroups(network.getGroups(), members, task);
     }

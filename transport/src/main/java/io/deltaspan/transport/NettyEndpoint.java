@@ -13,13 +13,15 @@ import java.util.function.Function;
 /** The endpoint of a node, over TCP. */
 public final class NettyEndpoint implements RpcEndpoint {
   private static final int MAX_IO_THREAD_COUNT = 8;
+  private static final int MAX_THREADS_PER_METHOD = 256;
+  private static final int DISK_THREADS_PER_WORKER = 4;
 
   /** Grows on demand. After its shutdown, the completions that remain run on their caller. */
   private final ExecutorService executor =
       new ThreadPoolExecutor(
           0,
           Integer.MAX_VALUE,
-          5,
+          2,
           TimeUnit.SECONDS,
           new SynchronousQueue<>(),
           Thread.ofPlatform().daemon().name("rpc-", 0).factory(),
@@ -28,12 +30,17 @@ public final class NettyEndpoint implements RpcEndpoint {
   private final RpcServer server = new RpcServer(executor);
   private final Network network;
   private final RpcClient client;
+  private final int diskThreadCount;
   private final ExchangeRouter exchangeRouter;
 
-  private NettyEndpoint(ClusterCredentials credentials, boolean tls, int threadCount) {
+  private NettyEndpoint(
+      ClusterCredentials credentials, boolean tls, int threadCount, int timeoutScale) {
     int ioThreadCount = Math.clamp(threadCount / 2, 1, MAX_IO_THREAD_COUNT);
-    network = new Network(credentials, tls, ioThreadCount, this::receiveMessage, executor);
-    client = new RpcClient(network, server, executor);
+    network = new Network(credentials, tls, ioThreadCount, timeoutScale, this::receiveMessage);
+    client = new RpcClient(network, server, new TaskQueue(executor, Integer.MAX_VALUE));
+    diskThreadCount =
+        Math.ceilDiv(
+            DISK_THREADS_PER_WORKER * threadCount, Math.min(timeoutScale, DISK_THREADS_PER_WORKER));
     exchangeRouter = new ExchangeRouter(network);
   }
 
@@ -43,14 +50,16 @@ public final class NettyEndpoint implements RpcEndpoint {
    * @param listenAddress {@code HOST:PORT}; port 0 selects a free port
    * @param advertisedAddress the address that other nodes use; port 0 stands for the bound port
    * @param threadCount the node's worker count, from which the I/O thread count is derived
+   * @param timeoutScale see {@link #getTimeoutScale}
    */
   public static NettyEndpoint start(
       String listenAddress,
       String advertisedAddress,
       ClusterCredentials credentials,
       boolean tls,
-      int threadCount) {
-    NettyEndpoint endpoint = new NettyEndpoint(credentials, tls, threadCount);
+      int threadCount,
+      int timeoutScale) {
+    NettyEndpoint endpoint = new NettyEndpoint(credentials, tls, threadCount, timeoutScale);
     try {
       endpoint.network.listen(listenAddress, advertisedAddress);
       return endpoint;
@@ -66,10 +75,39 @@ public final class NettyEndpoint implements RpcEndpoint {
   }
 
   @Override
+  public int getTimeoutScale() {
+    return network.getTimeoutScale();
+  }
+
+  /** Returns the number of connections that this node has initiated and not closed. */
+  public int countConnections() {
+    return network.countConnections();
+  }
+
+  /**
+   * Makes later calls and groups open new connections to {@code address}. After a power loss of the
+   * peer, the old ones look open until their next write is answered with a reset.
+   */
+  public void retireConnections(String address) {
+    network.retireConnections(address);
+  }
+
+  @Override
   public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler) {
+    registerHandler(method, handler, MAX_THREADS_PER_METHOD);
+  }
+
+  @Override
+  public <Q, R> void registerDiskHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
+    registerHandler(method, handler, diskThreadCount);
+  }
+
+  private <Q, R> void registerHandler(
+      RpcMethod<Q, R> method, Function<Q, R> handler, int maxThreadCount) {
     server.registerHandler(
         method.name(),
-        method.requestCodec().decoder().andThen(handler).andThen(method.responseCodec().encoder()));
+        method.requestCodec().decoder().andThen(handler).andThen(method.responseCodec().encoder()),
+        maxThreadCount);
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -27,7 +28,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -51,13 +54,26 @@ final class Network implements AutoCloseable {
     void receiveMessage(Connection connection, Message message);
   }
 
+  private static final int RESOLVER_THREAD_COUNT = 8;
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
 
   private final ClusterCredentials credentials;
   private final @Nullable TlsContexts tlsContexts;
   private final Receiver receiver;
-  private final Executor blockingExecutor;
+  private final int timeoutScale;
+
+  /** Resolves host names; few threads, since a dense step opens many connections at once. */
+  private final ThreadPoolExecutor resolver =
+      new ThreadPoolExecutor(
+          RESOLVER_THREAD_COUNT,
+          RESOLVER_THREAD_COUNT,
+          2,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("resolver-", 0).factory());
+
   private final EventLoopGroup loops;
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
   private volatile String address = "";
@@ -67,11 +83,12 @@ final class Network implements AutoCloseable {
       ClusterCredentials credentials,
       boolean tls,
       int ioThreadCount,
-      Receiver receiver,
-      Executor blockingExecutor) {
+      int timeoutScale,
+      Receiver receiver) {
     this.credentials = credentials;
     this.receiver = receiver;
-    this.blockingExecutor = blockingExecutor;
+    this.timeoutScale = timeoutScale;
+    resolver.allowCoreThreadTimeOut(true);
     tlsContexts = tls ? TlsContexts.create(credentials) : null;
     loops =
         new MultiThreadIoEventLoopGroup(
@@ -130,7 +147,10 @@ final class Network implements AutoCloseable {
       return;
     }
     connection.startHandshake();
-    blockingExecutor.execute(
+    String host = connection.peerAddress.substring(0, connection.peerAddress.lastIndexOf(':') + 1);
+    Executor executor =
+        NetUtil.isValidIpV4Address(host.replace(":", "")) ? Runnable::run : resolver;
+    executor.execute(
         () -> {
           try {
             InetSocketAddress target = HostAndPort.parse(connection.peerAddress).resolveAddress();
@@ -181,6 +201,26 @@ final class Network implements AutoCloseable {
 
   void removeConnection(Route route, OutboundConnection connection) {
     connections.remove(route, connection);
+  }
+
+  /** The connections stay open for their current users, and close once they are idle. */
+  void retireConnections(String peerAddress) {
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      connections.remove(new Route(peerAddress, trafficClass));
+    }
+  }
+
+  int countConnections() {
+    return connections.size();
+  }
+
+  int getTimeoutScale() {
+    return timeoutScale;
+  }
+
+  /** Returns the interval of acknowledgments and probes, and the unit of silence timeouts. */
+  Duration getTickInterval() {
+    return TICK_INTERVAL.multipliedBy(timeoutScale);
   }
 
   /** Runs {@code task}, which must not block, after {@code delay}. */

@@ -33,7 +33,7 @@ final class NetworkLink implements ExchangeGroup.Link, OutboundConnection.User {
     var _ = failure.thenAccept(group::abort);
     router.addGroup(epoch, group);
     Future<?> probes =
-        network.schedulePeriodically(group::probeNeighbors, Connection.TICK_INTERVAL);
+        network.schedulePeriodically(group::probeNeighbors, network.getTickInterval());
     var _ = closing.thenRun(() -> probes.cancel(false));
   }
 

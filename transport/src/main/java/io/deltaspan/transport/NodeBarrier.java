@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * One node's part of the barrier that ends a superstep.
@@ -32,11 +33,17 @@ final class NodeBarrier {
 
   private final GroupTopology topology;
   private final Consumer<GroupMessage> sender;
+  private final LongConsumer beforeRelease;
   private final Runnable releaseListener;
   private final Round[] rounds;
   private volatile Release release = new Release(-1, new long[0], new int[0]);
 
-  NodeBarrier(GroupTopology topology, Consumer<GroupMessage> sender, Runnable releaseListener) {
+  NodeBarrier(
+      GroupTopology topology,
+      Consumer<GroupMessage> sender,
+      LongConsumer beforeRelease,
+      Runnable releaseListener) {
+    this.beforeRelease = beforeRelease;
     this.topology = topology;
     this.sender = sender;
     this.releaseListener = releaseListener;
@@ -97,6 +104,7 @@ final class NodeBarrier {
     for (Subtree child : topology.getChildren()) {
       sendContribution(Kind.RELEASE, superstep, child.root(), selectRanks(totals, child));
     }
+    beforeRelease.accept(superstep);
     int firstRank = topology.getFirstRank(topology.getLocalMember());
     int[] localCounts = new int[topology.getLocalThreadCount()];
     int[] pairs = totals.frameCounts();

@@ -4,9 +4,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -24,8 +22,11 @@ final class RpcServer {
   static final int MAX_CONTROL_PAYLOAD_BYTES = 128 << 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
-  private static final int MAX_THREADS_PER_METHOD = 256;
+  private static final int MAX_WAITING_CALLS_PER_METHOD = 1 << 14;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A handler with its own threads, so that a slow method never delays another. */
+  private record Service(Function<byte[], byte[]> handler, TaskQueue tasks) {}
 
   private record CallKey(String callerAddress, long callId) {}
 
@@ -39,8 +40,8 @@ final class RpcServer {
     this.executor = executor;
   }
 
-  void registerHandler(String methodName, Function<byte[], byte[]> handler) {
-    services.put(methodName, new Service(handler, executor));
+  void registerHandler(String methodName, Function<byte[], byte[]> handler, int maxThreadCount) {
+    services.put(methodName, new Service(handler, new TaskQueue(executor, maxThreadCount)));
   }
 
   /** Passes the {@code RESPONSE} or {@code FAILURE} message to {@code responder}. */
@@ -50,21 +51,29 @@ final class RpcServer {
       responder.accept(createUnavailable(callId, "method " + methodName + " is not registered"));
       return;
     }
-    service.submitTask(
-        () -> {
-          Message response;
-          try {
-            byte[] payload = checkPayloadSize(methodName, service.handler.apply(request));
-            response = new Message(Message.Type.RESPONSE, callId, payload);
-          } catch (RuntimeException | Error error) {
-            DeltaspanException failure = DeltaspanException.from(error);
-            if (failure.getCode() == ErrorCode.INTERNAL) {
-              LOGGER.warn("the handler of {} failed", methodName, error);
-            }
-            response = new Message(Message.Type.FAILURE, callId, FailureCodec.encode(failure));
-          }
-          responder.accept(response);
-        });
+    if (service.tasks().countWaitingTasks() >= MAX_WAITING_CALLS_PER_METHOD) {
+      responder.accept(
+          createUnavailable(
+              callId, MAX_WAITING_CALLS_PER_METHOD + " calls of " + methodName + " are waiting"));
+      return;
+    }
+    service
+        .tasks()
+        .execute(
+            () -> {
+              Message response;
+              try {
+                byte[] payload = checkPayloadSize(methodName, service.handler().apply(request));
+                response = new Message(Message.Type.RESPONSE, callId, payload);
+              } catch (RuntimeException | Error error) {
+                DeltaspanException failure = DeltaspanException.from(error);
+                if (failure.getCode() == ErrorCode.INTERNAL) {
+                  LOGGER.warn("the handler of {} failed", methodName, error);
+                }
+                response = new Message(Message.Type.FAILURE, callId, FailureCodec.encode(failure));
+              }
+              responder.accept(response);
+            });
   }
 
   void handleRequest(Connection connection, Message request) {
@@ -115,47 +124,5 @@ final class RpcServer {
   private static Message createUnavailable(long callId, String reason) {
     byte[] failure = FailureCodec.encode(new DeltaspanException(ErrorCode.UNAVAILABLE, reason));
     return new Message(Message.Type.FAILURE, callId, failure);
-  }
-
-  /** A handler with its own thread limit, so that a slow method never delays another. */
-  private static final class Service {
-    final Function<byte[], byte[]> handler;
-    private final Executor executor;
-    private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
-    private int runningCount;
-
-    Service(Function<byte[], byte[]> handler, Executor executor) {
-      this.handler = handler;
-      this.executor = executor;
-    }
-
-    void submitTask(Runnable task) {
-      synchronized (this) {
-        if (runningCount == MAX_THREADS_PER_METHOD) {
-          waitingTasks.add(task);
-          return;
-        }
-        runningCount++;
-      }
-      executor.execute(
-          () -> {
-            try {
-              task.run();
-            } finally {
-              finishTask();
-            }
-          });
-    }
-
-    private void finishTask() {
-      Runnable next;
-      synchronized (this) {
-        runningCount--;
-        next = waitingTasks.poll();
-      }
-      if (next != null) {
-        submitTask(next);
-      }
-    }
   }
 }

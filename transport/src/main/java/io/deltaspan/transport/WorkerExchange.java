@@ -8,6 +8,8 @@ import io.deltaspan.transport.NodeBarrier.Contribution;
 import io.deltaspan.transport.NodeBarrier.Release;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * returns credit after each half window. Both sides restart from zero in every superstep, so small
  * supersteps send no credit at all. A waiting worker keeps handling its own frames, which rules out
  * a cycle of blocked senders.
+ *
+ * <p>The windows are sized for a superstep that sends to every rank. While a superstep is sparse,
+ * frames and windows are larger, within the same total.
  */
 final class WorkerExchange implements Exchange, Exchange.Outbox {
   /** Doubling from 5/4 of a power of two leaves room for the record that crosses the frame size. */
@@ -30,14 +35,16 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
   /** Bounds the wait for frames that the barrier has counted, whose sender may have closed. */
   private static final Duration FRAME_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A superstep is sparse while it has sent to at most one in this many ranks. */
+  private static final int SPARSE_RANK_DIVISOR = 2 * ExchangeTuning.SPARSE_FACTOR;
+
   private static final FrameHandler NO_HANDLER = (_, _) -> {};
 
   private final ExchangeGroup group;
   private final NodeBarrier barrier;
   private final int rank;
   private final int threadIndex;
-  private final int frameBytes;
-  private final int windowBytes;
+  private final ExchangeTuning tuning;
   private final Mailbox mailbox = new Mailbox();
   private final @Nullable ByteWriter[] buffers;
   private final IntArrayList bufferedRanks = new IntArrayList();
@@ -46,6 +53,12 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
   private final RankCounters unconsumedBytes;
   private final RankCounters uncreditedBytes;
 
+  private final RankCounters handledFrames;
+
+  /** Frames that overtook an earlier one on another route, by sender and sequence number. */
+  private final Map<Long, GroupMessage> earlyFrames = new HashMap<>();
+
+  private int frameBytes;
   private FrameHandler handler = NO_HANDLER;
   private boolean isSendingAllowed;
   private long superstep;
@@ -64,14 +77,14 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     this.barrier = barrier;
     this.threadIndex = threadIndex;
     rank = topology.getFirstRank(topology.getLocalMember()) + threadIndex;
-    frameBytes = tuning.frameBytes();
-    windowBytes = tuning.windowBytes();
+    this.tuning = tuning;
     int workerCount = topology.getWorkerCount();
     buffers = new ByteWriter[workerCount];
     freeBuffers = new ArrayBlockingQueue<>(workerCount + Math.min(2 * workerCount, 128));
     sentFrames = new RankCounters(workerCount);
     unconsumedBytes = new RankCounters(workerCount);
     uncreditedBytes = new RankCounters(workerCount);
+    handledFrames = new RankCounters(workerCount);
   }
 
   @Override
@@ -86,11 +99,13 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     }
     if (buffers[destinationRank] == null) {
       bufferedRanks.add(destinationRank);
+      frameBytes = Math.min(tuning.frameBytes() * getSizeFactor(), ExchangeTuning.MAX_FRAME_BYTES);
     } else {
       isSendingAllowed = false;
       sendBuffer(destinationRank);
       handleMessages();
-      while (unconsumedBytes.getCount(destinationRank) >= windowBytes) {
+      while (unconsumedBytes.getCount(destinationRank)
+          >= (long) tuning.windowBytes() * getSizeFactor()) {
         awaitMessages(() -> false);
       }
       isSendingAllowed = true;
@@ -100,6 +115,14 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     buffer.clear();
     buffers[destinationRank] = buffer;
     return buffer;
+  }
+
+  private boolean isSparse() {
+    return bufferedRanks.size() <= buffers.length / SPARSE_RANK_DIVISOR;
+  }
+
+  private int getSizeFactor() {
+    return isSparse() ? ExchangeTuning.SPARSE_FACTOR : 1;
   }
 
   @Override
@@ -124,6 +147,7 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     awaitFrames(release.frameCounts()[threadIndex]);
     unconsumedBytes.reset();
     uncreditedBytes.reset();
+    handledFrames.reset();
     handledFrameCount = 0;
     handler = NO_HANDLER;
     superstep++;
@@ -135,18 +159,19 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
   }
 
   private void awaitFrames(int expectedCount) {
+    Duration timeout = FRAME_TIMEOUT.multipliedBy(tuning.timeoutScale());
     long progressNanos = System.nanoTime();
     while (handledFrameCount < expectedCount) {
       int previousCount = handledFrameCount;
       awaitMessages(() -> false);
       if (handledFrameCount > previousCount) {
         progressNanos = System.nanoTime();
-      } else if (System.nanoTime() - progressNanos > FRAME_TIMEOUT.toNanos()) {
+      } else if (System.nanoTime() - progressNanos > timeout.toNanos()) {
         group.abort(
             new DeltaspanException(
                 ErrorCode.UNAVAILABLE,
                 "rank %d received %d of %d frames, then none for %d s"
-                    .formatted(rank, previousCount, expectedCount, FRAME_TIMEOUT.toSeconds())));
+                    .formatted(rank, previousCount, expectedCount, timeout.toSeconds())));
       }
     }
   }
@@ -158,17 +183,25 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     if (length == 0) {
       return;
     }
-    sentFrames.addCount(destinationRank, 1);
+    int sequence = (int) sentFrames.addCount(destinationRank, 1) - 1;
     unconsumedBytes.addCount(destinationRank, length);
     if (destinationRank != rank) {
       bytesSent += length;
       frameCount++;
     }
-    boolean isOversized = buffer.getArray().length > 4 * frameBytes + INITIAL_BUFFER_BYTES;
+    boolean isOversized = buffer.getArray().length > 4 * tuning.frameBytes() + INITIAL_BUFFER_BYTES;
     Runnable recycler = isOversized ? GroupMessage.NO_RECYCLER : () -> freeBuffers.offer(buffer);
-    group.sendToWorker(
+    GroupMessage frame =
         new GroupMessage(
-            Kind.FRAME, superstep, rank, destinationRank, buffer.getArray(), length, recycler));
+            Kind.FRAME,
+            superstep,
+            rank,
+            destinationRank,
+            sequence,
+            buffer.getArray(),
+            length,
+            recycler);
+    group.sendToWorker(frame, tuning.computeWeight(frame, isSparse()));
   }
 
   private void awaitMessages(BooleanSupplier condition) {
@@ -184,18 +217,33 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     GroupMessage message;
     while ((message = mailbox.pollMessage(superstep)) != null) {
       if (message.kind() == Kind.FRAME) {
-        handleFrame(message);
+        acceptFrame(message);
       } else if (message.superstep() == superstep) {
         unconsumedBytes.addCount(message.source(), -message.openPayload().getVarLong());
       }
     }
   }
 
-  private void handleFrame(GroupMessage frame) {
+  /** Handles the frames of each sender in the order in which they were sent. */
+  private void acceptFrame(GroupMessage frame) {
     if (frame.superstep() != superstep) {
       throw new IllegalStateException(
           "received a frame of superstep " + frame.superstep() + " in superstep " + superstep);
     }
+    long senderKey = (long) frame.source() << Integer.SIZE;
+    if (frame.sequence() != handledFrames.getCount(frame.source())) {
+      earlyFrames.put(senderKey | frame.sequence(), frame);
+      return;
+    }
+    GroupMessage next = frame;
+    while (next != null) {
+      handleFrame(next);
+      long sequence = handledFrames.addCount(frame.source(), 1);
+      next = earlyFrames.isEmpty() ? null : earlyFrames.remove(senderKey | sequence);
+    }
+  }
+
+  private void handleFrame(GroupMessage frame) {
     int senderRank = frame.source();
     handler.handleFrame(senderRank, frame.openPayload());
     frame.recycler().run();
@@ -204,10 +252,11 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
       bytesReceived += frame.length();
     }
     long creditBytes = uncreditedBytes.addCount(senderRank, frame.length());
-    if (creditBytes >= windowBytes / 2) {
+    if (creditBytes >= tuning.windowBytes() / 2) {
       uncreditedBytes.addCount(senderRank, -creditBytes);
       byte[] payload = new ByteWriter().putVarLong(creditBytes).toByteArray();
-      group.sendToWorker(new GroupMessage(Kind.CREDIT, superstep, rank, senderRank, payload));
+      group.sendToWorker(
+          new GroupMessage(Kind.CREDIT, superstep, rank, senderRank, payload), creditBytes);
     }
   }
 

@@ -34,6 +34,42 @@ class ExchangeServiceTest {
     }
   }
 
+  /** 70 nodes form a grid of 9 columns whose last row is short. */
+  @Test
+  void connectsOnlyGridNeighborsAndBusyPairs() {
+    int nodeCount = 70;
+    try (TestCluster cluster = new TestCluster(nodeCount, 1, false)) {
+      cluster.runWorkers(1, exchange -> ExchangeChecks.checkSupersteps(exchange, 3, 1000));
+      // The last node is a leaf of the barrier tree: a row, a column, a short row's relays, a
+      // parent.
+      NettyEndpoint leaf = cluster.getEndpoint(nodeCount - 1);
+      assertThat(leaf.countConnections()).isBetween(13, 6 + 7 + 7 + 1);
+      int gridCount = leaf.countConnections();
+
+      int recordCount = 200_000;
+      List<Long> sums =
+          cluster.runWorkers(
+              2,
+              exchange -> {
+                long[] next = new long[1];
+                exchange.exchangeRecords(
+                    outbox -> {
+                      for (long value = 0; value < recordCount; value++) {
+                        outbox.beginRecord((exchange.getRank() + 11) % nodeCount).putLong(value);
+                      }
+                    },
+                    (_, records) -> {
+                      while (records.hasRemaining()) {
+                        next[0] += records.getLong() == next[0] ? 1 : 0;
+                      }
+                    });
+                return next[0];
+              });
+      assertThat(sums).containsOnly((long) recordCount);
+      assertThat(leaf.countConnections()).isBetween(gridCount + 1, gridCount + 2);
+    }
+  }
+
   @Test
   void deliversARecordLargerThanTheWindow() {
     byte[] record = new byte[30_000_000];
@@ -76,7 +112,8 @@ class ExchangeServiceTest {
                 return sentCount.get();
               });
       Thread.sleep(Duration.ofSeconds(6));
-      ExchangeTuning tuning = ExchangeTuning.forMembers(cluster.getMembers());
+      ExchangeTuning tuning =
+          ExchangeTuning.forMembers(cluster.getMembers(), TestCluster.WORKER_MEMORY_BYTES, 1);
       assertThat(sentCount.get() * Long.BYTES)
           .isBetween(1L, (long) tuning.windowBytes() + tuning.frameBytes());
       AtomicLong receivedBytes = new AtomicLong();

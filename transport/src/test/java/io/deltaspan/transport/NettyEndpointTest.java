@@ -135,7 +135,7 @@ class NettyEndpointTest {
       cluster.getEndpoint(1).close();
       assertFailure(pendingCall, ErrorCode.UNAVAILABLE, "cannot reach " + address);
       try (var restarted =
-          NettyEndpoint.start(address, address, TestCluster.CREDENTIALS, true, 1)) {
+          NettyEndpoint.start(address, address, TestCluster.CREDENTIALS, true, 1, 1)) {
         restarted.register(ECHO, request -> request);
         assertThat(callEcho(cluster, 2).join()).hasSize(2);
       }
@@ -168,7 +168,7 @@ class NettyEndpointTest {
             keys.certificatePem(),
             keys.privateKeyPem());
     try (TestCluster cluster = startCluster(true);
-        var outsider = NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", other, true, 1)) {
+        var outsider = NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", other, true, 1, 1)) {
       assertFailure(
           outsider.call(cluster.getAddress(1), ECHO, Message.EMPTY, TIMEOUT),
           ErrorCode.UNAVAILABLE,

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 
 /** Endpoints on loopback, in this JVM. */
 final class TestCluster implements AutoCloseable {
+  static final long WORKER_MEMORY_BYTES = 256 << 20;
   static final ClusterCredentials CREDENTIALS = ClusterCredentials.generate();
 
   private final List<NettyEndpoint> endpoints;
@@ -19,7 +20,7 @@ final class TestCluster implements AutoCloseable {
         Stream.generate(
                 () ->
                     NettyEndpoint.start(
-                        "127.0.0.1:0", "127.0.0.1:0", CREDENTIALS, tls, threadCount))
+                        "127.0.0.1:0", "127.0.0.1:0", CREDENTIALS, tls, threadCount, 1))
             .limit(nodeCount)
             .toList();
     members =
@@ -44,7 +45,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   ExchangeGroup openGroup(int node, long epoch) {
-    return new ExchangeService(endpoints.get(node)).openGroup(epoch, members);
+    return new ExchangeService(endpoints.get(node)).openGroup(epoch, members, WORKER_MEMORY_BYTES);
   }
 
   <T> List<T> runWorkers(long epoch, Function<Exchange, T> task) {

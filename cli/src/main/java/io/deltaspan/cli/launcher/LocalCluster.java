@@ -16,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Node processes on loopback, with simulated machine labels. Settings, credentials, pids and logs
@@ -39,17 +42,21 @@ public final class LocalCluster {
   /** Addresses given to clients and to joining nodes; both learn the others from the cluster. */
   private static final int MAX_SEED_COUNT = 32;
 
+  private static final int WORKERS_PER_TIMEOUT_SCALE = 4;
   private static final Duration BASE_START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration FORMATION_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;
   private final ClusterSettings settings;
+  private final ClassArchive classArchive;
   private final List<LocalNode> nodes = new ArrayList<>();
   private volatile List<String> extraJavaOptions = List.of();
 
   private LocalCluster(Path directory, ClusterSettings settings) {
     this.directory = directory;
     this.settings = settings;
+    classArchive = new ClassArchive(directory);
     for (String machine : settings.machines()) {
       int index = nodes.size();
       nodes.add(new LocalNode(directory, index, machine, settings.basePort() + 2 * index));
@@ -145,11 +152,42 @@ public final class LocalCluster {
     runLocked(
         directory,
         () -> {
-          nodes.forEach(this::startNode);
+          if (nodes.size() <= MAX_SEED_COUNT) {
+            nodes.forEach(this::startNode);
+          } else {
+            startInStages();
+          }
           return this;
         });
     awaitReady();
     return this;
+  }
+
+  /**
+   * Forms the cluster, builds the class archive, and then starts as many nodes at once as can run.
+   */
+  private void startInStages() {
+    List<LocalNode> firstNodes = nodes.subList(0, 2 * settings.faultTolerance() + 1);
+    if (classArchive.needsBuild() && !firstNodes.getLast().isRunning()) {
+      List<String> options = new ArrayList<>(listJavaOptions());
+      options.add(classArchive.getRecordingOption());
+      firstNodes.getLast().start(options, listNodeArguments(firstNodes.getLast(), List.of()));
+      firstNodes.forEach(this::startNode);
+      // The voters of an existing cluster may be other nodes, so this wait may time out.
+      DeltaspanClient client = createPollingClient();
+      Polling.waitUntil(FORMATION_TIMEOUT, () -> findBlocker(client, firstNodes).isEmpty());
+      classArchive.buildArchive(settings.resources().listJavaOptions());
+    }
+    int maxStartingCount = 2 * Runtime.getRuntime().availableProcessors();
+    Deque<LocalNode> startedNodes = new ArrayDeque<>();
+    for (LocalNode node : nodes) {
+      if (startedNodes.size() == maxStartingCount) {
+        LocalNode oldest = startedNodes.remove();
+        Polling.waitUntil(BASE_START_TIMEOUT, () -> !oldest.isStarting());
+      }
+      startNode(node);
+      startedNodes.add(node);
+    }
   }
 
   /** Starts the process of {@code node} unless it is running, without waiting for it to join. */
@@ -159,9 +197,16 @@ public final class LocalCluster {
 
   /** Appends {@code extraArguments}, such as {@code --advertise}, to the {@code node} command. */
   public void startNode(LocalNode node, List<String> extraArguments) {
-    List<String> javaOptions = new ArrayList<>(settings.resources().listJavaOptions());
-    javaOptions.addAll(extraJavaOptions);
-    node.start(javaOptions, listNodeArguments(node, extraArguments));
+    node.start(listJavaOptions(), listNodeArguments(node, extraArguments));
+  }
+
+  private List<String> listJavaOptions() {
+    return Stream.of(
+            settings.resources().listJavaOptions(),
+            classArchive.listJavaOptions(),
+            extraJavaOptions)
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns the options of the {@code node} command, except {@code --data-dir}. */
@@ -175,6 +220,7 @@ public final class LocalCluster {
         "--memory=" + settings.resources().heapBytes(),
         "--threads=" + settings.resources().threadCount(),
         "--fault-tolerance=" + settings.faultTolerance(),
+        "--timeout-scale=" + computeTimeoutScale(),
         settings.tls() ? "--tls" : "--no-tls");
     settings.importDirectories().forEach(path -> arguments.add("--import-dir=" + path));
     if (!extraArguments.contains("--join")) {
@@ -187,14 +233,22 @@ public final class LocalCluster {
     return arguments;
   }
 
+  /** With many workers on each processor, a healthy node's garbage collection can take seconds. */
+  private int computeTimeoutScale() {
+    int workersPerProcessor =
+        Math.ceilDiv(countWorkers(), Runtime.getRuntime().availableProcessors());
+    return nodes.size() <= MAX_SEED_COUNT
+        ? 1
+        : Math.min(100, Math.ceilDiv(workersPerProcessor, WORKERS_PER_TIMEOUT_SCALE));
+  }
+
   /** Waits until every node's current process has joined and the cluster accepts work. */
   public void awaitReady() {
-    DeltaspanClient client =
-        new DeltaspanClient(ClientConfig.read(getClientConfigFile()), Duration.ofSeconds(1));
+    DeltaspanClient client = createPollingClient();
     Duration timeout = BASE_START_TIMEOUT.plusSeconds(nodes.size());
     AtomicReference<Optional<String>> blocker = new AtomicReference<>(Optional.empty());
     if (!Polling.waitUntil(
-        timeout, () -> blocker.updateAndGet(previous -> findBlocker(client)).isEmpty())) {
+        timeout, () -> blocker.updateAndGet(previous -> findBlocker(client, nodes)).isEmpty())) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
           "the cluster is not ready after %d s: %s; %s"
@@ -205,9 +259,15 @@ public final class LocalCluster {
     }
   }
 
-  /** Returns why the cluster is not ready; throws if a process has exited. */
-  private Optional<String> findBlocker(DeltaspanClient client) {
-    long[] pids = nodes.stream().mapToLong(LocalCluster::requirePid).toArray();
+  private DeltaspanClient createPollingClient() {
+    return new DeltaspanClient(ClientConfig.read(getClientConfigFile()), Duration.ofSeconds(1));
+  }
+
+  /**
+   * Returns why the cluster is not ready with its first nodes; throws if one of them has exited.
+   */
+  private static Optional<String> findBlocker(DeltaspanClient client, List<LocalNode> firstNodes) {
+    long[] pids = firstNodes.stream().mapToLong(LocalCluster::requirePid).toArray();
     ClusterStatus status;
     try {
       status = client.getClusterStatus();
@@ -222,7 +282,7 @@ public final class LocalCluster {
             .filter(node -> !node.state().equals("down"))
             .map(ClusterStatus.Node::pid)
             .collect(Collectors.toSet());
-    return nodes.stream()
+    return firstNodes.stream()
         .filter(node -> !joinedPids.contains(pids[node.getIndex()]))
         .map(node -> "node-" + node.getIndex() + " has not joined")
         .findFirst()

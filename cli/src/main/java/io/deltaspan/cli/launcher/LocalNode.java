@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, and its process. Thread-safe. */
 public final class LocalNode {
+  static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PORT_TIMEOUT = Duration.ofSeconds(5);
   private static final int LOG_TAIL_BYTES = 3000;
@@ -112,7 +114,7 @@ public final class LocalNode {
     }
     List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JAVA.toString());
     command.addAll(javaOptions);
     command.addAll(listIdentifyingArguments());
     command.addAll(nodeArguments);
@@ -136,7 +138,7 @@ public final class LocalNode {
     }
   }
 
-  private static String getAbsoluteClassPath() {
+  static String getAbsoluteClassPath() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
@@ -157,6 +159,11 @@ public final class LocalNode {
     if (wasRunning) {
       Polling.waitUntil(PORT_TIMEOUT, this::arePortsFree);
     }
+  }
+
+  /** Returns whether the process runs but does not serve HTTP yet, which is its last step. */
+  boolean isStarting() {
+    return isRunning() && !LoopbackPorts.isListening(port + 1);
   }
 
   private boolean arePortsFree() {

@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -36,6 +37,15 @@ public final class LoopbackPorts {
     }
     throw new DeltaspanException(
         ErrorCode.INVALID_INPUT, "found no " + portCount + " free ports; pass --base-port");
+  }
+
+  /** Unlike {@link #isFree}, this cannot make a concurrent bind fail. */
+  static boolean isListening(int port) {
+    try (Socket socket = new Socket(InetAddress.ofLiteral(HOST), port)) {
+      return socket.isConnected();
+    } catch (IOException refused) {
+      return false;
+    }
   }
 
   static boolean isFree(int port) {

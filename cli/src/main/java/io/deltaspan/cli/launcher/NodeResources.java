@@ -22,6 +22,28 @@ public record NodeResources(long heapBytes, int threadCount) {
   private static final long MIN_HEAP_BYTES = 64L << 20;
   private static final long SMALL_HEAP_BYTES = 512L << 20;
 
+  /** A node with no more heap than this is one of hundreds on its host. */
+  private static final long TINY_HEAP_BYTES = 128L << 20;
+
+  /**
+   * Any node may become a voter or the leader. The others never grow into this part of the heap.
+   */
+  private static final long TINY_HEAP_HEADROOM_BYTES = 192L << 20;
+
+  /**
+   * A tiny node has too little work to repay the optimizing compiler's time and memory, and keeps
+   * its heap close to its live data (journal/thousand-nodes.md).
+   */
+  private static final List<String> TINY_NODE_OPTIONS =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:CICompilerCount=1",
+          "-Xmn4m",
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=40",
+          "-XX:-ShrinkHeapInSteps",
+          "--finalization=disabled");
+
   /** What a JVM needs beside its heap, at the least. */
   private static final long NON_HEAP_BYTES = 64L << 20;
 
@@ -79,10 +101,11 @@ public record NodeResources(long heapBytes, int threadCount) {
             .filter(option -> !option.isEmpty())
             .toList();
     boolean isSmall = threadCount == 1 && heapBytes <= SMALL_HEAP_BYTES;
+    boolean isTiny = isSmall && heapBytes <= TINY_HEAP_BYTES;
     List<String> options = new ArrayList<>();
     Collections.addAll(
         options,
-        "-Xmx" + (heapBytes >> 20) + "m",
+        "-Xmx" + ((heapBytes + (isTiny ? TINY_HEAP_HEADROOM_BYTES : 0)) >> 20) + "m",
         "--add-modules=jdk.incubator.vector",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
@@ -100,7 +123,12 @@ public record NodeResources(long heapBytes, int threadCount) {
           "-XX:CICompilerCount=2",
           "-XX:-UsePerfData",
           "-XX:ReservedCodeCacheSize=48m");
+      if (isTiny) {
+        options.addAll(TINY_NODE_OPTIONS);
+      }
     } else {
+      // Pages that the heap returns between jobs cost the next job a page fault each.
+      options.add("-XX:MaxHeapFreeRatio=100");
       options.add("-XX:ParallelGCThreads=" + threadCount);
       options.add("-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 4));
       if (hasTransparentHugePages()) {

@@ -31,13 +31,14 @@ public final class LeaderClient {
   private final List<String> joinAddresses;
   private final Duration callTimeout;
   private final Duration tryTimeout;
+  private final Duration discoveryTimeout;
   private final TaskGroup tasks;
   private final Signal leaderChanges = new Signal();
   private volatile @Nullable String leaderAddress;
   private volatile List<String> hintedVoterAddresses = List.of();
   private long leaderTerm;
   private long probedAtNanos;
-  private long discoveredAtNanos = System.nanoTime() - DISCOVERY_TIMEOUT.toNanos();
+  private long discoveredAtNanos;
 
   public LeaderClient(
       RpcEndpoint endpoint,
@@ -52,6 +53,8 @@ public final class LeaderClient {
     // One lost message must not use up the whole call.
     this.tryTimeout = timings.probeTimeout().multipliedBy(3);
     this.tasks = tasks;
+    discoveryTimeout = DISCOVERY_TIMEOUT.multipliedBy(endpoint.getTimeoutScale());
+    discoveredAtNanos = System.nanoTime() - discoveryTimeout.toNanos();
   }
 
   /** Returns addresses at which voters, or nodes that know them, may be found. */
@@ -138,7 +141,7 @@ public final class LeaderClient {
   /** Asks other nodes for the leader, unless the leader's probes arrive here. Does not block. */
   private void startDiscovery() {
     synchronized (this) {
-      if (isProbed() || System.nanoTime() - discoveredAtNanos < 2 * RETRY_DELAY.toNanos()) {
+      if (isProbed() || System.nanoTime() - discoveredAtNanos < discoveryTimeout.toNanos() / 5) {
         return;
       }
       discoveredAtNanos = System.nanoTime();
@@ -149,7 +152,7 @@ public final class LeaderClient {
     for (String address : addresses.subList(0, Math.min(addresses.size(), DISCOVERY_FAN_OUT))) {
       var _ =
           endpoint
-              .call(address, NodeProtocol.FIND_LEADER, true, DISCOVERY_TIMEOUT)
+              .call(address, NodeProtocol.FIND_LEADER, true, discoveryTimeout)
               .thenAccept(this::acceptHint);
     }
   }
@@ -164,7 +167,7 @@ public final class LeaderClient {
   }
 
   private boolean isProbed() {
-    return leaderTerm > 0 && System.nanoTime() - probedAtNanos < 3 * DISCOVERY_TIMEOUT.toNanos();
+    return leaderTerm > 0 && System.nanoTime() - probedAtNanos < 3 * discoveryTimeout.toNanos();
   }
 
   private void setLeaderAddress(String address) {

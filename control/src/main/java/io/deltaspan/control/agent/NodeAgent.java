@@ -2,7 +2,6 @@ package io.deltaspan.control.agent;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
 import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Command;
@@ -28,6 +27,7 @@ public final class NodeAgent {
   /** Without a probe for this many probe timeouts, the leader has given up the node's steps. */
   private static final int ISOLATION_TIMEOUT_FACTOR = 4;
 
+  private final RpcEndpoint endpoint;
   private final NodeIdentity identity;
   private final NodeEntry.Registration registration;
   private final int faultTolerance;
@@ -42,12 +42,15 @@ public final class NodeAgent {
   private volatile long tombstoneCount;
   private volatile long referenceNanos;
   private volatile NodeProtocol.Directory directory =
-      new NodeProtocol.Directory(List.of(), List.of());
+      new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of());
+  private NodeProtocol.Epoch knownNodesVersion = NodeProtocol.Epoch.ZERO;
+  private List<NodeRecord> knownNodes = List.of();
   private long collectedTombstoneCount;
   private long collectedAtNanos = System.nanoTime();
   private boolean collectionRepeated;
 
   public NodeAgent(
+      RpcEndpoint endpoint,
       NodeIdentity identity,
       NodeEntry.Registration registration,
       int faultTolerance,
@@ -55,6 +58,7 @@ public final class NodeAgent {
       StepHost steps,
       BlobKeeper blobs,
       ControlTimings timings) {
+    this.endpoint = endpoint;
     this.identity = identity;
     this.registration = registration;
     this.faultTolerance = faultTolerance;
@@ -64,12 +68,10 @@ public final class NodeAgent {
     this.timings = timings;
   }
 
-  public void start(RpcEndpoint endpoint, ReplicatedLog log, TaskGroup tasks) {
-    endpoint.register(NodeProtocol.PROBE, probe -> answerProbe(endpoint, probe));
+  public void start(ReplicatedLog log, TaskGroup tasks) {
+    endpoint.register(NodeProtocol.PROBE, this::answerProbe);
     endpoint.register(NodeProtocol.FIND_LEADER, _ -> leader.getHint(log.findLeaderAddress()));
-    endpoint.register(
-        NodeProtocol.RUN_STEP,
-        bytes -> steps.runStep(Json.decode(bytes, NodeProtocol.StepRequest.class)));
+    endpoint.register(NodeProtocol.RUN_STEP, steps::runStep);
     endpoint.register(
         NodeProtocol.UPDATE_FENCE,
         fence -> {
@@ -92,11 +94,24 @@ public final class NodeAgent {
     return nodeId;
   }
 
-  public List<NodeRecord> getKnownNodes() {
-    return directory.nodes();
+  /** Pushing each change to all nodes would cost the leader the square of their number. */
+  public synchronized List<NodeRecord> getKnownNodes() {
+    NodeProtocol.Epoch version = directory.nodeListVersion();
+    if (!version.equals(knownNodesVersion)) {
+      try {
+        knownNodes = List.of(leader.callLeader(LeaderProtocol.LIST_NODES, true));
+      } catch (DeltaspanException failure) {
+        if (knownNodes.isEmpty()) {
+          throw failure;
+        }
+        LOG.info("using an outdated list of nodes: {}", failure.getMessage());
+      }
+      knownNodesVersion = version;
+    }
+    return knownNodes;
   }
 
-  private NodeProtocol.Heartbeat answerProbe(RpcEndpoint endpoint, NodeProtocol.Probe probe) {
+  private NodeProtocol.Heartbeat answerProbe(NodeProtocol.Probe probe) {
     String clusterId = identity.getClusterId();
     if (clusterId != null && !clusterId.equals(probe.clusterId())) {
       throw new DeltaspanException(
@@ -108,9 +123,7 @@ public final class NodeAgent {
     }
     probedAtNanos = System.nanoTime();
     steps.updateFence(probe.fence());
-    if (probe.directory() != null) {
-      directory = probe.directory();
-    }
+    directory = probe.directory();
     if (probe.tombstoneCount() != tombstoneCount) {
       tombstoneCount = probe.tombstoneCount();
       collectionRequests.notifyChange();
@@ -122,11 +135,11 @@ public final class NodeAgent {
       // The node counts as live only once the cluster's id is on its disk.
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the process has not registered yet");
     }
-    measureRoundTrip(endpoint, probe.referenceAddress());
+    measureRoundTrip(probe.referenceAddress());
     return blobs.createHeartbeat(referenceNanos, steps.getProgress());
   }
 
-  private void measureRoundTrip(RpcEndpoint endpoint, @Nullable String address) {
+  private void measureRoundTrip(@Nullable String address) {
     if (address == null) {
       referenceNanos = 0;
       return;

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +29,13 @@ public final class StepHost {
   private static final Logger LOG = LoggerFactory.getLogger(StepHost.class);
 
   private final StepDriver driver;
+  private final Function<NodeProtocol.StepRequest, StepAssignment> decoder;
   private final Map<Long, StepDriver.RunningStep> runningSteps = new ConcurrentHashMap<>();
   private final Signal stepEnds = new Signal();
   private volatile Fence fence = new Fence(Epoch.ZERO, List.of());
 
-  public StepHost(StepDriver driver) {
+  public StepHost(StepDriver driver, Function<NodeProtocol.StepRequest, StepAssignment> decoder) {
+    this.decoder = decoder;
     this.driver = driver;
   }
 
@@ -42,7 +45,7 @@ public final class StepHost {
     updateFence(request.fence());
     stepEnds.waitUntil(() -> fence.artifactIds().containsAll(runningSteps.keySet()), ABORT_TIMEOUT);
     try {
-      StepDriver.RunningStep step = startStep(request.assignment());
+      StepDriver.RunningStep step = startStep(decoder.apply(request));
       return new StepOutcome(Futures.awaitResult(step.getResult()), null, null);
     } catch (RuntimeException failure) {
       DeltaspanException cause = DeltaspanException.from(failure);

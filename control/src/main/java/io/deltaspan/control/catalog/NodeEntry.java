@@ -64,6 +64,7 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
         registration.httpAddress(),
         registration.threadCount(),
         registration.memoryBytes(),
+        registration.incarnation(),
         registration.pid(),
         registration.dataDirectory());
   }

@@ -28,7 +28,7 @@ public final class PlacementCodec {
     return output.toByteArray();
   }
 
-  static List<PartPlacement> decode(byte[] encoded, List<PartPlacement> base) {
+  public static List<PartPlacement> decode(byte[] encoded, List<PartPlacement> base) {
     ByteReader input = new ByteReader(encoded);
     int[] sizes = input.getPackedInts();
     int[][] holders = new int[sizes.length][];

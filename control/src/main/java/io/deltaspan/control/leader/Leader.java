@@ -11,6 +11,7 @@ import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,6 +116,11 @@ final class Leader implements AutoCloseable {
     context.confirmLeadership();
     return readCatalog(
         () -> catalog.listJobs().stream().map(this::addProgress).toArray(JobRecord[]::new));
+  }
+
+  NodeRecord[] listNodes() {
+    awaitReady();
+    return membership.getNodeRecords().toArray(NodeRecord[]::new);
   }
 
   ClusterView getClusterView() {

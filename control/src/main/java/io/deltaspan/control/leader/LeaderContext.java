@@ -8,6 +8,7 @@ import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.transport.RpcEndpoint;
@@ -25,6 +26,7 @@ record LeaderContext(
     Catalog catalog,
     ReplicatedLog log,
     RpcEndpoint endpoint,
+    AssignmentCodec assignments,
     ControlTimings timings,
     Signal changes,
     TaskGroup tasks) {

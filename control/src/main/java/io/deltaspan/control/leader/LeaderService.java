@@ -8,6 +8,7 @@ import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
@@ -25,6 +26,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
 
   private final RpcEndpoint endpoint;
   private final ControlTimings timings;
+  private final AssignmentCodec assignments;
   private final Signal changes = new Signal();
   private final Catalog catalog = new Catalog(changes::notifyChange);
   private volatile @Nullable Leader leader;
@@ -32,7 +34,8 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
   private @Nullable Long term;
   private boolean closed;
 
-  public LeaderService(RpcEndpoint endpoint, ControlTimings timings) {
+  public LeaderService(RpcEndpoint endpoint, ControlTimings timings, AssignmentCodec assignments) {
+    this.assignments = assignments;
     this.endpoint = endpoint;
     this.timings = timings;
   }
@@ -51,6 +54,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(LeaderProtocol.GET_JOB, query -> getLeader().awaitJob(query));
     endpoint.register(LeaderProtocol.LIST_JOBS, _ -> getLeader().listJobs());
     endpoint.register(LeaderProtocol.GET_CLUSTER_VIEW, _ -> getLeader().getClusterView());
+    endpoint.register(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
     registerRead(LeaderProtocol.GET_SNAPSHOT, catalog::getSnapshot);
     registerRead(
         LeaderProtocol.LIST_SNAPSHOTS, _ -> catalog.listSnapshots().toArray(SnapshotRecord[]::new));
@@ -99,7 +103,8 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
       LOG.info("leading term {}", term);
       Leader next =
           new Leader(
-              new LeaderContext(term, catalog, log, endpoint, timings, changes, new TaskGroup()));
+              new LeaderContext(
+                  term, catalog, log, endpoint, assignments, timings, changes, new TaskGroup()));
       next.start();
       leader = next;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +36,7 @@ final class Membership {
     boolean probing;
     long nextProbeNanos;
     long liveSinceNanos;
-    long nextDirectoryNanos;
-    @Nullable Directory acknowledgedDirectory;
+    @Nullable String referenceAddress;
 
     Peer(NodeEntry entry, FailureDetector detector) {
       this.entry = entry;
@@ -54,9 +54,10 @@ final class Membership {
   private static final long PROBE_SPACING_NANOS = 1_000_000;
 
   /**
-   * Likewise at most 100 directories per second are sent, since their size grows with the cluster.
+   * A tick visits every node, so in a large cluster each node adds this much to the time between
+   * ticks.
    */
-  private static final long DIRECTORY_SPACING_NANOS = 10_000_000;
+  private static final long TICK_SPACING_NANOS = 100_000;
 
   private final LeaderContext context;
   private final AttemptFences fences;
@@ -64,8 +65,8 @@ final class Membership {
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private volatile Map<Integer, Member> members = Map.of();
   private volatile boolean decided;
-  private Directory directory = new Directory(List.of(), List.of());
-  private List<Peer> referencePeers = List.of();
+  private volatile List<NodeRecord> nodeRecords = List.of();
+  private long nodeListSequence;
   private long clockNanos;
   private long tickedAtNanos = System.nanoTime();
 
@@ -81,6 +82,10 @@ final class Membership {
   /** Returns the nodes that were not replaced, by ascending id. */
   Map<Integer, Member> getMembers() {
     return members;
+  }
+
+  List<NodeRecord> getNodeRecords() {
+    return nodeRecords;
   }
 
   /** Returns whether every node has answered, refused or timed out in this term. */
@@ -109,17 +114,16 @@ final class Membership {
       advanceClock();
       updatePeers();
       publishMembers();
-      List<NodeRecord> nodes =
-          members.values().stream().map(member -> member.entry().toRecord(member.live())).toList();
-      Directory latest = new Directory(nodes, voterAddresses);
-      directory = latest.equals(directory) ? directory : latest;
+      Directory directory =
+          new Directory(new NodeProtocol.Epoch(context.term(), nodeListSequence), voterAddresses);
       for (Peer peer : peers.values()) {
         if (!peer.probing && clockNanos >= peer.nextProbeNanos) {
-          sends.add(prepareProbe(peer, tombstoneCount));
+          sends.add(prepareProbe(peer, tombstoneCount, directory));
         }
       }
     }
     sends.forEach(Runnable::run);
+    LockSupport.parkNanos(members.size() * TICK_SPACING_NANOS);
   }
 
   private void advanceClock() {
@@ -146,12 +150,13 @@ final class Membership {
     List<Peer> livePeers = peers.values().stream().filter(peer -> peer.detector.isLive()).toList();
     SlownessRule slowness =
         SlownessRule.fromSamples(
+            context.endpoint().getTimeoutScale(),
             livePeers.stream().map(peer -> peer.probeTimes).toList(),
             livePeers.stream().mapToLong(peer -> peer.peerTimes.getUpperQuartile()));
-    referencePeers =
+    assignReferences(
         slowness.needsPeerSamples()
             ? livePeers.stream().filter(peer -> !isLeader(peer)).toList()
-            : List.of();
+            : List.of());
     Map<Integer, Member> latest = new LinkedHashMap<>();
     boolean changed = !members.keySet().equals(peers.keySet());
     for (Peer peer : peers.values()) {
@@ -176,6 +181,11 @@ final class Membership {
       latest.put(member.getId(), member);
     }
     members = Collections.unmodifiableMap(latest);
+    if (changed) {
+      nodeRecords =
+          latest.values().stream().map(member -> member.entry().toRecord(member.live())).toList();
+      nodeListSequence++;
+    }
     if (!decided && peers.values().stream().allMatch(peer -> peer.detector.isDecided())) {
       decided = true;
       changed = true;
@@ -189,19 +199,15 @@ final class Membership {
     return peer.entry.getAddress().equals(context.endpoint().getAddress());
   }
 
-  private @Nullable String selectReference(Peer peer) {
-    int index = referencePeers.indexOf(peer);
-    return index < 0
-        ? null
-        : referencePeers.get((index + 1) % referencePeers.size()).entry.getAddress();
+  /** Makes each of {@code ring} time a call to the next, and the other nodes none. */
+  private void assignReferences(List<Peer> ring) {
+    peers.values().forEach(peer -> peer.referenceAddress = null);
+    for (int index = 0; index < ring.size(); index++) {
+      ring.get(index).referenceAddress = ring.get((index + 1) % ring.size()).entry.getAddress();
+    }
   }
 
-  private Runnable prepareProbe(Peer peer, long tombstoneCount) {
-    boolean sendsDirectory =
-        !directory.equals(peer.acknowledgedDirectory) && clockNanos >= peer.nextDirectoryNanos;
-    if (sendsDirectory) {
-      peer.nextDirectoryNanos = clockNanos + peers.size() * DIRECTORY_SPACING_NANOS;
-    }
+  private Runnable prepareProbe(Peer peer, long tombstoneCount, Directory directory) {
     NodeProtocol.Probe probe =
         new NodeProtocol.Probe(
             context.catalog().getSettings().clusterId(),
@@ -209,13 +215,14 @@ final class Membership {
             peer.entry.registration().incarnation(),
             fences.getFence(),
             tombstoneCount,
-            sendsDirectory ? directory : null,
-            selectReference(peer));
+            directory,
+            peer.referenceAddress);
     peer.probing = true;
     peer.nextProbeNanos =
         clockNanos
             + Math.max(
-                context.timings().probeInterval().toNanos(), peers.size() * PROBE_SPACING_NANOS);
+                context.timings().probeInterval().toNanos(),
+                peers.size() * PROBE_SPACING_NANOS * context.endpoint().getTimeoutScale());
     long sentAtNanos = clockNanos;
     String address = peer.entry.getAddress();
     return () -> {
@@ -241,9 +248,7 @@ final class Membership {
       if (!wasLive) {
         peer.liveSinceNanos = System.nanoTime();
       }
-      if (probe.directory() != null) {
-        peer.acknowledgedDirectory = probe.directory();
-      }
+
     } else {
       repeats = peer.detector.recordRefusal(clockNanos);
     }

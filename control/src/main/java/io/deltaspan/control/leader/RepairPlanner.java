@@ -5,6 +5,7 @@ import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.StorageNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,8 +13,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +48,7 @@ final class RepairPlanner {
 
   private final ReplicaView view;
   private final Set<Integer> avoidedTargetIds;
-  private final List<Member> candidates;
+  private final Map<Integer, Member> candidates = new LinkedHashMap<>();
   private final Map<BlobId, List<Member>> surplusHolders = new HashMap<>();
   private final Map<Long, ArtifactEntry> artifacts = new LinkedHashMap<>();
   private final Map<BlobId, List<Integer>> plannedTargetIds = new HashMap<>();
@@ -56,10 +61,9 @@ final class RepairPlanner {
       ReplicaView view, List<ArtifactEntry> allArtifacts, Set<Integer> avoidedTargetIds) {
     this.view = view;
     this.avoidedTargetIds = avoidedTargetIds;
-    candidates =
-        view.members().values().stream()
-            .filter(member -> member.isUp() && view.inventories().containsKey(member.getId()))
-            .toList();
+    view.members().values().stream()
+        .filter(member -> member.isUp() && view.inventories().containsKey(member.getId()))
+        .forEach(member -> candidates.put(member.getId(), member));
     view.inventories()
         .forEach(
             (nodeId, inventory) -> {
@@ -131,30 +135,50 @@ final class RepairPlanner {
   private @Nullable Member selectTarget(
       ArtifactEntry artifact, PartPlacement part, Set<String> usedMachines) {
     BlobId blobId = new BlobId(artifact.id(), part.partIndex());
-    return candidates.stream()
-        .filter(member -> !usedMachines.contains(member.entry().getMachine()))
-        .filter(
-            member ->
-                member.getUsableBytes() - plannedBytes.getOrDefault(member.getId(), 0L)
-                    > part.sizeBytes())
+    Predicate<Member> isEligible =
+        member ->
+            !usedMachines.contains(member.entry().getMachine())
+                && member.getUsableBytes() - plannedBytes.getOrDefault(member.getId(), 0L)
+                    > part.sizeBytes();
+    Comparator<Member> byLoad =
+        Comparator.comparingLong(member -> storedBytes.getOrDefault(member.getId(), 0L));
+    // Most parts follow their snapshot's part, so they need no scan of all nodes.
+    List<IntStream> preferences =
+        List.of(
+            Arrays.stream(part.nodeIds()),
+            getSurplusHolders(blobId).stream().mapToInt(Member::getId),
+            streamBaseHolderIds(artifact.baseId(), part.partIndex()),
+            candidates.keySet().stream().mapToInt(Integer::intValue));
+    for (IntStream nodeIds : preferences) {
+      Optional<Member> target =
+          nodeIds
+              .filter(nodeId -> !avoidedTargetIds.contains(nodeId))
+              .mapToObj(candidates::get)
+              .filter(Objects::nonNull)
+              .filter(isEligible)
+              .min(byLoad);
+      if (target.isPresent()) {
+        return target.get();
+      }
+    }
+    return candidates.values().stream()
+        .filter(isEligible)
         .min(
-            Comparator.comparing((Member member) -> avoidedTargetIds.contains(member.getId()))
-                .thenComparing(member -> findSlot(part, member.getId()) < 0)
-                .thenComparing(member -> !getSurplusHolders(blobId).contains(member))
-                .thenComparing(
-                    member -> !holdsBasePart(member.getId(), artifact.baseId(), part.partIndex()))
-                .thenComparing(member -> storedBytes.getOrDefault(member.getId(), 0L)))
+            Comparator.comparing((Member member) -> findSlot(part, member.getId()) < 0)
+                .thenComparing(byLoad))
         .orElse(null);
   }
 
-  private boolean holdsBasePart(int nodeId, long baseId, int partIndex) {
+  /** Returns the nodes that hold, or are about to receive, the snapshot's part. */
+  private IntStream streamBaseHolderIds(long baseId, int partIndex) {
     ArtifactEntry base = artifacts.get(baseId);
-    return base != null
-        && partIndex < base.parts().size()
-        && (findSlot(base.parts().get(partIndex), nodeId) >= 0
-            || plannedTargetIds
-                .getOrDefault(new BlobId(baseId, partIndex), List.of())
-                .contains(nodeId));
+    if (base == null || partIndex >= base.parts().size()) {
+      return IntStream.empty();
+    }
+    return IntStream.concat(
+        Arrays.stream(base.parts().get(partIndex).nodeIds()),
+        plannedTargetIds.getOrDefault(new BlobId(baseId, partIndex), List.of()).stream()
+            .mapToInt(Integer::intValue));
   }
 
   private boolean hasBatchCapacity(Member target) {

@@ -7,25 +7,22 @@ final class RoundTrips {
   private static final int SAMPLE_COUNT = 15;
 
   private final long[] samples = new long[SAMPLE_COUNT];
+  private long[] sorted = samples;
   private int nextIndex;
 
   void addSample(long nanos) {
     samples[nextIndex] = nanos;
     nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
+    sorted = samples.clone();
+    Arrays.sort(sorted);
   }
 
   /** Returns a time that three quarters of the samples reach; occasional delays do not raise it. */
   long getLowerQuartile() {
-    return getSorted(SAMPLE_COUNT / 4);
+    return sorted[SAMPLE_COUNT / 4];
   }
 
   long getUpperQuartile() {
-    return getSorted(SAMPLE_COUNT - 1 - SAMPLE_COUNT / 4);
-  }
-
-  private long getSorted(int rank) {
-    long[] sorted = samples.clone();
-    Arrays.sort(sorted);
-    return sorted[rank];
+    return sorted[SAMPLE_COUNT - 1 - SAMPLE_COUNT / 4];
   }
 }

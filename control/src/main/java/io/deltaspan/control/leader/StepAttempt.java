@@ -2,7 +2,6 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
 import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.PlacementCodec;
@@ -126,15 +125,15 @@ final class StepAttempt {
             plan.participants().stream().map(member -> member.entry().toRecord(true)).toList(),
             plan.readableNodes().stream().map(member -> member.entry().toStorageNode()).toList(),
             context.catalog().getSettings().countReplicas());
-    byte[] encoded =
-        Json.encode(new NodeProtocol.StepRequest(services.fences().getFence(), assignment));
+    List<NodeProtocol.StepRequest> requests =
+        context.assignments().createRequests(services.fences().getFence(), assignment);
     for (int index = 0; index < plan.participants().size(); index++) {
       int participantIndex = index;
       String address = plan.participants().get(index).entry().getAddress();
       var _ =
           context
               .endpoint()
-              .call(address, NodeProtocol.RUN_STEP, encoded, CALL_TIMEOUT)
+              .call(address, NodeProtocol.RUN_STEP, requests.get(index), CALL_TIMEOUT)
               .exceptionally(failure -> describeCallFailure(address, failure))
               .thenAccept(outcome -> recordOutcome(participantIndex, outcome));
     }

@@ -2,13 +2,14 @@ package io.deltaspan.control.model;
 
 import io.deltaspan.storage.StorageNode;
 
-/** A registered node. */
+/** A registered node. {@code incarnation} changes with each start of its process. */
 public record NodeRecord(
     StorageNode node,
     State state,
     String httpAddress,
     int threadCount,
     long memoryBytes,
+    String incarnation,
     long pid,
     String dataDirectory) {
 

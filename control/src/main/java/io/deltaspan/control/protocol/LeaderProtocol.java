@@ -6,6 +6,7 @@ import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.transport.RpcMethod;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ public final class LeaderProtocol {
       RpcMethod.forJson("control.get_artifacts", Long[].class, ArtifactRecord[].class);
   public static final RpcMethod<Boolean, ClusterView> GET_CLUSTER_VIEW =
       RpcMethod.forJson("control.get_cluster_view", Boolean.class, ClusterView.class);
+
+  /** Returns the nodes as the leader sees them now; not linearizable. */
+  public static final RpcMethod<Boolean, NodeRecord[]> LIST_NODES =
+      RpcMethod.forJson("control.list_nodes", Boolean.class, NodeRecord[].class);
 
   /** Returns those of the given artifact ids that have a committed tombstone. */
   public static final RpcMethod<Long[], Long[]> FIND_TOMBSTONES =

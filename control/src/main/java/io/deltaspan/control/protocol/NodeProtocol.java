@@ -1,8 +1,6 @@
 package io.deltaspan.control.protocol;
 
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.control.model.NodeRecord;
-import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
@@ -25,14 +23,16 @@ public final class NodeProtocol {
   /** The attempts that may run. A node aborts or refuses every attempt not in its newest fence. */
   public record Fence(Epoch epoch, List<Long> artifactIds) {}
 
-  /** The leader's list of nodes and voters. */
-  public record Directory(List<NodeRecord> nodes, List<String> voterAddresses) {}
+  /**
+   * The version of the leader's list of nodes, which a node fetches when it needs it, and the
+   * voters.
+   */
+  public record Directory(Epoch nodeListVersion, List<String> voterAddresses) {}
 
   /**
    * The leader's periodic message to a node.
    *
    * @param incarnation the process that is registered at the node's address
-   * @param directory present when the node has not acknowledged the current one
    * @param referenceAddress a node to which the leader wants the round trip measured
    */
   public record Probe(
@@ -41,7 +41,7 @@ public final class NodeProtocol {
       String incarnation,
       Fence fence,
       long tombstoneCount,
-      @Nullable Directory directory,
+      Directory directory,
       @Nullable String referenceAddress) {}
 
   /**
@@ -60,8 +60,13 @@ public final class NodeProtocol {
   /** Where a node believes the leader and the voters to be. */
   public record LeaderHint(@Nullable String leaderAddress, List<String> voterAddresses) {}
 
-  /** Starts a step. The call returns when the step ends on that node. */
-  public record StepRequest(Fence fence, StepAssignment assignment) {}
+  /**
+   * Starts a step. The call returns when the step ends on that node.
+   *
+   * @param sourceAddresses where the node fetches the assignment's content
+   */
+  public record StepRequest(
+      Fence fence, AssignmentCodec.Encoded assignment, List<String> sourceAddresses) {}
 
   /**
    * A result or a failure.
@@ -90,10 +95,8 @@ public final class NodeProtocol {
   public static final RpcMethod<Boolean, LeaderHint> FIND_LEADER =
       RpcMethod.forJson("control.find_leader", Boolean.class, LeaderHint.class);
 
-  /** Takes a JSON {@link StepRequest}, which the leader encodes once for all participants. */
-  public static final RpcMethod<byte[], StepOutcome> RUN_STEP =
-      new RpcMethod<>(
-          "control.run_step", RpcMethod.Codec.BYTES, RpcMethod.Codec.forJson(StepOutcome.class));
+  public static final RpcMethod<StepRequest, StepOutcome> RUN_STEP =
+      RpcMethod.forJson("control.run_step", StepRequest.class, StepOutcome.class);
 
   public static final RpcMethod<Fence, Boolean> UPDATE_FENCE =
       RpcMethod.forJson("control.update_fence", Fence.class, Boolean.class);

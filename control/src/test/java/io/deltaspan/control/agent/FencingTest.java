@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.Epoch;
 import io.deltaspan.control.protocol.NodeProtocol.Fence;
@@ -55,13 +56,15 @@ class FencingTest {
         new StepHost(
             _ -> {
               throw new AssertionError("the step must not start");
-            });
+            },
+            _ -> new StepAssignment(7, null, null, null, List.of(), List.of(), List.of(), 3));
     host.updateFence(new Fence(new Epoch(2, 0), List.of()));
-    StepAssignment assignment =
-        new StepAssignment(7, null, null, null, List.of(), List.of(), List.of(), 3);
     NodeProtocol.StepOutcome outcome =
         host.runStep(
-            new NodeProtocol.StepRequest(new Fence(new Epoch(1, 5), List.of(7L)), assignment));
+            new NodeProtocol.StepRequest(
+                new Fence(new Epoch(1, 5), List.of(7L)),
+                new AssignmentCodec.Encoded(7, null, null),
+                List.of()));
     assertThat(outcome.failure())
         .isEqualTo(new JobRecord.Failure(ErrorCode.UNAVAILABLE, "attempt 7 was aborted"));
   }

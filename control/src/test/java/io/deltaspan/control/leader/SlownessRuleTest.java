@@ -15,7 +15,7 @@ class SlownessRuleTest {
 
   @Test
   void flagsOnlyANodeThatIsSlowMostOfTheTime() {
-    SlownessRule rule = SlownessRule.fromSamples(List.of(fast, fast, slow), LongStream.empty());
+    SlownessRule rule = SlownessRule.fromSamples(1, List.of(fast, fast, slow), LongStream.empty());
     assertThat(rule.isNodeSlow(createSamples(12))).isTrue();
     assertThat(rule.isNodeSlow(createSamples(11))).isFalse();
     assertThat(rule.needsPeerSamples()).isFalse();
@@ -25,7 +25,7 @@ class SlownessRuleTest {
   void flagsNoNodeWhileAllSlowDownAtDifferentMoments() {
     SlownessRule rule =
         SlownessRule.fromSamples(
-            List.of(createSamples(5), createSamples(9), slow), LongStream.empty());
+            1, List.of(createSamples(5), createSamples(9), slow), LongStream.empty());
     assertThat(rule.isNodeSlow(slow)).isFalse();
     assertThat(rule.needsPeerSamples()).isTrue();
   }
@@ -33,10 +33,10 @@ class SlownessRuleTest {
   @Test
   void flagsTheLeaderOnlyIfTheOthersReachEachOtherQuickly() {
     List<RoundTrips> probes = List.of(fast, slow, slow);
-    assertThat(SlownessRule.fromSamples(probes, LongStream.empty()).isLeaderSlow()).isFalse();
-    assertThat(SlownessRule.fromSamples(probes, LongStream.of(100 * MILLISECOND)).isLeaderSlow())
+    assertThat(SlownessRule.fromSamples(1, probes, LongStream.empty()).isLeaderSlow()).isFalse();
+    assertThat(SlownessRule.fromSamples(1, probes, LongStream.of(100 * MILLISECOND)).isLeaderSlow())
         .isFalse();
-    assertThat(SlownessRule.fromSamples(probes, LongStream.of(MILLISECOND)).isLeaderSlow())
+    assertThat(SlownessRule.fromSamples(1, probes, LongStream.of(MILLISECOND)).isLeaderSlow())
         .isTrue();
   }
 

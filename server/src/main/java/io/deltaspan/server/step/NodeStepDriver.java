@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.server.NodeConfig;
@@ -14,24 +15,34 @@ import io.deltaspan.transport.ExchangeService;
 import io.deltaspan.transport.GroupMember;
 import io.deltaspan.transport.NettyEndpoint;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Starts the steps that the scheduler assigns to this node. */
 public final class NodeStepDriver implements StepDriver {
   private static final int MAX_WRITE_WINDOW_BYTES = 256 << 20;
 
   private final NodeConfig config;
+  private final NettyEndpoint endpoint;
   private final String address;
+  private final Map<String, String> incarnationsByAddress = new ConcurrentHashMap<>();
   private final ExchangeService exchanges;
   private final BlobClient blobs;
   private final PartCache cache;
   private final LoadInputs loadInputs;
-  private final Set<StepExecution> running = ConcurrentHashMap.newKeySet();
+  private final Map<StepExecution, JobRecord> running = new ConcurrentHashMap<>();
   private final ExecutorService threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          2,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("worker-", 0).daemon().factory());
 
   public NodeStepDriver(
       NodeConfig config,
@@ -40,6 +51,7 @@ public final class NodeStepDriver implements StepDriver {
       PartCache cache,
       LoadInputs loadInputs) {
     this.config = config;
+    this.endpoint = endpoint;
     this.address = endpoint.getAddress();
     this.exchanges = new ExchangeService(endpoint);
     this.blobs = blobs;
@@ -57,6 +69,7 @@ public final class NodeStepDriver implements StepDriver {
                 () ->
                     new DeltaspanException(
                         ErrorCode.UNAVAILABLE, address + " is not a participant"));
+    retireStaleConnections(assignment.participants());
     StepContext context = new StepContext(assignment, blobs, cache);
     List<GroupMember> members =
         assignment.participants().stream()
@@ -70,14 +83,41 @@ public final class NodeStepDriver implements StepDriver {
             (int) Math.min(MAX_WRITE_WINDOW_BYTES, config.memoryBytes() / 32));
     StepExecution execution =
         new StepExecution(
-            exchanges.openGroup(assignment.artifactId(), members),
+            exchanges.openGroup(
+                assignment.artifactId(),
+                members,
+                assignment.participants().stream()
+                    .mapToLong(record -> record.memoryBytes() / record.threadCount())
+                    .min()
+                    .orElseThrow()),
             writer,
             self.threadCount(),
             computeStepBudget(assignment.job().request().kind()));
-    running.add(execution);
+    running.put(execution, assignment.job());
     var _ = execution.getResult().whenComplete((_, _) -> running.remove(execution));
     threads.execute(() -> execution.runProgram(() -> createProgram(context), threads));
     return execution;
+  }
+
+  /** Waits until the steps of {@code jobId} that run on this node have ended, in whatever way. */
+  public void awaitSteps(String jobId) {
+    running.forEach(
+        (execution, job) -> {
+          if (job.jobId().equals(jobId)) {
+            execution.getResult().handle((_, _) -> true).join();
+          }
+        });
+  }
+
+  /** A reset on a connection to a restarted node's predecessor would count against the node. */
+  private void retireStaleConnections(List<NodeRecord> participants) {
+    for (NodeRecord record : participants) {
+      String peerAddress = record.node().address();
+      String previous = incarnationsByAddress.put(peerAddress, record.incarnation());
+      if (previous != null && !previous.equals(record.incarnation())) {
+        endpoint.retireConnections(peerAddress);
+      }
+    }
   }
 
   /** A wave can be narrower, so it leaves room for a step that is already running. */

@@ -48,10 +48,17 @@ final class StepExecution implements StepDriver.RunningStep {
       StepProgram program = programFactory.get();
       List<CompletableFuture<StepResult>> workers =
           IntStream.range(0, threadCount)
-              .mapToObj(
-                  thread ->
-                      CompletableFuture.supplyAsync(() -> runWorker(program, thread), threads))
+              .mapToObj(_ -> new CompletableFuture<StepResult>())
               .toList();
+      // Worker 0 runs last, on this thread.
+      for (int index = threadCount - 1; index >= 0; index--) {
+        int threadIndex = index;
+        var _ =
+            workers
+                .get(index)
+                .completeAsync(
+                    () -> runWorker(program, threadIndex), index == 0 ? Runnable::run : threads);
+      }
       CompletableFuture.allOf(workers.toArray(CompletableFuture<?>[]::new)).join();
       StepResult first = workers.getFirst().join();
       result.complete(new StepResult(writer.awaitDurable(), first.output(), first.lastStep()));

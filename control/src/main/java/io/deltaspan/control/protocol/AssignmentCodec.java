@@ -1,0 +1,141 @@
+package io.deltaspan.control.protocol;
+
+import io.deltaspan.common.Json;
+import io.deltaspan.control.catalog.PlacementCodec;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.StorageNode;
+import io.deltaspan.transport.RpcEndpoint;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a {@link StepAssignment} as two pieces of {@link SharedContent}: the job, which changes
+ * with every step, and the nodes and placements, which grow with the cluster but rarely change.
+ */
+public final class AssignmentCodec {
+  /** An assignment on the wire. */
+  public record Encoded(
+      long artifactId, SharedContent.Reference job, SharedContent.Reference inputs) {}
+
+  /** Everything but the job; each placement is encoded against that of the first artifact. */
+  record Inputs(
+      @Nullable SnapshotRecord snapshot,
+      @Nullable JobRecord inputJob,
+      List<Placement> placements,
+      List<NodeRecord> participants,
+      List<StorageNode> readableNodes,
+      int replicaCount) {}
+
+  record Placement(long artifactId, byte[] encoded) {}
+
+  private record DecodedInputs(String digest, Inputs inputs, List<ArtifactRecord> artifacts) {}
+
+  private final SharedContent content;
+  private volatile @Nullable DecodedInputs latest;
+
+  public AssignmentCodec(RpcEndpoint endpoint, Duration fetchTimeout) {
+    content = new SharedContent(endpoint, fetchTimeout);
+  }
+
+  /** Returns the request of each participant, in rank order. */
+  public List<NodeProtocol.StepRequest> createRequests(
+      NodeProtocol.Fence fence, StepAssignment assignment) {
+    List<Placement> placements = new ArrayList<>();
+    for (ArtifactRecord artifact : assignment.artifacts()) {
+      List<PartPlacement> base =
+          placements.isEmpty() ? List.of() : assignment.artifacts().getFirst().parts();
+      placements.add(
+          new Placement(artifact.artifactId(), PlacementCodec.encode(artifact.parts(), base)));
+    }
+    Inputs inputs =
+        new Inputs(
+            assignment.snapshot(),
+            assignment.inputJob(),
+            placements,
+            assignment.participants(),
+            assignment.readableNodes(),
+            assignment.replicaCount());
+    List<String> addresses =
+        assignment.participants().stream().map(record -> record.node().address()).toList();
+    Encoded encoded =
+        new Encoded(
+            assignment.artifactId(),
+            content.publishContent(compressJson(assignment.job()), addresses.size()),
+            content.publishContent(compressJson(inputs), addresses.size()));
+    return IntStream.range(0, addresses.size())
+        .mapToObj(
+            index ->
+                new NodeProtocol.StepRequest(fence, encoded, content.listSources(addresses, index)))
+        .toList();
+  }
+
+  /** Blocks while it fetches what this node has not cached. */
+  public StepAssignment decodeAssignment(NodeProtocol.StepRequest request) {
+    Encoded encoded = request.assignment();
+    DecodedInputs decoded = latest;
+    if (decoded == null || !decoded.digest().equals(encoded.inputs().digest())) {
+      decoded = decodeInputs(encoded.inputs(), request.sourceAddresses());
+      latest = decoded;
+    }
+    Inputs inputs = decoded.inputs();
+    return new StepAssignment(
+        encoded.artifactId(),
+        decompressJson(
+            content.getContent(encoded.job(), request.sourceAddresses()), JobRecord.class),
+        inputs.snapshot(),
+        inputs.inputJob(),
+        decoded.artifacts(),
+        inputs.participants(),
+        inputs.readableNodes(),
+        inputs.replicaCount());
+  }
+
+  private DecodedInputs decodeInputs(
+      SharedContent.Reference reference, List<String> sourceAddresses) {
+    Inputs inputs = decompressJson(content.getContent(reference, sourceAddresses), Inputs.class);
+    List<ArtifactRecord> artifacts = new ArrayList<>();
+    for (Placement placement : inputs.placements()) {
+      List<PartPlacement> base = artifacts.isEmpty() ? List.of() : artifacts.getFirst().parts();
+      artifacts.add(
+          new ArtifactRecord(
+              placement.artifactId(), PlacementCodec.decode(placement.encoded(), base)));
+    }
+    return new DecodedInputs(reference.digest(), inputs, List.copyOf(artifacts));
+  }
+
+  private static byte[] compressJson(Object value) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        OutputStream output = new DeflaterOutputStream(bytes, deflater)) {
+      output.write(Json.encode(value));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static <T> T decompressJson(byte[] compressed, Class<T> type) {
+    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
+      return Json.decode(input.readAllBytes(), type);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.deltaspan.control.protocol;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.RpcMethod;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Distributes bytes that many nodes need, so that the leader does not send them to each. A message
+ * names the content by its digest. A node that has not cached it fetches it from its parent in a
+ * tree, which fetches it from its own parent in turn; the root is the publisher.
+ */
+public final class SharedContent {
+  /** Names content; {@code content} is present where sending it to every node is cheap. */
+  public record Reference(String digest, byte @Nullable [] content) {}
+
+  /** {@code sourceAddresses} are the ancestors of the node that is asked, nearest first. */
+  record FetchRequest(String digest, List<String> sourceAddresses) {}
+
+  private static final RpcMethod<FetchRequest, byte[]> FETCH =
+      new RpcMethod<>(
+          "control.fetch_content",
+          RpcMethod.Codec.forJson(FetchRequest.class),
+          RpcMethod.Codec.BYTES);
+
+  private static final int FAN_OUT = 32;
+  private static final int MAX_ENTRY_COUNT = 32;
+
+  /** Content is sent inline while all its copies together are smaller than this. */
+  private static final int MAX_INLINE_BYTES = 512 << 10;
+
+  private final RpcEndpoint endpoint;
+  private final Duration timeout;
+
+  /** Least recently used first. */
+  private final LinkedHashMap<String, CompletableFuture<byte[]>> entries = new LinkedHashMap<>();
+
+  public SharedContent(RpcEndpoint endpoint, Duration timeout) {
+    this.endpoint = endpoint;
+    this.timeout = timeout;
+    endpoint.register(FETCH, request -> fetchContent(request.digest(), request.sourceAddresses()));
+  }
+
+  /** Offers {@code content} to {@code recipientCount} nodes, which must fetch it soon. */
+  public Reference publishContent(byte[] content, int recipientCount) {
+    String digest = computeDigest(content);
+    if ((long) content.length * recipientCount <= MAX_INLINE_BYTES) {
+      return new Reference(digest, content);
+    }
+    putEntry(digest, CompletableFuture.completedFuture(content));
+    return new Reference(digest, null);
+  }
+
+  /** Returns the ancestors of {@code recipients[index]}, nearest first; this node is the last. */
+  public List<String> listSources(List<String> recipients, int index) {
+    List<String> sources = new ArrayList<>();
+    for (int parent = index / FAN_OUT - 1; parent >= 0; parent = parent / FAN_OUT - 1) {
+      sources.add(recipients.get(parent));
+    }
+    sources.add(endpoint.getAddress());
+    return sources;
+  }
+
+  /** Blocks; fails with {@code UNAVAILABLE} if no source has the content. */
+  public byte[] getContent(Reference reference, List<String> sourceAddresses) {
+    byte[] content = reference.content();
+    return content != null ? content : fetchContent(reference.digest(), sourceAddresses);
+  }
+
+  private byte[] fetchContent(String digest, List<String> sourceAddresses) {
+    CompletableFuture<byte[]> created = new CompletableFuture<>();
+    CompletableFuture<byte[]> entry;
+    synchronized (this) {
+      CompletableFuture<byte[]> cached = entries.get(digest);
+      entry = cached == null || cached.isCompletedExceptionally() ? created : cached;
+      putEntry(digest, entry);
+    }
+    if (entry.equals(created)) {
+      try {
+        created.complete(callSources(digest, sourceAddresses));
+      } catch (RuntimeException | Error failure) {
+        created.completeExceptionally(failure);
+      }
+    }
+    return Futures.awaitResult(entry);
+  }
+
+  private byte[] callSources(String digest, List<String> sourceAddresses) {
+    String cause = "the publisher has evicted it";
+    for (int index = 0; index < sourceAddresses.size(); index++) {
+      String address = sourceAddresses.get(index);
+      if (address.equals(endpoint.getAddress())) {
+        continue;
+      }
+      FetchRequest request =
+          new FetchRequest(digest, sourceAddresses.subList(index + 1, sourceAddresses.size()));
+      try {
+        return Futures.awaitResult(endpoint.call(address, FETCH, request, timeout));
+      } catch (DeltaspanException failure) {
+        cause = failure.getMessage();
+      }
+    }
+    throw new DeltaspanException(
+        ErrorCode.UNAVAILABLE, "cannot fetch content " + digest + ": " + cause);
+  }
+
+  private synchronized void putEntry(String digest, CompletableFuture<byte[]> entry) {
+    var _ = entries.putLast(digest, entry);
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      entries.pollFirstEntry();
+    }
+  }
+
+  private static String computeDigest(byte[] content) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+    } catch (NoSuchAlgorithmException failure) {
+      throw DeltaspanException.from(failure);
+    }
+  }
+}

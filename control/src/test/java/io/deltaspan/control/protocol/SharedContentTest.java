@@ -1,0 +1,67 @@
+package io.deltaspan.control.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.testing.MemoryNetwork;
+import io.deltaspan.transport.RpcEndpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SharedContentTest {
+  private static final int NODE_COUNT = 200;
+
+  private final MemoryNetwork network = new MemoryNetwork();
+  private final List<String> addresses =
+      IntStream.range(0, NODE_COUNT).mapToObj(index -> "node-" + index).toList();
+  private final List<RpcEndpoint> endpoints =
+      addresses.stream().map(network::openEndpoint).toList();
+  private final List<SharedContent> nodes =
+      endpoints.stream()
+          .map(endpoint -> new SharedContent(endpoint, Duration.ofSeconds(30)))
+          .toList();
+  private final Map<String, Integer> fetchCounts = new ConcurrentHashMap<>();
+  private final byte[] content = new byte[100_000];
+
+  @Test
+  void servesEachNodeOnceThroughATree() {
+    SharedContent.Reference reference = publishContent();
+    fetchContent(reference, 0);
+    assertThat(fetchCounts.values()).allMatch(count -> count <= 64);
+    assertThat(fetchCounts.values().stream().mapToInt(Integer::intValue).sum())
+        .isEqualTo(NODE_COUNT - 1);
+
+    fetchCounts.clear();
+    fetchContent(reference, 0);
+    assertThat(fetchCounts).isEmpty();
+  }
+
+  @Test
+  void bypassesADeadParent() {
+    endpoints.getFirst().close();
+    fetchContent(publishContent(), 1);
+    assertThat(fetchCounts).containsKey(addresses.getFirst());
+  }
+
+  private SharedContent.Reference publishContent() {
+    new SplittableRandom(1).nextBytes(content);
+    network.setDeliveryHook((address, _) -> fetchCounts.merge(address, 1, Integer::sum));
+    return nodes.get(3).publishContent(content, NODE_COUNT);
+  }
+
+  private void fetchContent(SharedContent.Reference reference, int firstIndex) {
+    IntStream.range(firstIndex, NODE_COUNT)
+        .parallel()
+        .forEach(
+            index ->
+                assertThat(
+                        nodes
+                            .get(index)
+                            .getContent(reference, nodes.get(3).listSources(addresses, index)))
+                    .isEqualTo(content));
+  }
+}

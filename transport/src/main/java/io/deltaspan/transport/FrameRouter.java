@@ -1,0 +1,103 @@
+package io.deltaspan.transport;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Sends one node's frames and credits to other nodes, directly or over a two-level grid.
+ *
+ * <p>The members form the rows of a square. A relayed message goes along its source's row and then
+ * along its destination's column, so a dense superstep needs about {@code 2 * sqrt(members)}
+ * connections and as many writes. Relaying doubles the bytes, so a pair of nodes changes to a
+ * direct connection once its traffic repays the handshake: bulk transfers, and cell neighbors that
+ * exchange frames again and again. Small frames of a dense superstep always take the grid.
+ *
+ * <p>Small frames wait so that they share writes: at the source for its last worker, and at the
+ * relay for the barrier's release. No sender waits for their credit, so this cannot deadlock. Two
+ * frames may take different routes; the receiver restores their order.
+ */
+final class FrameRouter {
+  private final GroupTopology topology;
+  private final ExchangeTuning tuning;
+  private final ExchangeGroup.Link link;
+  private final Queue<Runnable> deferredSends = new ConcurrentLinkedQueue<>();
+  private final Queue<GroupMessage> relayedFrames = new ConcurrentLinkedQueue<>();
+  private final AtomicLong finishedWorkerCount = new AtomicLong();
+
+  /** For each member, the sum of the weights of the messages sent to it. */
+  private final AtomicLongArray trafficWeights;
+
+  private volatile long releasedSuperstep = -1;
+
+  FrameRouter(GroupTopology topology, ExchangeTuning tuning, ExchangeGroup.Link link) {
+    this.topology = topology;
+    this.tuning = tuning;
+    this.link = link;
+    trafficWeights = new AtomicLongArray(topology.getMemberCount());
+  }
+
+  /**
+   * Sends a local worker's message.
+   *
+   * @param weight the benefit of a direct connection for this message, in bytes; 0 selects the grid
+   */
+  void sendMessage(GroupMessage message, long weight) {
+    int nextHop = selectNextHop(topology.findMember(message.destination()), weight);
+    if (tuning.isSmallFrame(message)) {
+      deferredSends.add(() -> link.sendMessage(nextHop, message));
+    } else {
+      link.sendMessage(nextHop, message);
+    }
+  }
+
+  private int selectNextHop(int member, long weight) {
+    if (tuning.directWeight() == 0) {
+      return member;
+    }
+    // Uniform traffic must not start all handshakes at once, so the threshold varies by pair.
+    int distance = Math.floorMod(member - topology.getLocalMember(), topology.getMemberCount());
+    long threshold =
+        tuning.directWeight() + (long) tuning.directWeight() * distance / topology.getMemberCount();
+    return weight > 0 && trafficWeights.addAndGet(member, weight) >= threshold
+        ? member
+        : topology.findRelay(member);
+  }
+
+  /** Precedes each worker's arrival at the barrier. */
+  void finishSending() {
+    if (finishedWorkerCount.incrementAndGet() % topology.getLocalThreadCount() == 0) {
+      Runnable send;
+      while ((send = deferredSends.poll()) != null) {
+        send.run();
+      }
+    }
+  }
+
+  /** Passes on a message of another member's worker. */
+  void relayMessage(GroupMessage message) {
+    if (tuning.isSmallFrame(message)) {
+      relayedFrames.add(message);
+      // A release that is not visible here flushes the queue after the frame was added.
+      if (message.superstep() <= releasedSuperstep) {
+        flushRelayedFrames();
+      }
+    } else {
+      link.sendMessage(topology.findMember(message.destination()), message);
+    }
+  }
+
+  /** Must be called before the local workers see the release, so that calls are in order. */
+  void handleRelease(long superstep) {
+    releasedSuperstep = superstep;
+    flushRelayedFrames();
+  }
+
+  private void flushRelayedFrames() {
+    GroupMessage frame;
+    while ((frame = relayedFrames.poll()) != null) {
+      link.sendMessage(topology.findMember(frame.destination()), frame);
+    }
+  }
+}
