@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -78,19 +79,16 @@ public final class SharedContent {
   }
 
   private byte[] fetchContent(String digest, List<String> sourceAddresses) {
-    CompletableFuture<byte[]> created = new CompletableFuture<>();
     CompletableFuture<byte[]> entry;
+    boolean isMissing;
     synchronized (this) {
       CompletableFuture<byte[]> cached = entries.get(digest);
-      entry = cached == null || cached.isCompletedExceptionally() ? created : cached;
+      isMissing = cached == null || cached.isCompletedExceptionally();
+      entry = isMissing ? new CompletableFuture<>() : Objects.requireNonNull(cached);
       putEntry(digest, entry);
     }
-    if (entry.equals(created)) {
-      try {
-        created.complete(callSources(digest, sourceAddresses));
-      } catch (RuntimeException | Error failure) {
-        created.completeExceptionally(failure);
-      }
+    if (isMissing) {
+      var _ = entry.completeAsync(() -> callSources(digest, sourceAddresses), Runnable::run);
     }
     return Futures.awaitResult(entry);
   }
