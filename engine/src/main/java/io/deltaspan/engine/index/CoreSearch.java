@@ -13,52 +13,52 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The search of the core graph through the index's second level. It treats groups as {@link
- * IndexedWaveRunner} treats cells: a group's worker searches upward from the seeds, all workers run
- * Δ-stepping on the top graph, and the group's worker sweeps the group and sends each member's
- * distances to the member's worker.
+ * The search of the members' cores through one level of the index. It treats groups as {@link
+ * IndexedWaveRunner} treats cells: a group's worker searches upward from the seeds, the next level
+ * searches what remains, and the group's worker sweeps the group and sends each member's distances
+ * to the member's worker. A level thus costs two supersteps.
  */
 final class CoreSearch implements WaveSearch {
-  private record Seed(int source, int cellIndex, int coreIndex, long distance) {}
+  private record Seed(int source, int member, int coreIndex, long distance) {}
 
-  private record SearchKey(int group, int source) {}
-
-  private record ColumnKey(int cellIndex, int source) {}
+  /** A group or member, and a source. */
+  private record ColumnKey(int index, int source) {}
 
   private final Worker worker;
   private final Exchange exchange;
-  private final int[] rankOfCell;
-  private final CellGroups groups;
-  private final Map<Integer, GroupIndex> ownGroups = new TreeMap<>();
-  private final WaveSearch topSearch;
+  private final IntBinaryOperator rankOfMember;
+  private final AssignedLevel level;
+  private final WaveSearch upperSearch;
   private final int sourceCount;
   private final ByteWriter columnBuffer = new ByteWriter();
   private final List<Seed> seeds = new ArrayList<>();
-  private final Map<SearchKey, UpwardSearch> upwardSearches = new HashMap<>();
+  private final Map<ColumnKey, UpwardSearch> upwardSearches = new HashMap<>();
 
-  /** The encoded distances of this worker's cells. */
+  /** The encoded distances of this worker's members. */
   private final Map<ColumnKey, byte[]> columns = new HashMap<>();
 
-  /** {@code topSearch} is a search of the top graph in which this worker has {@code ownGroups}. */
+  /**
+   * @param rankOfMember maps a member and a source to a rank; constant within a block of sources
+   * @param upperSearch a search of the remaining graph, whose cells are the level's groups
+   */
   CoreSearch(
       Worker worker,
-      int[] rankOfCell,
-      CellGroups groups,
-      List<GroupIndex> ownGroups,
-      WaveSearch topSearch,
+      IntBinaryOperator rankOfMember,
+      AssignedLevel level,
+      WaveSearch upperSearch,
       int sourceCount) {
     this.worker = worker;
     exchange = worker.getExchange();
-    this.rankOfCell = rankOfCell;
-    this.groups = groups;
-    this.topSearch = topSearch;
+    this.rankOfMember = rankOfMember;
+    this.level = level;
+    this.upperSearch = upperSearch;
     this.sourceCount = sourceCount;
-    ownGroups.forEach(group -> this.ownGroups.put(group.getGroupIndex(), group));
   }
 
   @Override
@@ -71,16 +71,15 @@ final class CoreSearch implements WaveSearch {
     routeSeeds()
         .forEach(
             (key, starts) -> {
-              UpwardSearch search = UpwardSearch.runSearch(getGroup(key.group()).program(), starts);
-              search.addSeeds(topSearch, key.source(), key.group());
-              upwardSearches.put(key, search);
+              UpwardSearch search =
+                  UpwardSearch.runSearch(level.getGroup(key.index()).program(), starts);
+              search.addSeeds(upperSearch, key.source(), key.index());
+              upwardSearches.put(key, search.dropCoreDistances());
             });
-    WorkCounters work = topSearch.runSearch(progressListener);
-    CellSweeper sweeper = new CellSweeper();
-    exchange.exchangeRecords(
-        outbox -> ownGroups.values().forEach(group -> sweepGroup(sweeper, group, outbox)),
-        this::receiveColumns);
-    return work;
+    WorkCounters work = upperSearch.runSearch(progressListener);
+    long[] sweepWork =
+        exchange.runSuperstep(this::sweepGroups, this::receiveColumns, SweepWork.REDUCER);
+    return work.add(SweepWork.toCounters(sweepWork, exchange.getWorkerCount()));
   }
 
   @Override
@@ -89,20 +88,16 @@ final class CoreSearch implements WaveSearch {
     return DistanceCodec.readDistances(new ByteReader(column));
   }
 
-  private GroupIndex getGroup(int group) {
-    return Objects.requireNonNull(ownGroups.get(group));
-  }
-
-  private Map<SearchKey, List<UpwardSearch.Start>> routeSeeds() {
-    Map<SearchKey, List<UpwardSearch.Start>> starts = new HashMap<>();
+  private Map<ColumnKey, List<UpwardSearch.Start>> routeSeeds() {
+    CellGroups groups = level.groups();
+    Map<ColumnKey, List<UpwardSearch.Start>> starts = new HashMap<>();
     exchange.exchangeRecords(
         outbox -> {
           for (Seed seed : seeds) {
             outbox
-                .beginRecord(
-                    groups.getRank(groups.findGroup(seed.cellIndex()), exchange.getWorkerCount()))
+                .beginRecord(level.owners().getRank(groups.findGroup(seed.member()), seed.source()))
                 .putVarLong(seed.source())
-                .putVarLong(seed.cellIndex())
+                .putVarLong(seed.member())
                 .putVarLong(seed.coreIndex())
                 .putVarLong(seed.distance());
           }
@@ -110,55 +105,89 @@ final class CoreSearch implements WaveSearch {
         (_, records) -> {
           while (records.hasRemaining()) {
             int source = records.getVarInt();
-            int cellIndex = records.getVarInt();
-            int group = groups.findGroup(cellIndex);
+            int member = records.getVarInt();
+            int group = groups.findGroup(member);
             int[] positions =
-                getGroup(group).memberPositions().get(cellIndex - groups.firstCells()[group]);
+                level.getGroup(group).memberPositions().get(member - groups.firstCells()[group]);
             starts
-                .computeIfAbsent(new SearchKey(group, source), _ -> new ArrayList<>())
+                .computeIfAbsent(new ColumnKey(group, source), _ -> new ArrayList<>())
                 .add(new UpwardSearch.Start(positions[records.getVarInt()], records.getVarLong()));
           }
         });
+    seeds.clear();
     return starts;
   }
 
-  /** Sends the members' distances, and writes the group's part of the wave. */
-  private void sweepGroup(CellSweeper sweeper, GroupIndex group, Exchange.Outbox outbox) {
-    SweepProgram program = group.program();
-    int[] allPositions = IntStream.range(0, program.getPositionCount()).toArray();
-    int firstCell = groups.firstCells()[group.getGroupIndex()];
-    WavePart part = new WavePart(sourceCount);
-    for (int first = 0; first < sourceCount; first += IntLaneSweep.LANE_COUNT) {
-      exchange.checkAborted();
-      List<SweepInput> inputs =
-          IntStream.range(first, Math.min(sourceCount, first + IntLaneSweep.LANE_COUNT))
-              .mapToObj(source -> takeInput(group.getGroupIndex(), source))
-              .toList();
-      List<SweepResult> results = sweeper.sweepCell(program, inputs, allPositions);
-      for (int lane = 0; lane < inputs.size(); lane++) {
-        SweepInput input = inputs.get(lane);
-        SweepResult result = results.get(lane);
-        StoredColumn.appendColumn(part, input, program.inputCount(), result);
-        for (int member = 0; member < group.memberPositions().size(); member++) {
-          long[] distances =
-              selectDistances(program, group.memberPositions().get(member), input, result);
-          sendColumn(outbox, new ColumnKey(firstCell + member, first + lane), distances);
+  /** Sends the members' distances and, on the first level, writes the groups' parts of the wave. */
+  private long[] sweepGroups(Exchange.Outbox outbox) {
+    CellSweeper sweeper = new CellSweeper();
+    SweepWork work = new SweepWork();
+    for (int group : level.ownGroups().keySet()) {
+      WavePart part = level.owners().level() == 0 ? new WavePart(sourceCount) : null;
+      for (int first = 0; first < sourceCount; first += GroupOwners.BLOCK_WIDTH) {
+        if (level.owners().getRank(group, first) == exchange.getRank()) {
+          exchange.checkAborted();
+          int end = Math.min(sourceCount, first + GroupOwners.BLOCK_WIDTH);
+          sweepBlock(sweeper, outbox, group, first, end, part);
+          work.addSweep(level.getGroup(group).program(), end - first);
         }
       }
+      if (part != null) {
+        worker.writePart(level.groups().getWavePartIndex(group), part.toByteArray());
+      }
     }
-    worker.writePart(groups.getWavePartIndex(group.getGroupIndex()), part.toByteArray());
+    return work.toOperand();
+  }
+
+  /** Sends one record per member, since a sender waits for a round trip after a large record. */
+  private void sweepBlock(
+      CellSweeper sweeper,
+      Exchange.Outbox outbox,
+      int group,
+      int firstSource,
+      int endSource,
+      @Nullable WavePart part) {
+    SweepProgram program = level.getGroup(group).program();
+    List<SweepInput> inputs =
+        IntStream.range(firstSource, endSource)
+            .mapToObj(source -> takeInput(group, source))
+            .toList();
+    List<SweepResult> results =
+        sweeper.sweepCell(
+            program, inputs, IntStream.range(0, program.getPositionCount()).toArray());
+    for (int lane = 0; part != null && lane < inputs.size(); lane++) {
+      StoredColumn.appendColumn(
+          part, inputs.get(lane), program.inputCount(), results.get(lane));
+    }
+    int member = level.groups().firstCells()[group];
+    for (int[] positions : level.getGroup(group).memberPositions()) {
+      ByteWriter output = outbox.beginRecord(rankOfMember.applyAsInt(member, firstSource));
+      long[] distances = new long[positions.length];
+      for (int lane = 0; lane < inputs.size(); lane++) {
+        selectDistances(program, positions, inputs.get(lane), results.get(lane), distances);
+        columnBuffer.clear();
+        DistanceCodec.writeDistances(columnBuffer, distances, 0, distances.length);
+        output.putVarLong(member).putVarLong(firstSource + (long) lane);
+        output.putVarLong(columnBuffer.getSize());
+        output.putBytes(columnBuffer.getArray(), 0, columnBuffer.getSize());
+      }
+      member++;
+    }
   }
 
   private SweepInput takeInput(int group, int source) {
     return new SweepInput(
-        topSearch.takeDistances(group, source),
-        upwardSearches.getOrDefault(new SearchKey(group, source), UpwardSearch.EMPTY));
+        upperSearch.takeDistances(group, source),
+        upwardSearches.getOrDefault(new ColumnKey(group, source), UpwardSearch.EMPTY));
   }
 
-  private static long[] selectDistances(
-      SweepProgram program, int[] positions, SweepInput input, SweepResult result) {
+  private static void selectDistances(
+      SweepProgram program,
+      int[] positions,
+      SweepInput input,
+      SweepResult result,
+      long[] distances) {
     long[] byPosition = result.targetDistances();
-    long[] distances = new long[positions.length];
     for (int coreIndex = 0; coreIndex < distances.length; coreIndex++) {
       int position = positions[coreIndex];
       distances[coreIndex] =
@@ -166,18 +195,6 @@ final class CoreSearch implements WaveSearch {
               ? byPosition[position]
               : input.coreDistances()[program.getCoreIndex(position)];
     }
-    return distances;
-  }
-
-  private void sendColumn(Exchange.Outbox outbox, ColumnKey key, long[] distances) {
-    columnBuffer.clear();
-    DistanceCodec.writeDistances(columnBuffer, distances, 0, distances.length);
-    outbox
-        .beginRecord(rankOfCell[key.cellIndex()])
-        .putVarLong(key.cellIndex())
-        .putVarLong(key.source())
-        .putVarLong(columnBuffer.getSize())
-        .putBytes(columnBuffer.getArray(), 0, columnBuffer.getSize());
   }
 
   private void receiveColumns(int senderRank, ByteReader records) {

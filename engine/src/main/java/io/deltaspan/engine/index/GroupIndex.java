@@ -9,33 +9,34 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The second level of an index: the cores of consecutive cells, merged and contracted again.
+ * The sweep of a group: of the cores of consecutive members, merged and contracted again. Its part
+ * begins with the graph that remains, which can be read separately.
  *
- * @param top the group's share of the <em>top graph</em>, which is all that a job searches
- * @param memberPositions per member cell and core index, the position in {@code program}; mirrors
- *     follow the last position
+ * @param memberPositions per member and core index, the position in {@code program}; mirrors follow
+ *     the last position
  */
-record GroupIndex(SearchGraph top, SweepProgram program, List<int[]> memberPositions) {
+record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
   private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   static final PartSource.Decoder<GroupIndex> DECODER =
       new PartSource.Decoder<>(GroupIndex::decode, GroupIndex::getMemoryBytes);
 
-  int getGroupIndex() {
-    return top.getLayout().cellIndex();
-  }
+  static final PartSource.Decoder<SearchGraph> REMAINING_GRAPH =
+      new PartSource.Decoder<>(GroupIndex::decodeRemainingGraph, SearchGraph::getMemoryBytes);
 
   long getMemoryBytes() {
-    return top.getMemoryBytes()
-        + program.getMemoryBytes()
+    return program.getMemoryBytes()
         + 4L * memberPositions.stream().mapToLong(positions -> positions.length).sum();
   }
 
   /** Each of {@code memberIndexes} maps a member's core indexes to the group's local indexes. */
   static byte[] encode(CellIndex index, List<int[]> memberIndexes) {
-    ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION);
+    ByteWriter graph = new ByteWriter().putByte(index.program().isDirected() ? 1 : 0);
+    index.core().write(graph);
+    ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION).putInt(graph.getSize());
+    output.putBytes(graph.getArray(), 0, graph.getSize());
     index.program().write(output);
-    index.core().write(output);
     int[] positions = index.program().computePositions();
     for (int[] localIndexes : memberIndexes) {
       output.putPackedColumn(localIndexes.length, coreIndex -> positions[localIndexes[coreIndex]]);
@@ -43,14 +44,30 @@ record GroupIndex(SearchGraph top, SweepProgram program, List<int[]> memberPosit
     return output.toByteArray();
   }
 
+  /** Reads the remaining graph of a group without its sweep, and bypasses the cache. */
+  static SearchGraph readRemainingGraph(PartSource indexParts, int partIndex) {
+    int graphBytes = openPart(indexParts.readRange(partIndex, 0, HEADER_BYTES)).getInt();
+    return decodeRemainingGraph(indexParts.readRange(partIndex, 0, HEADER_BYTES + graphBytes));
+  }
+
+  private static SearchGraph decodeRemainingGraph(byte[] content) {
+    ByteReader input = new ByteReader(content, HEADER_BYTES, openPart(content).getInt());
+    boolean directed = input.getByte() != 0;
+    return CoreCell.read(input).buildGraph(directed);
+  }
+
   private static GroupIndex decode(byte[] content) {
-    ByteReader input = FormatVersion.openPart(content, "group index", FORMAT_VERSION);
+    int sweepOffset = HEADER_BYTES + openPart(content).getInt();
+    ByteReader input = new ByteReader(content, sweepOffset, content.length - sweepOffset);
     SweepProgram program = SweepProgram.read(input);
-    SearchGraph top = CoreCell.read(input).buildGraph(program.isDirected());
     List<int[]> memberPositions = new ArrayList<>();
     while (input.hasRemaining()) {
       memberPositions.add(input.getPackedInts());
     }
-    return new GroupIndex(top, program, memberPositions);
+    return new GroupIndex(program, memberPositions);
+  }
+
+  private static ByteReader openPart(byte[] content) {
+    return FormatVersion.openPart(content, "group index", FORMAT_VERSION);
   }
 }

@@ -14,19 +14,30 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Builds a snapshot's index in two levels. Each cell is contracted alone, which leaves the <em>core
- * graph</em>. The cores of each group of neighboring cells are then merged and contracted again,
- * which leaves the <em>top graph</em>.
+ * Builds a snapshot's index in levels. Each cell is contracted alone, which leaves the <em>core
+ * graph</em>. The cores of each group of neighboring cells are then merged and contracted again, as
+ * are those of groups of groups, while that shrinks the graph. The last level leaves the <em>top
+ * graph</em>.
  */
 public final class IndexBuilder {
   /** An index is useful if the snapshot has at least this many times the arcs of the top graph. */
   private static final int MIN_ARC_REDUCTION = 2;
 
   private static final double CELL_PROGRESS_SHARE = 0.9;
+
+  /** A level above the first is discarded if it keeps a larger share of the arcs. */
+  private static final double MAX_KEPT_ARC_SHARE = 0.9;
+
+  private record BuiltGroup(CellIndex index, byte[] part) {}
+
+  /** This worker's groups of one level, and the totals of all workers. */
+  private record BuiltLevel(
+      IndexLevel level, List<BuiltGroup> groups, long remainingVertexCount, long sweepArcCount) {}
 
   private final Worker worker;
   private final Exchange exchange;
@@ -52,7 +63,7 @@ public final class IndexBuilder {
 
   /**
    * Collective: writes a part for each cell, with the cell's index, then the {@link IndexSummary}
-   * and a part for each group.
+   * and a part for each group of each level.
    *
    * @throws IllegalArgumentException if the snapshot has float64 weights
    */
@@ -61,7 +72,7 @@ public final class IndexBuilder {
       throw new IllegalArgumentException("a snapshot with float64 weights cannot be indexed");
     }
     IndexBuilder builder = new IndexBuilder(worker, snapshot);
-    return builder.contractGroups(builder.contractCells());
+    return builder.contractLevels(builder.contractCells());
   }
 
   private List<CoreCell> contractCells() {
@@ -80,59 +91,91 @@ public final class IndexBuilder {
     return cores;
   }
 
-  private IndexOutput contractGroups(List<CoreCell> cores) {
-    SnapshotLayout layout = snapshot.layout();
+  private IndexOutput contractLevels(List<CoreCell> cores) {
+    int cellCount = snapshot.layout().countCells();
     int arcsPerEdge = directed ? 1 : 2;
     long coreEdgeCount = cores.stream().mapToLong(core -> core.sources().length).sum();
-    CellGroups groups =
-        CellGroups.divideCells(
-            layout.countCells(),
-            exchange.allReduce(new long[] {arcsPerEdge * coreEdgeCount}, Exchange.Reducer.SUM)[0]);
-    int[] rankOfCell = new int[layout.countCells()];
-    Arrays.setAll(
-        rankOfCell, cell -> groups.getRank(groups.findGroup(cell), exchange.getWorkerCount()));
-    SortedMap<Integer, CoreCell> members = sendCores(cores, rankOfCell);
-    Map<Integer, long[]> addressesByCell = new HashMap<>();
+    long[] totals =
+        exchange.allReduce(
+            new long[] {arcsPerEdge * coreEdgeCount, sweepArcCount}, Exchange.Reducer.SUM);
+    long[] budgetBytes = {worker.getMemoryBudgetBytes()};
+    LevelPlanner planner =
+        new LevelPlanner(
+            exchange.getWorkerCount(), exchange.allReduce(budgetBytes, Exchange.Reducer.MIN)[0]);
+    List<IndexLevel> levels = new ArrayList<>();
+    long totalSweepArcCount = totals[1];
+    BuiltLevel top =
+        contractLevel(cores, planner.planFirstLevel(cellCount, totals[0]), 0, cellCount + 1);
+    while (true) {
+      IndexLevel level = top.level();
+      levels.add(level);
+      totalSweepArcCount += top.sweepArcCount();
+      List<CoreCell> members = new ArrayList<>();
+      for (BuiltGroup group : top.groups()) {
+        members.add(group.index().core());
+        worker.writePart(level.firstPart() + members.getLast().layout().cellIndex(), group.part());
+      }
+      long arcCount = level.remainingArcCount();
+      Optional<BuiltLevel> next =
+          planner
+              .planUpperLevel(level.groups().countGroups(), arcCount)
+              .map(groups -> contractLevel(members, groups, levels.size(), level.getEndPart()))
+              .filter(built -> built.level().remainingArcCount() <= MAX_KEPT_ARC_SHARE * arcCount);
+      if (next.isEmpty()) {
+        break;
+      }
+      top = next.get();
+    }
+    if (exchange.getRank() == 0) {
+      worker.writePart(cellCount, IndexSummary.encode(levels));
+    }
+    long topArcCount = top.level().remainingArcCount();
+    return new IndexOutput(
+        top.remainingVertexCount(),
+        topArcCount,
+        totalSweepArcCount,
+        WorkCounters.collectTraffic(exchange),
+        MIN_ARC_REDUCTION * topArcCount <= arcsPerEdge * snapshot.layout().edgeCount());
+  }
+
+  /** Collective: merges and contracts each of {@code groups}; {@code cores} are of any members. */
+  private BuiltLevel contractLevel(
+      List<CoreCell> cores, CellGroups groups, int level, int firstPart) {
+    GroupOwners owners = new GroupOwners(level, groups.countGroups(), exchange.getWorkerCount());
+    int[] rankOfMember = new int[groups.countMembers()];
+    Arrays.setAll(rankOfMember, member -> owners.getRank(groups.findGroup(member), 0));
+    SortedMap<Integer, CoreCell> members = sendCores(cores, rankOfMember);
+    Map<Integer, long[]> addressesByMember = new HashMap<>();
     List<GroupMerger> mergers = new ArrayList<>();
-    for (int group : groups.listGroupsOfRank(exchange.getRank(), exchange.getWorkerCount())) {
+    for (int group : owners.listGroups(exchange.getRank(), 1)) {
       int[] firstCells = groups.firstCells();
       mergers.add(
           new GroupMerger(
               group,
               List.copyOf(members.subMap(firstCells[group], firstCells[group + 1]).values())));
-      mergers.getLast().putAddresses(addressesByCell);
+      mergers.getLast().putAddresses(addressesByMember);
     }
     GhostValues.fetchGhostValues(
         exchange,
-        rankOfCell,
+        rankOfMember,
         members.values().stream().map(CoreCell::layout).toList(),
-        addressesByCell);
-    long topVertexCount = 0;
-    long topArcCount = 0;
-    long topBytes = 0;
+        addressesByMember);
+    List<BuiltGroup> built = new ArrayList<>();
+    long[] totals = new long[4];
     for (GroupMerger merger : mergers) {
-      Cell cell = merger.mergeCells(addressesByCell, directed);
+      Cell cell = merger.mergeCells(addressesByMember, directed);
       CellIndex index =
           CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
-      worker.writePart(
-          groups.getIndexPartIndex(cell.layout().cellIndex()),
-          GroupIndex.encode(index, merger.listMemberIndexes()));
-      SearchGraph top = index.core().buildGraph(directed);
-      topVertexCount += top.getLayout().ownedCount();
-      topArcCount += top.getArcCount();
-      topBytes += top.getMemoryBytes();
-      sweepArcCount += index.program().inArcs().getArcCount();
+      built.add(new BuiltGroup(index, GroupIndex.encode(index, merger.listMemberIndexes())));
+      SearchGraph remaining = index.core().buildGraph(directed);
+      totals[0] += remaining.getArcCount();
+      totals[1] += remaining.getMemoryBytes();
+      totals[2] += remaining.getLayout().ownedCount();
+      totals[3] += index.program().inArcs().getArcCount();
     }
-    long[] totals =
-        exchange.allReduce(
-            new long[] {topVertexCount, topArcCount, topBytes, sweepArcCount},
-            Exchange.Reducer.SUM);
-    if (exchange.getRank() == 0) {
-      worker.writePart(layout.countCells(), IndexSummary.encode(groups, totals[1], totals[2]));
-    }
-    boolean useful = MIN_ARC_REDUCTION * totals[1] <= arcsPerEdge * layout.edgeCount();
-    return new IndexOutput(
-        totals[0], totals[1], totals[3], WorkCounters.collectTraffic(exchange), useful);
+    totals = exchange.allReduce(totals, Exchange.Reducer.SUM);
+    return new BuiltLevel(
+        new IndexLevel(groups, firstPart, totals[0], totals[1]), built, totals[2], totals[3]);
   }
 
   /** Collective: sends each core to the worker of its group. Returns those received, by cell. */

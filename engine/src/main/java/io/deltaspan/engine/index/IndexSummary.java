@@ -5,6 +5,8 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.sssp.MergedGraph;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,23 +16,23 @@ final class IndexSummary {
 
   private static final PartSource.Decoder<IndexSummary> DECODER =
       new PartSource.Decoder<>(
-          IndexSummary::new, summary -> 4L * summary.groups.firstCells().length);
+          IndexSummary::new, summary -> 8L * summary.levels.getFirst().groups().countGroups());
 
   /** A cache entry that reserves memory for the merged graph; its first user fills it. */
   private static final class MergedEntry {
-    final IndexSummary summary;
+    final IndexLevel level;
     private @Nullable MergedGraph graph;
 
     MergedEntry(byte[] content) {
-      summary = new IndexSummary(content);
+      level = new IndexSummary(content).levels.getLast();
     }
 
     synchronized MergedGraph getGraph(PartSource indexParts) {
       if (graph == null) {
         graph =
             new MergedGraph(
-                IntStream.range(0, summary.groups.countGroups())
-                    .mapToObj(group -> summary.loadGroup(indexParts, group).top())
+                IntStream.range(level.firstPart(), level.getEndPart())
+                    .mapToObj(part -> GroupIndex.readRemainingGraph(indexParts, part))
                     .toList());
       }
       return graph;
@@ -38,32 +40,26 @@ final class IndexSummary {
   }
 
   private static final PartSource.Decoder<MergedEntry> MERGED =
-      new PartSource.Decoder<>(MergedEntry::new, entry -> entry.summary.topBytes);
+      new PartSource.Decoder<>(MergedEntry::new, entry -> entry.level.remainingBytes());
 
-  final CellGroups groups;
-  final long topArcCount;
-
-  /** The memory of all groups' shares of the top graph. */
-  final long topBytes;
+  /** At least one level, the lowest first. */
+  final List<IndexLevel> levels = new ArrayList<>();
 
   private IndexSummary(byte[] content) {
     ByteReader input = FormatVersion.openPart(content, "index summary", FORMAT_VERSION);
-    groups = new CellGroups(input.getPackedInts());
-    topArcCount = input.getLong();
-    topBytes = input.getLong();
+    while (input.hasRemaining()) {
+      levels.add(IndexLevel.read(input));
+    }
   }
 
-  static byte[] encode(CellGroups groups, long topArcCount, long topBytes) {
-    ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION).putPackedInts(groups.firstCells());
-    return output.putLong(topArcCount).putLong(topBytes).toByteArray();
+  static byte[] encode(List<IndexLevel> levels) {
+    ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION);
+    levels.forEach(level -> level.write(output));
+    return output.toByteArray();
   }
 
   static IndexSummary load(PartSource indexParts, int cellCount) {
     return indexParts.getDecoded(cellCount, DECODER);
-  }
-
-  GroupIndex loadGroup(PartSource indexParts, int group) {
-    return indexParts.getDecoded(groups.getIndexPartIndex(group), GroupIndex.DECODER);
   }
 
   /** Returns the whole top graph. A node's workers share it, and only one of them merges it. */
@@ -71,7 +67,7 @@ final class IndexSummary {
     MergedEntry entry;
     // The cache decodes a part twice if two threads miss it at once.
     synchronized (MERGED) {
-      entry = indexParts.getDecoded(groups.getIndexPartIndex(0) - 1, MERGED);
+      entry = indexParts.getDecoded(levels.getFirst().groups().countMembers(), MERGED);
     }
     return entry.getGraph(indexParts);
   }

@@ -72,19 +72,19 @@ public final class IndexedWaveReader {
   /** Returns each source's distances by the cell's core index. */
   private long[][] readCoreDistances(
       CellSweeper sweeper, int cellIndex, int cellCount, int[] sources) {
-    IndexSummary summary = IndexSummary.load(indexParts, cellCount);
-    int groupIndex = summary.groups.findGroup(cellIndex);
-    GroupIndex group = summary.loadGroup(indexParts, groupIndex);
+    IndexLevel level = IndexSummary.load(indexParts, cellCount).levels.getFirst();
+    int groupIndex = level.groups().findGroup(cellIndex);
+    GroupIndex group = level.loadGroup(indexParts, groupIndex);
     int coreCount = group.program().inputCount();
     List<WavePart.Column> columns =
-        readColumns(summary.groups.getWavePartIndex(groupIndex), sources);
+        readColumns(level.groups().getWavePartIndex(groupIndex), sources);
     List<SweepInput> inputs =
         columns.stream()
             .map(WavePart.Column::distances)
             .map(column -> new SweepInput(column, StoredColumn.decodeSearch(column, coreCount)))
             .toList();
     int[] positions =
-        group.memberPositions().get(cellIndex - summary.groups.firstCells()[groupIndex]);
+        group.memberPositions().get(cellIndex - level.groups().firstCells()[groupIndex]);
     return verifyResults(
         sweepTargets(sweeper, group.program(), inputs, positions), columns, cellIndex, sources);
   }

@@ -28,19 +28,20 @@ import java.util.stream.IntStream;
 
 /**
  * Computes and stores one wave of sources with an index: an upward search in each source's cell, a
- * {@link CoreSearch}, and a sweep of every cell. The sweep computes every distance, but only the
- * top graph's distances and the checksums of all are stored; {@link IndexedWaveReader} repeats it.
+ * {@link CoreSearch} per level, and a sweep of every cell. The sweep computes every distance, but
+ * only the distances that the first level leaves and the checksums of all are stored; {@link
+ * IndexedWaveReader} repeats it.
+ *
+ * <p>If the top graph or the upper levels exceed the memory budget, the wave uses only the first
+ * level, and searches what that leaves with {@link DeltaStepping}.
  */
 public final class IndexedWaveRunner {
   private static final double ESTIMATED_NANOS_PER_TOP_ARC = 40;
   private static final double ESTIMATED_NANOS_PER_SWEEP_ARC = 0.25;
   private static final double SEARCH_PROGRESS_SHARE = 0.5;
 
-  /** The lane count with AVX-512. A constant, since nodes with other processors must agree. */
-  private static final int WIDTH_STEP = 64;
-
-  /** One worker needs about 0.2 s for a search of a graph of this size. */
-  private static final long MAX_REPLICATED_BYTES = 128 << 20;
+  /** One worker needs about 1 s for a search of a graph of this size. */
+  private static final long MAX_REPLICATED_BYTES = 256 << 20;
 
   /** Merging the top graph briefly takes this many times its size. */
   private static final int MERGE_MEMORY_FACTOR = 6;
@@ -51,7 +52,10 @@ public final class IndexedWaveRunner {
   private final PartSource indexParts;
   private final IndexSummary summary;
   private final Map<Integer, SweepProgram> programsByCell = new TreeMap<>();
-  private final List<GroupIndex> ownGroups = new ArrayList<>();
+  private final List<AssignedLevel> levels = new ArrayList<>();
+
+  /** This worker's share of the graph that {@link DeltaStepping} searches, if it is used. */
+  private final List<SearchGraph> distributedGraphs = new ArrayList<>();
 
   private IndexedWaveRunner(Worker worker, AssignedSnapshot snapshot, PartSource indexParts) {
     this.worker = worker;
@@ -59,10 +63,7 @@ public final class IndexedWaveRunner {
     this.indexParts = indexParts;
     exchange = worker.getExchange();
     summary = IndexSummary.load(indexParts, snapshot.layout().countCells());
-    for (int group :
-        summary.groups.listGroupsOfRank(exchange.getRank(), exchange.getWorkerCount())) {
-      ownGroups.add(summary.loadGroup(indexParts, group));
-    }
+    levels.add(AssignedLevel.loadLevel(exchange, indexParts, summary, 0, 1));
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       exchange.checkAborted();
       programsByCell.put(cellIndex, CellIndex.loadPart(indexParts, cellIndex).program());
@@ -71,7 +72,7 @@ public final class IndexedWaveRunner {
 
   /**
    * Collective: computes a prefix of the request's sources, and writes a {@link WavePart} for each
-   * cell, with the cell's index, and then for each group.
+   * cell, with the cell's index, and then for each group of the first level.
    */
   public static WaveOutput runWave(
       Worker worker, AssignedSnapshot snapshot, PartSource indexParts, WaveRequest request) {
@@ -89,16 +90,18 @@ public final class IndexedWaveRunner {
   }
 
   private WaveOutput runWave(WaveRequest request, long maxReplicatedBytes) {
-    long freeBytes = worker.getMemoryBudgetBytes() - estimateFixedBytes();
-    boolean fits =
-        summary.topBytes <= Math.min(maxReplicatedBytes, freeBytes / MERGE_MEMORY_FACTOR);
-    boolean replicated =
-        exchange.allReduce(new long[] {fits ? 1 : 0}, Exchange.Reducer.MIN)[0] == 1;
+    boolean replicated = loadUpperLevels(request.sourceAddresses().length, maxReplicatedBytes);
     int width = describeCosts(replicated).chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
-    WaveSearch topSearch = createTopSearch(replicated, width, request.delta());
-    WaveSearch search =
-        new CoreSearch(worker, snapshot.rankOfCell(), summary.groups, ownGroups, topSearch, width);
+    WaveSearch search = createTopSearch(replicated, width, request.delta());
+    for (int level = levels.size() - 1; level > 0; level--) {
+      search =
+          new CoreSearch(
+              worker, levels.get(level - 1).owners()::getRank, levels.get(level), search, width);
+    }
+    search =
+        new CoreSearch(
+            worker, (cell, _) -> snapshot.rankOfCell()[cell], levels.getFirst(), search, width);
     UpwardSearch[] upwardSearches = new UpwardSearch[width];
     for (int source = 0; source < width; source++) {
       int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
@@ -114,21 +117,38 @@ public final class IndexedWaveRunner {
             fraction -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * fraction));
     List<SourceTotals> sources =
         sweepCells(search, sourceAddresses, upwardSearches).collectTotals(exchange);
+    SweepWork cellWork = new SweepWork();
+    programsByCell.values().forEach(program -> cellWork.addSweep(program, width));
+    long[] reducedWork = exchange.allReduce(cellWork.toOperand(), SweepWork.REDUCER);
+    work = work.add(SweepWork.toCounters(reducedWork, exchange.getWorkerCount()));
     return new WaveOutput(sources, work.add(WorkCounters.collectTraffic(exchange)));
+  }
+
+  /**
+   * Collective: loads the levels above the first and returns true if they and the top graph fit on
+   * all workers. Otherwise loads {@link #distributedGraphs}.
+   */
+  private boolean loadUpperLevels(int sourceCount, long maxReplicatedBytes) {
+    long topBytes = summary.levels.getLast().remainingBytes();
+    boolean fits = topBytes <= maxReplicatedBytes;
+    for (int level = 1; fits && level < summary.levels.size(); level++) {
+      levels.add(AssignedLevel.loadLevel(exchange, indexParts, summary, level, sourceCount));
+    }
+    fits &= MERGE_MEMORY_FACTOR * topBytes + estimateFixedBytes() <= worker.getMemoryBudgetBytes();
+    if (exchange.allReduce(new long[] {fits ? 1 : 0}, Exchange.Reducer.MIN)[0] == 1) {
+      return true;
+    }
+    levels.subList(1, levels.size()).clear();
+    for (int group : levels.getFirst().ownGroups().keySet()) {
+      int partIndex = summary.levels.getFirst().firstPart() + group;
+      distributedGraphs.add(indexParts.getDecoded(partIndex, GroupIndex.REMAINING_GRAPH));
+    }
+    return false;
   }
 
   private long estimateFixedBytes() {
     long groupSweepBytes =
-        ownGroups.stream()
-            .map(GroupIndex::program)
-            .mapToLong(
-                program ->
-                    CellSweeper.estimateBytes(program)
-                        + 8L
-                            * IntLaneSweep.LANE_COUNT
-                            * (program.getPositionCount() + program.inputCount()))
-            .max()
-            .orElse(0);
+        levels.stream().mapToLong(AssignedLevel::estimateSweepBytes).max().orElse(0);
     long cellSweepBytes =
         programsByCell.values().stream()
             .mapToLong(
@@ -138,7 +158,8 @@ public final class IndexedWaveRunner {
             .max()
             .orElse(0);
     return programsByCell.values().stream().mapToLong(SweepProgram::getMemoryBytes).sum()
-        + ownGroups.stream().mapToLong(GroupIndex::getMemoryBytes).sum()
+        + levels.stream().mapToLong(AssignedLevel::getMemoryBytes).sum()
+        + distributedGraphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum()
         + Math.max(groupSweepBytes, cellSweepBytes);
   }
 
@@ -146,30 +167,42 @@ public final class IndexedWaveRunner {
     Collection<SweepProgram> programs = programsByCell.values();
     long sweepArcCount =
         programs.stream().mapToLong(program -> program.inArcs().getArcCount()).sum();
+    IndexLevel top = summary.levels.get(levels.size() - 1);
+    int workerCount = exchange.getWorkerCount();
+    int searcherCount = replicated ? ReplicatedSearch.countSearchers(workerCount) : workerCount;
     return new WaveWidth(
-        estimateFixedBytes() + (replicated ? 2 * summary.topBytes : 0),
-        ownGroups.stream().mapToLong(group -> group.top().getBytesPerSource()).sum()
+        estimateFixedBytes() + (replicated ? 2 * top.remainingBytes() : 0),
+        distributedGraphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum()
+            + levels.stream().mapToLong(AssignedLevel::estimateBytesPerSource).sum()
             + programs.stream()
                 .mapToLong(program -> WavePart.getMaxColumnBytes(program.inputCount()))
                 .sum(),
-        ownGroups.stream().mapToInt(group -> group.program().inputCount()).max().orElse(0),
-        ESTIMATED_NANOS_PER_TOP_ARC * (double) summary.topArcCount / exchange.getWorkerCount()
+        levels.getFirst().ownGroups().values().stream()
+            .mapToInt(group -> group.program().inputCount())
+            .max()
+            .orElse(0),
+        ESTIMATED_NANOS_PER_TOP_ARC * (double) top.remainingArcCount() / searcherCount
             + ESTIMATED_NANOS_PER_SWEEP_ARC * (double) sweepArcCount,
-        Math.max(WIDTH_STEP, replicated ? exchange.getWorkerCount() : 0),
-        WIDTH_STEP);
+        Math.max(GroupOwners.BLOCK_WIDTH, replicated ? workerCount : 0),
+        GroupOwners.BLOCK_WIDTH);
   }
 
   private WaveSearch createTopSearch(boolean replicated, int width, long delta) {
     WeightFormat format = snapshot.layout().weightFormat();
-    int[] rankOfGroup = new int[summary.groups.countGroups()];
-    Arrays.setAll(rankOfGroup, group -> summary.groups.getRank(group, exchange.getWorkerCount()));
+    GroupOwners owners = levels.getLast().owners();
     if (replicated) {
       return new ReplicatedSearch(
-          exchange, rankOfGroup, summary.loadMergedGraph(indexParts), format, width);
+          exchange, owners::getRank, () -> summary.loadMergedGraph(indexParts), format, width);
     }
-    List<SearchGraph> graphs = ownGroups.stream().map(GroupIndex::top).toList();
+    int[] rankOfGroup = new int[owners.groupCount()];
+    Arrays.setAll(rankOfGroup, group -> owners.getRank(group, 0));
     return new DeltaStepping(
-        exchange, rankOfGroup, graphs, format, width, SearchOptions.withInitialDelta(delta));
+        exchange,
+        rankOfGroup,
+        distributedGraphs,
+        format,
+        width,
+        SearchOptions.withInitialDelta(delta));
   }
 
   private WaveTotals sweepCells(

@@ -68,6 +68,11 @@ record UpwardSearch(int[] positions, long[] distances, long[] coreDistances) {
         Arrays.copyOf(values, program.inputCount()));
   }
 
+  /** Returns this search with only what a sweep needs. */
+  UpwardSearch dropCoreDistances() {
+    return new UpwardSearch(positions, distances, EMPTY.coreDistances);
+  }
+
   /** Starts {@code source} in the search of the next level where this search ends. */
   void addSeeds(WaveSearch search, int source, int cellIndex) {
     for (int coreIndex = 0; coreIndex < coreDistances.length; coreIndex++) {

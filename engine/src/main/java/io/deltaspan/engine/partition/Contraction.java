@@ -25,6 +25,9 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
 
   private static final double SEED_GROWTH = 1.25;
 
+  /** The length class of a contact over a long arc, which keeps it long in the coarse graph. */
+  private static final int LONG_CONTACT_CLASS = 32;
+
   /**
    * Collective: contracts {@code fine}, starting with one seed per {@code loadPerSeed}. That bounds
    * the mean cluster load. On a planar graph the later seeds keep it near 100 vertices.
@@ -105,12 +108,15 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
     return output.toByteArray();
   }
 
+  /** The last block of {@code contacts} has those over long arcs. */
   private static void readContacts(List<byte[]> contacts, DistributedGraph.EdgeSink sink) {
-    for (byte[] block : contacts) {
-      for (ByteReader input = new ByteReader(block); input.hasRemaining(); ) {
+    for (int block = 0; block < contacts.size(); block++) {
+      int lengthClass = block == contacts.size() - 1 ? LONG_CONTACT_CLASS : 0;
+      for (ByteReader input = new ByteReader(contacts.get(block)); input.hasRemaining(); ) {
         long first = input.getVarLong();
         long arc = DistributedGraph.readArc(input);
-        sink.addEdge(first, DistributedGraph.getTarget(arc), 0, DistributedGraph.getWeight(arc));
+        sink.addEdge(
+            first, DistributedGraph.getTarget(arc), lengthClass, DistributedGraph.getWeight(arc));
       }
     }
   }

@@ -12,8 +12,9 @@ import java.util.stream.IntStream;
 /**
  * One worker's share of an undirected graph without self-loops or parallel edges. The arcs of
  * {@code vertex} are {@code arcs[offsets[vertex]]} to {@code arcs[offsets[vertex + 1] - 1]}. An arc
- * packs the handle of its target, a length class (the binary logarithm of the input weight, or 0
- * between clusters) and its weight, which here is the number of input edges that it stands for.
+ * packs the handle of its target, a length class (the binary logarithm of the input weight; 0
+ * between adjacent clusters) and its weight, which here is the number of input edges that it stands
+ * for.
  *
  * @param longArcs the positions in {@code arcs} of the {@link LongArcs}
  */

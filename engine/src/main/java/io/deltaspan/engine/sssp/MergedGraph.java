@@ -4,6 +4,7 @@ import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.VertexAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -19,7 +20,7 @@ public final class MergedGraph {
   final int[] cellStarts;
 
   /** Per merged index: itself, or the owned hub if it is a mirror. */
-  final int[] owners;
+  private final int[] owners;
 
   /** Merges {@code cells}, which are the graphs of all cells in the order of their indexes. */
   public MergedGraph(List<SearchGraph> cells) {
@@ -52,6 +53,12 @@ public final class MergedGraph {
   /** Returns the bytes of this graph; building it takes about three times as many for a moment. */
   public long getMemoryBytes() {
     return graph.getMemoryBytes() + 4L * owners.length;
+  }
+
+  /** Returns the merged index of an owned vertex of a cell, or of the hub that a mirror copies. */
+  int findOwner(int cellIndex, int localIndex) {
+    int start = cellStarts[cellIndex];
+    return owners[start + Objects.checkIndex(localIndex, cellStarts[cellIndex + 1] - start)];
   }
 
   private void appendCell(ArcColumns arcs, SearchGraph cell, HubSlots hubSlots) {

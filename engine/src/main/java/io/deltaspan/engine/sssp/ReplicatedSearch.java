@@ -11,68 +11,95 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntBinaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link WaveSearch} for a graph so small that every node can hold it, such as an index's core.
- * It divides the sources among the workers instead of the cells: in each superstep a worker runs
- * one source to the end with the same {@link CellSearch} as {@link DeltaStepping}, then sends every
+ * A {@link WaveSearch} for a graph so small that one node can hold it, such as an index's core. It
+ * divides the sources among the workers instead of the cells: in each superstep a worker runs one
+ * source to the end with the same {@link CellSearch} as {@link DeltaStepping}, then sends every
  * cell's distances to the cell's owner. A search thus needs no barrier and has one source's
  * distances in cache instead of hundreds (journal/core-search.md).
  */
 public final class ReplicatedSearch implements WaveSearch {
-  private record Seed(int source, int vertex, long distance) {}
+  /** Each searcher's node loads the graph, so their number is bounded. */
+  private static final int MAX_SEARCHER_COUNT = 128;
+
+  private record Seed(int source, int cellIndex, int localIndex, long distance) {}
 
   private final Exchange exchange;
-  private final int[] rankOfCell;
-  private final MergedGraph merged;
+  private final IntBinaryOperator rankOfCell;
+  private final WeightFormat format;
   private final int sourceCount;
-  private final CellSearch search;
+  private final int searcherCount;
+
+  /** This worker's position among the searchers, or -1 if it has no source. */
+  private final int searcherIndex;
+
+  private final @Nullable MergedGraph merged;
   private final List<Seed> addedSeeds = new ArrayList<>();
 
   /** The encoded distances of this worker's cells, by {@link #packColumnKey}. */
   private final Map<Long, byte[]> columns = new HashMap<>();
 
-  /** All workers pass equal arguments. */
+  /**
+   * All workers pass equal arguments.
+   *
+   * @param rankOfCell maps a cell and a source to the rank that takes those distances
+   * @param graphLoader called only on the workers that search
+   */
   public ReplicatedSearch(
       Exchange exchange,
-      int[] rankOfCell,
-      MergedGraph merged,
+      IntBinaryOperator rankOfCell,
+      Supplier<MergedGraph> graphLoader,
       WeightFormat format,
       int sourceCount) {
     this.exchange = exchange;
     this.rankOfCell = rankOfCell;
-    this.merged = merged;
+    this.format = format;
     this.sourceCount = sourceCount;
-    search = new CellSearch(format, merged.graph.getSlotCount());
+    searcherCount = countSearchers(exchange.getWorkerCount());
+    int index = Math.ceilDiv(exchange.getRank() * searcherCount, exchange.getWorkerCount());
+    searcherIndex =
+        index < sourceCount && getSearcherRank(index) == exchange.getRank() ? index : -1;
+    merged = searcherIndex < 0 ? null : graphLoader.get();
+  }
+
+  /** Returns the number of workers that search, which are spread evenly over the ranks. */
+  public static int countSearchers(int workerCount) {
+    return Math.min(workerCount, MAX_SEARCHER_COUNT);
+  }
+
+  private int getSearcherRank(int source) {
+    return source % searcherCount * exchange.getWorkerCount() / searcherCount;
   }
 
   @Override
   public void addSeed(int source, int cellIndex, int localIndex, long distance) {
-    int start = merged.cellStarts[cellIndex];
-    Objects.checkIndex(localIndex, merged.cellStarts[cellIndex + 1] - start);
-    addedSeeds.add(new Seed(source, merged.owners[start + localIndex], distance));
+    addedSeeds.add(new Seed(source, cellIndex, localIndex, distance));
   }
 
   @Override
   public WorkCounters runSearch(DoubleConsumer progressListener) {
     Map<Integer, List<Seed>> seedsBySource = routeSeeds();
-    int workerCount = exchange.getWorkerCount();
     WorkCounters counters = WorkCounters.ZERO;
-    for (int firstSource = 0; firstSource < sourceCount; firstSource += workerCount) {
-      int source = firstSource + exchange.getRank();
+    for (int firstSource = 0; firstSource < sourceCount; firstSource += searcherCount) {
+      int source = firstSource + searcherIndex;
       long[] work =
           exchange.runSuperstep(
               outbox ->
-                  source < sourceCount
-                      ? searchSource(outbox, source, seedsBySource.getOrDefault(source, List.of()))
+                  merged != null && source < sourceCount
+                      ? searchSource(
+                          outbox, merged, source, seedsBySource.getOrDefault(source, List.of()))
                       : new long[3],
               this::receiveColumns,
               (left, right) ->
                   new long[] {Math.max(left[0], right[0]), left[1] + right[1], left[2] + right[2]});
-      double meanWork = (double) work[1] / workerCount;
+      double meanWork = (double) work[1] / exchange.getWorkerCount();
       counters =
           counters.add(new WorkCounters(0, 0, 0, (double) work[0], meanWork, work[1], work[2], 0));
-      progressListener.accept(Math.min(1, (double) (firstSource + workerCount) / sourceCount));
+      progressListener.accept(Math.min(1, (double) (firstSource + searcherCount) / sourceCount));
     }
     return counters;
   }
@@ -89,15 +116,21 @@ public final class ReplicatedSearch implements WaveSearch {
         outbox -> {
           for (Seed seed : addedSeeds) {
             outbox
-                .beginRecord(seed.source() % exchange.getWorkerCount())
+                .beginRecord(getSearcherRank(seed.source()))
                 .putVarLong(seed.source())
-                .putVarLong(seed.vertex())
+                .putVarLong(seed.cellIndex())
+                .putVarLong(seed.localIndex())
                 .putVarLong(seed.distance());
           }
         },
         (_, records) -> {
           while (records.hasRemaining()) {
-            Seed seed = new Seed(records.getVarInt(), records.getVarInt(), records.getVarLong());
+            Seed seed =
+                new Seed(
+                    records.getVarInt(),
+                    records.getVarInt(),
+                    records.getVarInt(),
+                    records.getVarLong());
             seedsBySource.computeIfAbsent(seed.source(), _ -> new ArrayList<>()).add(seed);
           }
         });
@@ -105,17 +138,21 @@ public final class ReplicatedSearch implements WaveSearch {
   }
 
   /** Returns the scanned arcs, once for the maximum and once for the sum, and the reached arcs. */
-  private long[] searchSource(Exchange.Outbox outbox, int source, List<Seed> seeds) {
+  private long[] searchSource(
+      Exchange.Outbox outbox, MergedGraph merged, int source, List<Seed> seeds) {
     CellDistances state = new CellDistances(merged.graph.getSlotCount());
-    seeds.forEach(seed -> state.offerDistance(seed.vertex(), seed.distance()));
+    for (Seed seed : seeds) {
+      state.offerDistance(merged.findOwner(seed.cellIndex(), seed.localIndex()), seed.distance());
+    }
+    CellSearch search = new CellSearch(format, merged.graph.getSlotCount());
     search.visitCell(merged.graph, state, WeightFormat.UNREACHABLE, Long.MAX_VALUE);
     ByteWriter column = new ByteWriter();
-    for (int cell = 0; cell < rankOfCell.length; cell++) {
+    for (int cell = 0; cell < merged.cellStarts.length - 1; cell++) {
       column.clear();
       DistanceCodec.writeDistances(
           column, state.distances, merged.cellStarts[cell], merged.cellStarts[cell + 1]);
       outbox
-          .beginRecord(rankOfCell[cell])
+          .beginRecord(rankOfCell.applyAsInt(cell, source))
           .putLong(packColumnKey(cell, source))
           .putVarLong(column.getSize())
           .putBytes(column.getArray(), 0, column.getSize());

@@ -80,6 +80,22 @@ class IndexedWaveRunnerTest {
     assertThat(verifyJob(graph, snapshot, drawSources(graph, 4, random), 2, 0).useful()).isTrue();
   }
 
+  /** The worker counts give one searcher per worker, and fewer searchers than workers. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 150})
+  void matchesDijkstraThroughUpperLevel(int workerCount) {
+    SplittableRandom random = new SplittableRandom(workerCount);
+    TestGraph graph = scaleWeights(createGrid(48, workerCount == 20, random), 3, random);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 128, NO_HUBS, 0);
+    MemoryArtifact index = new MemoryArtifact();
+    buildIndex(snapshot.assignCells(workerCount), workerCount, index);
+
+    assertThat(IndexSummary.load(index, 128).levels)
+        .extracting(level -> level.groups().countGroups())
+        .containsExactly(16, 1);
+    verifyJob(graph, snapshot, drawSources(graph, 140, random), workerCount, 0);
+  }
+
   @Test
   void narrowsWaveToMemoryBudget() {
     SplittableRandom random = new SplittableRandom(4);
@@ -185,11 +201,19 @@ class IndexedWaveRunnerTest {
     return random.ints(count, 0, vertexIds.length).mapToLong(index -> vertexIds[index]).toArray();
   }
 
+  private static void buildIndex(AssignedSnapshot snapshot, int workerCount, MemoryArtifact index) {
+    buildIndex(snapshot, workerCount, 1L << 31, index);
+  }
+
   private static IndexOutput buildIndex(
-      AssignedSnapshot snapshot, int workerCount, MemoryArtifact index) {
+      AssignedSnapshot snapshot, int workerCount, long budgetBytes, MemoryArtifact index) {
     List<IndexOutput> outputs =
         TestWorkers.runWorkers(
-            workerCount, 0, index, worker -> IndexBuilder.buildIndex(worker, snapshot));
+            workerCount,
+            0,
+            budgetBytes,
+            index,
+            worker -> IndexBuilder.buildIndex(worker, snapshot));
     assertThat(outputs).containsOnly(outputs.getFirst());
     return outputs.getFirst();
   }
@@ -201,7 +225,11 @@ class IndexedWaveRunnerTest {
     long[][] expected =
         Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toArray(long[][]::new);
     MemoryArtifact index = new MemoryArtifact();
-    IndexOutput indexOutput = buildIndex(snapshot.assignCells(2), 2, index);
+    int builderCount = Math.max(2, workerCount - 1);
+    // A small budget makes groups small, and therefore levels many.
+    long budgetBytes = orderSeed % 2 == 0 ? 1L << 31 : 100_000;
+    IndexOutput indexOutput =
+        buildIndex(snapshot.assignCells(builderCount), builderCount, budgetBytes, index);
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     WaveRequest request = new WaveRequest(findAddresses(snapshot, sourceIds), 0, null, 0);
     MemoryArtifact wave = new MemoryArtifact();

@@ -67,7 +67,8 @@ class WaveSearchTest {
           for (WaveSearch search :
               List.of(
                   new DeltaStepping(exchange, ranks, own, format, seeds.size(), options),
-                  new ReplicatedSearch(exchange, ranks, merged, format, seeds.size()))) {
+                  new ReplicatedSearch(
+                      exchange, (cell, _) -> ranks[cell], () -> merged, format, seeds.size()))) {
             for (int source = 0; source < seeds.size(); source++) {
               for (Seed seed : seeds.get(source)) {
                 if (ranks[seed.cellIndex()] == exchange.getRank()) {

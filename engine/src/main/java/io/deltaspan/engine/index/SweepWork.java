@@ -1,0 +1,25 @@
+package io.deltaspan.engine.index;
+
+import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.transport.Exchange;
+
+/** Counts the arcs that the sweeps of one superstep scan, for the job's work imbalance. */
+final class SweepWork {
+  static final Exchange.Reducer REDUCER =
+      (left, right) -> new long[] {Math.max(left[0], right[0]), left[1] + right[1]};
+
+  private long arcCount;
+
+  void addSweep(SweepProgram program, int sourceCount) {
+    arcCount += (long) program.inArcs().getArcCount() * sourceCount;
+  }
+
+  long[] toOperand() {
+    return new long[] {arcCount, arcCount};
+  }
+
+  static WorkCounters toCounters(long[] reduction, int workerCount) {
+    double meanWork = (double) reduction[1] / workerCount;
+    return new WorkCounters(0, 0, 0, (double) reduction[0], meanWork, 0, 0, 0);
+  }
+}
