@@ -156,8 +156,7 @@ final class CoreSearch implements WaveSearch {
         sweeper.sweepCell(
             program, inputs, IntStream.range(0, program.getPositionCount()).toArray());
     for (int lane = 0; part != null && lane < inputs.size(); lane++) {
-      StoredColumn.appendColumn(
-          part, inputs.get(lane), program.inputCount(), results.get(lane));
+      StoredColumn.appendColumn(part, inputs.get(lane), program.inputCount(), results.get(lane));
     }
     int member = level.groups().firstCells()[group];
     for (int[] positions : level.getGroup(group).memberPositions()) {
