@@ -37,7 +37,23 @@ record ScaleFailureCase(
         createWithDelta("mixed-scales", 1_000_000_000_000L),
         create("F2", "log-uniform-weights", NO_INDEX),
         create("F2", "long-chains", NO_INDEX),
-        create("F2", "tied-weights", NO_INDEX));
+        create("F2", "tied-weights", NO_INDEX),
+        createForest("giant-component"),
+        createForest("tied-giant-component"),
+        create("F3", "large-hubs", Scenario.MST, Remedy.HUB_DELEGATION),
+        create("F3", "kronecker", Scenario.MST, Remedy.COMBINED_CANDIDATES, Remedy.HUB_LEVELS),
+        create("F3", "long-chains", Scenario.MST),
+        create("F3", "transport", Scenario.MST));
+  }
+
+  private static ScaleFailureCase createForest(String model) {
+    return create(
+        "F3",
+        model,
+        Scenario.MST,
+        Remedy.COMBINED_CANDIDATES,
+        Remedy.DEDUPLICATED_QUERIES,
+        Remedy.CYCLE_FILTER);
   }
 
   private static ScaleFailureCase create(

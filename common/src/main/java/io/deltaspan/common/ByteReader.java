@@ -106,6 +106,19 @@ public final class ByteReader {
     return values;
   }
 
+  /** Skips a packed column, and returns a view that shares this reader's array. */
+  public PackedColumn getPackedView() {
+    PackedColumn column = new PackedColumn(bytes, getVarInt());
+    for (int start = 0; start < column.getLength(); start += ByteWriter.BLOCK_LENGTH) {
+      long minimum = getVarLong();
+      int bitWidth = getByte();
+      int length = Math.min(ByteWriter.BLOCK_LENGTH, column.getLength() - start);
+      int firstByte = advance(Math.ceilDiv(length * bitWidth, Long.SIZE) * Long.BYTES);
+      column.setBlock(start / ByteWriter.BLOCK_LENGTH, minimum, bitWidth, firstByte);
+    }
+    return column;
+  }
+
   private void readPackedBlock(long[] output, int start, int length) {
     long minimum = getVarLong();
     int bitWidth = getByte();

@@ -1,6 +1,7 @@
 package io.deltaspan.engine;
 
 import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.PackedCell;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ public interface PartSource {
   interface DerivedKey<T> {}
 
   Decoder<Cell> CELL = new Decoder<>(Cell::decode, Cell::getMemoryBytes);
+
+  Decoder<PackedCell> PACKED_CELL = new Decoder<>(PackedCell::open, PackedCell::memoryBytes);
 
   byte[] readPart(int partIndex);
 

@@ -18,7 +18,19 @@ public enum Remedy {
   HUB_DELEGATION,
 
   /** Lets Δ follow the measured re-relaxation. Without it the first Δ is used throughout. */
-  ADAPTIVE_DELTA;
+  ADAPTIVE_DELTA,
+
+  /** Borůvka: one candidate per worker and component. Without it, one per edge. */
+  COMBINED_CANDIDATES,
+
+  /** Borůvka: one pointer query per worker and parent. Without it, one per child. */
+  DEDUPLICATED_QUERIES,
+
+  /** Borůvka: drops the edges that close a cycle on one worker. Without it, only loops. */
+  CYCLE_FILTER,
+
+  /** Borůvka: cells learn which hubs are connected. Without it, more hub edges reach the rounds. */
+  HUB_LEVELS;
 
   /** The system property that lists the labels of the disabled remedies, separated by commas. */
   public static final String PROPERTY = "deltaspan.disabledRemedies";

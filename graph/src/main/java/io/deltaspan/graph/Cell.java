@@ -25,7 +25,7 @@ public record Cell(
     long[] weights,
     long[] edgeIds) {
 
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 1;
 
   public int getEdgeCount() {
     return edgeSources.length;

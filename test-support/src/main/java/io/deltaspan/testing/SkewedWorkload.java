@@ -26,7 +26,14 @@ public enum SkewedWorkload {
    */
   LARGE_HUBS,
   /** One hub per 100 grid vertices, with about 100 random neighbors. */
-  MEDIUM_HUBS;
+  MEDIUM_HUBS,
+  /**
+   * No grid and no locality. Borůvka's first round merges half of the vertices into one component,
+   * which keeps a quarter of the edges, and the others into pairs, which then all choose it.
+   */
+  GIANT_COMPONENT,
+  /** Like {@link #GIANT_COMPONENT}, with all but 100 weights equal. */
+  TIED_GIANT_COMPONENT;
 
   public static final long MEAN_WEIGHT = 1500;
 
@@ -49,6 +56,9 @@ public enum SkewedWorkload {
   public TestGraph createGraph(int sideLength, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     int vertexCount = sideLength * sideLength;
+    if (this == GIANT_COMPONENT || this == TIED_GIANT_COMPONENT) {
+      return createGiantComponent(vertexCount, random);
+    }
     boolean directed = this == LARGE_HUBS;
     LongStream.Builder triples = LongStream.builder();
     for (int vertex = 0; vertex < vertexCount; vertex++) {
@@ -80,6 +90,26 @@ public enum SkewedWorkload {
       }
     }
     return TestGraph.fromTriples(directed, triples.build().toArray());
+  }
+
+  /** The edges are generated in ascending (weight, edge id) order. */
+  private TestGraph createGiantComponent(int vertexCount, SplittableRandom random) {
+    int half = vertexCount / 2;
+    int edgeCount = 3 * vertexCount;
+    LongStream.Builder triples = LongStream.builder();
+    for (int edge = 0; edge < edgeCount; edge++) {
+      int pairedVertex = half + 2 * (edge - half);
+      if (edge < half) {
+        triples.add(edge).add(random.nextInt(Math.max(1, edge)));
+      } else if (pairedVertex < vertexCount) {
+        triples.add(pairedVertex).add(Math.min(pairedVertex + 1, vertexCount - 1));
+      } else {
+        triples.add(random.nextInt(half) + (edge < edgeCount / 2 ? 0 : half));
+        triples.add(random.nextInt(half) + half);
+      }
+      triples.add(1 + (this == GIANT_COMPONENT ? edge : edge / (edgeCount - 100)));
+    }
+    return TestGraph.fromTriples(false, triples.build().toArray());
   }
 
   private long drawWeight(SplittableRandom random, boolean coarse) {

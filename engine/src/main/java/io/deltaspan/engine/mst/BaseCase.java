@@ -10,8 +10,11 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 final class BaseCase {
   private BaseCase() {}
 
-  /** Collective: marks the forest edges among the remaining edges of {@code graph}. */
-  static void finishForest(Exchange exchange, ResidualGraph graph, ForestMarks marks) {
+  /**
+   * Collective: marks the forest edges among the remaining edges of {@code graph}, and returns
+   * those of all workers.
+   */
+  static EdgeRun finishForest(Exchange exchange, ResidualGraph graph, ForestMarks marks) {
     graph.dropRedundantEdges(true);
     EdgeRun forest =
         new EdgeRun(exchange.allReduce(graph.toRun().toRows(), BaseCase::mergeForests));
@@ -24,6 +27,7 @@ final class BaseCase {
         graph.markEdge(edge, marks);
       }
     }
+    return forest;
   }
 
   private static long[] mergeForests(long[] first, long[] second) {

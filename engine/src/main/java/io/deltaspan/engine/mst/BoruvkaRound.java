@@ -1,6 +1,7 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.engine.Remedy;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -8,21 +9,28 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class BoruvkaRound {
   private final Exchange exchange;
   private final ResidualGraph graph;
-  private final boolean combinesCandidates;
+  private final LabelOwners owners;
+  private final ForestOptions options;
   private final OwnedComponents owned;
   private final RequestLog candidates = new RequestLog();
   private final LongArrayList candidateEdgeIds = new LongArrayList();
   private long workCount;
 
-  BoruvkaRound(Exchange exchange, ResidualGraph graph, boolean combinesCandidates) {
+  BoruvkaRound(Exchange exchange, ResidualGraph graph, LabelOwners owners, ForestOptions options) {
     this.exchange = exchange;
     this.graph = graph;
-    this.combinesCandidates = combinesCandidates;
-    owned = new OwnedComponents(exchange, graph.getComponentCount() / 2);
+    this.owners = owners;
+    this.options = options;
+    owned =
+        new OwnedComponents(
+            exchange,
+            owners,
+            options.isEnabled(Remedy.DEDUPLICATED_QUERIES),
+            graph.getComponentCount() / 2);
   }
 
-  /** Collective: runs the round and returns the number of components that it produced. */
-  long mergeComponents(ForestMarks marks) {
+  /** Collective: runs the round. */
+  void mergeComponents(ForestMarks marks) {
     exchange.exchangeRecords(this::sendCandidates, this::receiveCandidates);
     workCount = (long) graph.getEdgeCount() + graph.getComponentCount() + candidates.getCount();
     owned.resolveRoots();
@@ -38,8 +46,11 @@ final class BoruvkaRound {
           }
         });
     graph.relabelComponents(newLabels);
-    graph.dropRedundantEdges(combinesCandidates);
-    return exchange.allReduce(new long[] {owned.getRootCount()}, Exchange.Reducer.SUM)[0];
+    graph.dropRedundantEdges(options.isEnabled(Remedy.CYCLE_FILTER));
+  }
+
+  OwnedComponents getOwnedComponents() {
+    return owned;
   }
 
   /** Returns the number of edges and labels that this worker handled. */
@@ -49,6 +60,7 @@ final class BoruvkaRound {
 
   /** The edges are sorted, so a component's first edge is its lightest on this worker. */
   private void sendCandidates(Exchange.Outbox outbox) {
+    boolean combinesCandidates = options.isEnabled(Remedy.COMBINED_CANDIDATES);
     boolean[] proposed = new boolean[graph.getComponentCount()];
     for (int endpoint = 0; endpoint < 2 * graph.getEdgeCount(); endpoint++) {
       int component = graph.getComponent(endpoint);
@@ -56,7 +68,7 @@ final class BoruvkaRound {
         proposed[component] = combinesCandidates;
         long label = graph.getLabel(endpoint);
         outbox
-            .beginRecord(OwnedComponents.getOwnerRank(exchange, label))
+            .beginRecord(owners.getOwnerRank(label))
             .putLong(label)
             .putLong(graph.getLabel(endpoint ^ 1))
             .putVarLong(graph.getWeight(endpoint / 2))

@@ -1,7 +1,8 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.graph.Cell;
+import io.deltaspan.common.PackedColumn;
 import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.PackedCell;
 import io.deltaspan.graph.VertexAddress;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,10 +24,14 @@ import java.util.BitSet;
  * <p>A cut edge is undecided, and each of its cells supplies the label of one end. Moving an end to
  * its set's root, along lighter edges, changes no decision of Kruskal's algorithm on the whole
  * graph.
+ *
+ * <p>The edges are unpacked a block at a time. A branch-free filter drops those whose ends were
+ * connected before the block, so its cache misses overlap and only the others reach the
+ * unpredictable branches above.
  */
 final class CellContraction {
   /** The cell index in a hub's label. Its local index is the snapshot-wide hub index. */
-  private static final int HUB_CELL = Integer.MAX_VALUE;
+  static final int HUB_CELL = Integer.MAX_VALUE;
 
   static final long TOP_HUB_LABEL = VertexAddress.pack(HUB_CELL, 0);
 
@@ -38,114 +43,144 @@ final class CellContraction {
 
   private static final int TOP_HUB_RANK = 96;
 
-  private final Cell cell;
-  private final CellLayout layout;
   private final int cellSlot;
   private final ForestMarks marks;
-  private final CutEdgeJoin cutEdges;
+  private final HubLevels levels;
   private final DisjointSets sets;
-  private final EdgeRun undecided = new EdgeRun();
+
+  /** One element of {@link #sets} that represents all ghosts and is never merged. */
+  private final int ghost;
 
   /** An additional element of {@link #sets} for hub 0, which the cell need not mirror. */
   private final int topHub;
 
-  CellContraction(Cell cell, int cellSlot, ForestMarks marks, CutEdgeJoin cutEdges) {
-    this.cell = cell;
-    this.layout = cell.layout();
+  /** The positions, among the cell's hubs, of those that no level has merged with hub 0. */
+  private final int[] separateHubs;
+
+  private final int[] blockSources = new int[PackedColumn.BLOCK_LENGTH];
+  private final int[] blockTargets = new int[PackedColumn.BLOCK_LENGTH];
+  private final int[] blockOffsets = new int[PackedColumn.BLOCK_LENGTH];
+  private int separateHubCount;
+  private int nextLevel;
+  private int nextEdge;
+
+  CellContraction(CellLayout layout, int cellSlot, ForestMarks marks, HubLevels levels) {
     this.cellSlot = cellSlot;
     this.marks = marks;
-    this.cutEdges = cutEdges;
-    topHub = layout.getFirstGhost();
+    this.levels = levels;
+    ghost = layout.getFirstGhost();
+    topHub = ghost + 1;
     sets = new DisjointSets(topHub + 1);
-    sets.setRanks(layout.firstHub(), topHub, HUB_RANK);
+    sets.setRanks(layout.firstHub(), ghost, HUB_RANK);
     sets.setRanks(topHub, topHub + 1, TOP_HUB_RANK);
+    separateHubCount = layout.hubIndexes().length;
+    separateHubs = new int[separateHubCount];
+    Arrays.setAll(separateHubs, hub -> hub);
   }
 
-  /** Marks the decided forest edges and returns the undecided primary edges. */
-  EdgeRun contractCell(HubLevels levels) {
-    int[] separateHubs = new int[layout.hubIndexes().length];
-    Arrays.setAll(separateHubs, hub -> hub);
-    int separateCount = separateHubs.length;
-    int start = 0;
-    for (int level = 0; level < levels.getLevelCount(); level++) {
-      int end = levels.countEdgesWithinLimit(cell, level);
-      scanEdges(start, end);
-      separateCount = mergeHubs(separateHubs, separateCount, levels.getConnectedHubs(level));
-      start = end;
+  /**
+   * Continues the pass up to edge index {@code end}: marks the decided forest edges and returns the
+   * undecided primary edges.
+   */
+  EdgeRun contractEdges(PackedCell cell, int end, CutEdgeJoin cutEdges) {
+    EdgeRun undecided = new EdgeRun();
+    for (; nextLevel < levels.getLevelCount(); nextLevel++) {
+      int levelEnd = levels.countEdgesWithinLimit(cell, nextLevel);
+      if (levelEnd >= end) {
+        break;
+      }
+      scanEdges(cell, levelEnd, cutEdges, undecided);
+      mergeHubs(cell.layout(), levels.getConnectedHubs(nextLevel));
     }
-    scanEdges(start, cell.getEdgeCount());
+    scanEdges(cell, end, cutEdges, undecided);
     return undecided;
   }
 
-  /** Merges the connected ones of {@code hubs} with hub 0, and compacts and counts the others. */
-  private int mergeHubs(int[] hubs, int hubCount, BitSet connectedHubs) {
+  private void mergeHubs(CellLayout layout, BitSet connectedHubs) {
     int keptCount = 0;
-    for (int index = 0; index < hubCount; index++) {
-      if (connectedHubs.get(layout.hubIndexes()[hubs[index]])) {
-        sets.mergeSets(topHub, layout.firstHub() + hubs[index]);
+    for (int index = 0; index < separateHubCount; index++) {
+      int hub = separateHubs[index];
+      if (connectedHubs.get(layout.hubIndexes()[hub])) {
+        sets.mergeSets(topHub, layout.firstHub() + hub);
       } else {
-        hubs[keptCount++] = hubs[index];
+        separateHubs[keptCount++] = hub;
       }
+    }
+    separateHubCount = keptCount;
+  }
+
+  private void scanEdges(PackedCell cell, int end, CutEdgeJoin cutEdges, EdgeRun undecided) {
+    while (nextEdge < end) {
+      int length = cell.edgeSources().unpackInts(nextEdge, end, blockSources);
+      cell.edgeTargets().unpackInts(nextEdge, end, blockTargets);
+      decideEdges(cell, filterBlock(length), cutEdges, undecided);
+      nextEdge += length;
+    }
+  }
+
+  /** Replaces the ends by ancestors, and compacts and counts the edges whose ancestors differ. */
+  private int filterBlock(int length) {
+    sets.findAncestors(blockSources, length, ghost);
+    sets.findAncestors(blockTargets, length, ghost);
+    int keptCount = 0;
+    for (int offset = 0; offset < length; offset++) {
+      blockOffsets[keptCount] = offset;
+      keptCount += -(blockSources[offset] ^ blockTargets[offset]) >>> 31;
     }
     return keptCount;
   }
 
-  private void scanEdges(int start, int end) {
-    int firstGhost = layout.getFirstGhost();
-    int[] sources = cell.edgeSources();
-    int[] targets = cell.edgeTargets();
-    for (int edge = start; edge < end; edge++) {
-      int source = sources[edge];
-      int target = targets[edge];
-      if (Math.max(source, target) >= firstGhost) {
-        emitCutEdge(edge, source, sets.findRoot(Math.min(source, target)));
-      } else {
-        int sourceRoot = sets.findRoot(source);
-        int targetRoot = sets.findRoot(target);
-        if (sourceRoot != targetRoot) {
-          linkSets(edge, sourceRoot, targetRoot);
+  private void decideEdges(PackedCell cell, int count, CutEdgeJoin cutEdges, EdgeRun undecided) {
+    for (int index = 0; index < count; index++) {
+      int offset = blockOffsets[index];
+      int edge = nextEdge + offset;
+      int source = sets.findRoot(blockSources[offset]);
+      int target = sets.findRoot(blockTargets[offset]);
+      if (source == ghost) {
+        reportCutEdge(cell, edge, target, cutEdges);
+      } else if (target == ghost && source == topHub) {
+        cutEdges.deferEdge(cellSlot, edge);
+      } else if (target == ghost) {
+        openSet(source);
+        emitEdge(cell, edge, source, target, undecided);
+      } else if (source != target) {
+        if (sets.linkRoots(source, target) < OPEN_RANK) {
+          marks.markEdge(ForestMarks.packOrigin(cellSlot, edge), cell.weights().getValue(edge));
+        } else {
+          emitEdge(cell, edge, source, target, undecided);
         }
       }
     }
   }
 
-  private void emitCutEdge(int edge, int source, int ownRoot) {
-    if (sets.getRank(ownRoot) < OPEN_RANK) {
-      sets.setRanks(ownRoot, ownRoot + 1, OPEN_RANK);
-    }
-    boolean isPrimary = source < layout.getFirstGhost();
-    if (isPrimary && ownRoot == topHub) {
-      cutEdges.deferEdge(cellSlot, edge, cell.edgeIds()[edge]);
-    } else if (isPrimary) {
-      emitEdge(edge, getLabel(ownRoot), EdgeRun.UNRESOLVED_LABEL);
-    } else if (ownRoot != topHub) {
-      long sourceAddress = layout.ghostAddresses()[source - layout.getFirstGhost()];
+  private void openSet(int root) {
+    sets.setRanks(root, root + 1, Math.max(OPEN_RANK, sets.getRank(root)));
+  }
+
+  private void reportCutEdge(PackedCell cell, int edge, int targetRoot, CutEdgeJoin cutEdges) {
+    if (targetRoot != topHub) {
+      openSet(targetRoot);
+      int source = (int) cell.edgeSources().getValue(edge);
       cutEdges.reportTarget(
-          VertexAddress.getCellIndex(sourceAddress),
-          cell.edgeIds()[edge],
-          cell.weights()[edge],
-          getLabel(ownRoot));
+          VertexAddress.getCellIndex(cell.layout().ghostAddresses()[source - ghost]),
+          cell.edgeIds().getValue(edge),
+          cell.weights().getValue(edge),
+          getLabel(cell.layout(), targetRoot));
     }
   }
 
-  private void linkSets(int edge, int sourceRoot, int targetRoot) {
-    if (Math.min(sets.getRank(sourceRoot), sets.getRank(targetRoot)) < OPEN_RANK) {
-      marks.markEdge(ForestMarks.packOrigin(cellSlot, edge), cell.weights()[edge]);
-    } else {
-      emitEdge(edge, getLabel(sourceRoot), getLabel(targetRoot));
-    }
-    sets.linkRoots(sourceRoot, targetRoot);
+  private void emitEdge(PackedCell cell, int edge, int sourceRoot, int targetRoot, EdgeRun run) {
+    run.appendEdge(
+        cell.weights().getValue(edge),
+        cell.edgeIds().getValue(edge),
+        getLabel(cell.layout(), sourceRoot),
+        getLabel(cell.layout(), targetRoot),
+        ForestMarks.packOrigin(cellSlot, edge));
   }
 
-  private void emitEdge(int edge, long sourceLabel, long targetLabel) {
-    long origin = ForestMarks.packOrigin(cellSlot, edge);
-    undecided.appendEdge(
-        cell.weights()[edge], cell.edgeIds()[edge], sourceLabel, targetLabel, origin);
-  }
-
-  private long getLabel(int root) {
-    if (root == topHub) {
-      return TOP_HUB_LABEL;
+  private long getLabel(CellLayout layout, int root) {
+    if (root >= ghost) {
+      return root == topHub ? TOP_HUB_LABEL : EdgeRun.UNRESOLVED_LABEL;
     }
     return root < layout.firstHub()
         ? VertexAddress.pack(layout.cellIndex(), root)

@@ -1,10 +1,12 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.graph.PackedCell;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,8 +21,8 @@ final class CutEdgeJoin {
   /** The primary cell, edge id, weight and target label of each report. */
   private final LongArrayList reports = new LongArrayList();
 
-  /** By cell slot: the id and index of each primary cut edge whose source has hub 0's label. */
-  private final List<LongArrayList> deferredEdges;
+  /** By cell slot: the indexes of the primary cut edges whose source has hub 0's label. */
+  private final List<BitSet> deferredEdges;
 
   /** By cell slot: the edge id, weight and target label of each received report. */
   private final List<LongArrayList> receivedReports;
@@ -29,7 +31,7 @@ final class CutEdgeJoin {
 
   CutEdgeJoin(int[] cellIndexes) {
     this.cellIndexes = cellIndexes;
-    deferredEdges = Stream.generate(LongArrayList::new).limit(cellIndexes.length).toList();
+    deferredEdges = Stream.generate(BitSet::new).limit(cellIndexes.length).toList();
     receivedReports = Stream.generate(LongArrayList::new).limit(cellIndexes.length).toList();
   }
 
@@ -40,11 +42,9 @@ final class CutEdgeJoin {
     reports.add(targetLabel);
   }
 
-  /** Adds a primary cut edge whose source has hub 0's label; calls follow the cell's edge order. */
-  void deferEdge(int cellSlot, int edgeIndex, long edgeId) {
-    LongArrayList edges = deferredEdges.get(cellSlot);
-    edges.add(edgeId);
-    edges.add(edgeIndex);
+  /** Adds a primary cut edge whose source has hub 0's label. */
+  void deferEdge(int cellSlot, int edge) {
+    deferredEdges.get(cellSlot).set(edge);
   }
 
   /** Collective: delivers the reports of all cells. */
@@ -70,10 +70,12 @@ final class CutEdgeJoin {
             received.add(records.getLong());
           }
         });
+    reports.clear();
+    reports.trim();
   }
 
   /** Returns the cell's {@code run} with its targets resolved and its deferred edges added. */
-  EdgeRun completeRun(int cellSlot, EdgeRun run) {
+  EdgeRun completeRun(int cellSlot, PackedCell cell, EdgeRun run) {
     LongArrayList received = receivedReports.get(cellSlot);
     Long2IntOpenHashMap offsets = new Long2IntOpenHashMap(received.size() / 3, 0.3f);
     offsets.defaultReturnValue(-1);
@@ -86,18 +88,20 @@ final class CutEdgeJoin {
           return offset < 0 ? CellContraction.TOP_HUB_LABEL : received.getLong(offset + 2);
         });
     EdgeRun reported = new EdgeRun();
-    LongArrayList deferred = deferredEdges.get(cellSlot);
-    for (int index = 0; index < deferred.size(); index += 2) {
-      int offset = offsets.get(deferred.getLong(index));
+    BitSet deferred = deferredEdges.get(cellSlot);
+    for (int edge = deferred.nextSetBit(0); edge >= 0; edge = deferred.nextSetBit(edge + 1)) {
+      int offset = offsets.get(cell.edgeIds().getValue(edge));
       if (offset >= 0) {
         reported.appendEdge(
             received.getLong(offset + 1),
             received.getLong(offset),
             CellContraction.TOP_HUB_LABEL,
             received.getLong(offset + 2),
-            ForestMarks.packOrigin(cellSlot, (int) deferred.getLong(index + 1)));
+            ForestMarks.packOrigin(cellSlot, edge));
       }
     }
+    received.clear();
+    received.trim();
     return run.mergeWith(reported);
   }
 }

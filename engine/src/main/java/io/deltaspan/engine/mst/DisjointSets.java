@@ -4,43 +4,64 @@ import java.util.Arrays;
 
 /** Union-find with union by rank and path halving. */
 final class DisjointSets {
-  /** The parent of each element, or the complement of a root's rank. */
+  /** A root is its own parent, so a fixed number of steps towards it needs no branch. */
   private final int[] parents;
+
+  private final byte[] ranks;
 
   DisjointSets(int elementCount) {
     parents = new int[elementCount];
-    Arrays.fill(parents, ~0);
+    for (int element = 0; element < elementCount; element++) {
+      parents[element] = element;
+    }
+    ranks = new byte[elementCount];
   }
 
-  /** Sets the rank of the singletons in {@code [start, end)}. */
+  /** Sets the rank of the roots {@code [start, end)}. */
   void setRanks(int start, int end, int rank) {
-    Arrays.fill(parents, start, end, ~rank);
+    Arrays.fill(ranks, start, end, (byte) rank);
   }
 
   int getRank(int root) {
-    return ~parents[root];
+    return ranks[root];
   }
 
   int findRoot(int element) {
-    int current = element;
-    for (int parent; (parent = parents[current]) >= 0; ) {
+    int current = parents[element];
+    for (int parent; (parent = parents[current]) != current; ) {
       int grandparent = parents[parent];
-      if (grandparent < 0) {
-        return parent;
-      }
       parents[current] = grandparent;
       current = grandparent;
     }
     return current;
   }
 
-  /** Merges the sets of two distinct roots. The root of higher rank remains a root. */
-  void linkRoots(int first, int second) {
-    int firstEntry = parents[first];
-    int secondEntry = parents[second];
-    int root = firstEntry <= secondEntry ? first : second;
-    parents[root] = Math.min(firstEntry, secondEntry) - (firstEntry == secondEntry ? 1 : 0);
-    parents[first ^ second ^ root] = root;
+  /**
+   * Replaces each of the first {@code count} elements by an ancestor, which is usually its root.
+   * Values above {@code maxElement} count as {@code maxElement}.
+   */
+  void findAncestors(int[] elements, int count, int maxElement) {
+    for (int index = 0; index < count; index++) {
+      int excess = elements[index] - maxElement;
+      int element = maxElement + (excess & (excess >> 31));
+      int ancestor = parents[parents[parents[element]]];
+      parents[element] = ancestor;
+      elements[index] = ancestor;
+    }
+  }
+
+  /**
+   * Merges the sets of two distinct roots, and returns the lower of their ranks. The root of higher
+   * rank remains a root.
+   */
+  int linkRoots(int first, int second) {
+    int difference = ranks[first] - ranks[second];
+    int swap = (first ^ second) & (difference >> 31);
+    int root = first ^ swap;
+    int child = second ^ swap;
+    parents[child] = root;
+    ranks[root] = (byte) (ranks[root] + 1 - ((difference | -difference) >>> 31));
+    return ranks[child];
   }
 
   /** Merges the sets of two elements, and returns whether they were distinct. */

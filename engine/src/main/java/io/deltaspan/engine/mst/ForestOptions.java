@@ -1,19 +1,23 @@
 package io.deltaspan.engine.mst;
 
+import io.deltaspan.engine.Remedy;
+import java.util.Set;
+
 /**
- * Settings that change the cost of a forest computation, never its result.
+ * Settings that change the cost of a forest computation, never its result. They must be equal on
+ * all workers.
  *
  * @param baseCaseComponentCount the replicated base case starts at this many components or fewer
- * @param combinesCandidates whether a worker sends one candidate per component instead of one per
- *     edge. Turn it off only to reproduce the overload of a large component's owner, as in
- *     journal/boruvka.md.
- * @param filtersByHubs whether cells use {@link HubLevels} on graphs with many hubs
  * @param minMeasuredRoundBytes the receive imbalance ignores rounds with fewer bytes per worker
  */
 public record ForestOptions(
-    int baseCaseComponentCount,
-    boolean combinesCandidates,
-    boolean filtersByHubs,
-    long minMeasuredRoundBytes) {
-  public static final ForestOptions DEFAULT = new ForestOptions(4096, true, true, 1 << 20);
+    int baseCaseComponentCount, Set<Remedy> remedies, long minMeasuredRoundBytes) {
+
+  static ForestOptions createDefault(Set<Remedy> remedies) {
+    return new ForestOptions(4096, remedies, 1 << 20);
+  }
+
+  boolean isEnabled(Remedy remedy) {
+    return remedies.contains(remedy);
+  }
 }

@@ -3,14 +3,17 @@ package io.deltaspan.engine.mst;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.DecimalSums;
 import io.deltaspan.engine.PartSource;
+import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.Worker;
-import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.PackedCell;
 import io.deltaspan.transport.Exchange;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Distributed Borůvka: the minimum spanning forest under the total order (weight, edge id), with
@@ -19,10 +22,14 @@ import java.util.List;
  * <p>Each worker first decides most edges of its cells without communication ({@link
  * CellContraction}), on power-law graphs helped by {@link HubLevels}. The undecided edges stay on
  * that worker. In each {@link BoruvkaRound} it sends one candidate per component to the component's
- * owner, chosen by hash; the owners find the roots by pointer jumping with deduplicated queries,
- * and reply with new labels. So an owner receives at most one record per worker and superstep for a
- * component, however large that component is. After each round a worker drops the edges that close
- * a cycle among its own. The {@link BaseCase} finishes once few components remain.
+ * {@link LabelOwners owner}; the owners find the roots by pointer jumping with deduplicated
+ * queries, and reply with new labels. So an owner receives at most one record per worker and
+ * superstep for a component, however large that component is. After each round a worker drops the
+ * edges that close a cycle among its own. The {@link BaseCase} finishes once few components remain.
+ *
+ * <p>If the undecided edges may exceed the memory budget, all this runs in passes over ascending
+ * ranges of edges ({@link PassLimits}), and {@link MergedLabels} carries the components from each
+ * pass to the next.
  *
  * <p>Sanders and Schimek, "Engineering Massively Parallel MST Algorithms" (IPDPS 2023),
  * redistribute the edges in every round. Here the cells balance them, and only labels move.
@@ -31,26 +38,51 @@ public final class ForestRunner {
   /** The share of the reported progress that belongs to the contraction of the cells. */
   private static final double CONTRACTION_FRACTION = 0.7;
 
-  private ForestRunner() {}
+  private final Worker worker;
+  private final Exchange exchange;
+  private final AssignedSnapshot snapshot;
+  private final ForestOptions options;
+  private final int[] cellIndexes;
+  private final ForestMarks marks;
+  private final RoundLog rounds;
+  private final PassLimits limits;
+  private final MergedLabels merges;
+
+  /** By cell slot, the contractions that a later pass continues. */
+  private final Map<Integer, CellContraction> contractions = new HashMap<>();
+
+  private ForestRunner(Worker worker, AssignedSnapshot snapshot, ForestOptions options) {
+    this.worker = worker;
+    this.snapshot = snapshot;
+    this.options = options;
+    exchange = worker.getExchange();
+    cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
+    marks = new ForestMarks(snapshot.layout(), cellIndexes);
+    rounds = new RoundLog(exchange);
+    limits = new PassLimits(worker, snapshot, cellIndexes);
+    merges = new MergedLabels(exchange);
+  }
 
   /** Collective: writes one {@link ForestPart} per cell and returns the forest's totals. */
   public static ForestOutput runForest(Worker worker, AssignedSnapshot snapshot) {
-    return runForest(worker, snapshot, ForestOptions.DEFAULT);
+    return runForest(
+        worker, snapshot, ForestOptions.createDefault(Remedy.collectEnabled(worker.getExchange())));
   }
 
   public static ForestOutput runForest(
       Worker worker, AssignedSnapshot snapshot, ForestOptions options) {
-    Exchange exchange = worker.getExchange();
-    int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
-    ForestMarks marks = new ForestMarks(snapshot.layout(), cellIndexes);
-    RoundLog rounds = new RoundLog(exchange);
-    ResidualGraph graph = new ResidualGraph(contractCells(worker, snapshot, options, marks));
-    rounds.endRound(
-        Arrays.stream(cellIndexes)
-            .mapToLong(cell -> snapshot.layout().cellEdgeCounts()[cell])
-            .sum());
-    worker.reportProgress("merging components", CONTRACTION_FRACTION);
-    decideEdges(exchange, graph, options, marks, rounds);
+    return new ForestRunner(worker, snapshot, options).computeForest();
+  }
+
+  private ForestOutput computeForest() {
+    HubLevels levels =
+        options.isEnabled(Remedy.HUB_LEVELS) && HubLevels.isWorthwhile(snapshot.layout())
+            ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
+            : HubLevels.createEmpty();
+    do {
+      limits.startPass();
+      runPass(levels);
+    } while (!limits.isLastPass());
     marks.writeParts(worker);
     List<BigDecimal> totals =
         DecimalSums.sumAcrossWorkers(
@@ -63,45 +95,77 @@ public final class ForestRunner {
         rounds.collectCounters(options.minMeasuredRoundBytes()));
   }
 
-  /** Collective: returns the edges that this worker's cells leave undecided. */
-  private static EdgeRun contractCells(
-      Worker worker, AssignedSnapshot snapshot, ForestOptions options, ForestMarks marks) {
-    Exchange exchange = worker.getExchange();
-    int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
-    HubLevels levels =
-        options.filtersByHubs() && HubLevels.isWorthwhile(snapshot.layout())
-            ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
-            : HubLevels.createEmpty();
+  private void runPass(HubLevels levels) {
+    long scannedCount = limits.countScannedEdges();
+    ResidualGraph graph = new ResidualGraph(contractCells(levels));
+    if (!limits.isFirstPass()) {
+      graph.relabelComponents(merges.findRoots(graph.getComponents()));
+    }
+    rounds.endRound(limits.countScannedEdges() - scannedCount);
+    worker.reportProgress("merging components", CONTRACTION_FRACTION * limits.getProgress());
+    graph.dropRedundantEdges(options.isEnabled(Remedy.CYCLE_FILTER));
+    runRounds(graph);
+    EdgeRun baseForest = BaseCase.finishForest(exchange, graph, marks);
+    if (!limits.isLastPass()) {
+      merges.addMerges(baseForest);
+      merges.compressPaths();
+    }
+    rounds.endRound(graph.getEdgeCount());
+  }
+
+  /** Collective: returns the edges of this pass that this worker's cells leave undecided. */
+  private EdgeRun contractCells(HubLevels levels) {
     CutEdgeJoin cutEdges = new CutEdgeJoin(cellIndexes);
     Deque<EdgeRun> runs = new ArrayDeque<>();
     for (int slot = 0; slot < cellIndexes.length; slot++) {
-      exchange.checkAborted();
-      worker.reportProgress("contracting cells", CONTRACTION_FRACTION * slot / cellIndexes.length);
-      Cell cell = snapshot.parts().getDecoded(cellIndexes[slot], PartSource.CELL);
-      runs.add(new CellContraction(cell, slot, marks, cutEdges).contractCell(levels));
+      worker.reportProgress("contracting cells", CONTRACTION_FRACTION * limits.getProgress());
+      PackedCell cell = readCell(slot);
+      CellContraction contraction =
+          contractions.computeIfAbsent(
+              slot, key -> new CellContraction(cell.layout(), key, marks, levels));
+      runs.add(contraction.contractEdges(cell, limits.advanceCell(slot, cell), cutEdges));
+      if (limits.isLastPass()) {
+        contractions.remove(slot);
+      }
     }
     cutEdges.exchangeReports(exchange, snapshot.rankOfCell());
     for (int slot = 0; slot < cellIndexes.length; slot++) {
-      runs.add(cutEdges.completeRun(slot, runs.remove()));
+      runs.add(cutEdges.completeRun(slot, readCell(slot), runs.remove()));
     }
     return EdgeRun.mergeAll(runs);
   }
 
-  private static void decideEdges(
-      Exchange exchange,
-      ResidualGraph graph,
-      ForestOptions options,
-      ForestMarks marks,
-      RoundLog rounds) {
-    graph.dropRedundantEdges(options.combinesCandidates());
-    long componentBound =
-        exchange.allReduce(new long[] {graph.getComponentCount()}, Exchange.Reducer.SUM)[0];
-    while (componentBound > options.baseCaseComponentCount()) {
-      BoruvkaRound round = new BoruvkaRound(exchange, graph, options.combinesCandidates());
-      componentBound = round.mergeComponents(marks);
+  private PackedCell readCell(int slot) {
+    exchange.checkAborted();
+    return snapshot.parts().getDecoded(cellIndexes[slot], PartSource.PACKED_CELL);
+  }
+
+  /** Collective: runs rounds until few enough components remain for the base case. */
+  private void runRounds(ResidualGraph graph) {
+    LabelOwners byCell = LabelOwners.createByCell(exchange, snapshot.rankOfCell());
+    int workerCount = exchange.getWorkerCount();
+    long componentBound = graph.getComponentCount();
+    while (true) {
+      long[] counts =
+          Arrays.copyOf(byCell.countRemoteLabels(graph.getComponents()), workerCount + 1);
+      counts[workerCount] = componentBound;
+      counts = exchange.allReduce(counts, Exchange.Reducer.SUM);
+      if (counts[workerCount] <= options.baseCaseComponentCount()) {
+        return;
+      }
+      // The merges of an earlier pass must be recorded where MergedLabels looks them up.
+      boolean usesCells =
+          limits.isLastPass()
+              && LabelOwners.isBalanced(
+                  Arrays.copyOf(counts, workerCount), options.minMeasuredRoundBytes());
+      LabelOwners owners = usesCells ? byCell : LabelOwners.createByHash(exchange);
+      BoruvkaRound round = new BoruvkaRound(exchange, graph, owners, options);
+      round.mergeComponents(marks);
+      if (!limits.isLastPass()) {
+        round.getOwnedComponents().recordMerges(merges);
+      }
+      componentBound = round.getOwnedComponents().getRootCount();
       rounds.endRound(round.getWorkCount());
     }
-    BaseCase.finishForest(exchange, graph, marks);
-    rounds.endRound(graph.getEdgeCount());
   }
 }

@@ -2,7 +2,7 @@ package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
-import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.PackedCell;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -53,7 +53,7 @@ final class HubLevels {
         Stream.generate(LongArrayList::new).limit(LEVEL_COUNT).toList();
     for (int cellIndex : cellIndexes) {
       exchange.checkAborted();
-      Cell cell = snapshot.parts().getDecoded(cellIndex, PartSource.CELL);
+      PackedCell cell = snapshot.parts().getDecoded(cellIndex, PartSource.PACKED_CELL);
       levels.sampleEdges(
           cell, Math.ceilDiv(hubCount, snapshot.layout().countCells()), edgesByLevel);
     }
@@ -73,7 +73,8 @@ final class HubLevels {
   }
 
   /** Adds the cell's lightest hub-to-hub edges, as pairs of hub indexes, and raises the limits. */
-  private void sampleEdges(Cell cell, long firstLevelLength, List<LongArrayList> edgesByLevel) {
+  private void sampleEdges(
+      PackedCell cell, long firstLevelLength, List<LongArrayList> edgesByLevel) {
     int firstHub = cell.layout().firstHub();
     int[] hubIndexes = cell.layout().hubIndexes();
     long[] cellLimits = new long[limits.length];
@@ -82,8 +83,8 @@ final class HubLevels {
     int lastSampled = -1;
     for (int level = 0; level < LEVEL_COUNT; level++) {
       for (; edge < cell.getEdgeCount() && sampledCount < firstLevelLength << level; edge++) {
-        int source = cell.edgeSources()[edge] - firstHub;
-        int target = cell.edgeTargets()[edge] - firstHub;
+        int source = (int) cell.edgeSources().getValue(edge) - firstHub;
+        int target = (int) cell.edgeTargets().getValue(edge) - firstHub;
         if (Math.min(source, target) >= 0 && Math.max(source, target) < hubIndexes.length) {
           edgesByLevel.get(level).add((long) hubIndexes[source] << 32 | hubIndexes[target]);
           sampledCount++;
@@ -91,8 +92,8 @@ final class HubLevels {
         }
       }
       if (lastSampled >= 0) {
-        cellLimits[2 * level] = cell.weights()[lastSampled];
-        cellLimits[2 * level + 1] = cell.edgeIds()[lastSampled];
+        cellLimits[2 * level] = cell.weights().getValue(lastSampled);
+        cellLimits[2 * level + 1] = cell.edgeIds().getValue(lastSampled);
       }
     }
     selectHeavierLimits(limits, cellLimits);
@@ -133,21 +134,7 @@ final class HubLevels {
   }
 
   /** Returns the number of edges of {@code cell} that are not heavier than the level's limit. */
-  int countEdgesWithinLimit(Cell cell, int level) {
-    int low = 0;
-    int high = cell.getEdgeCount();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (EdgeRun.isLighter(
-          limits[2 * level],
-          limits[2 * level + 1],
-          cell.weights()[middle],
-          cell.edgeIds()[middle])) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+  int countEdgesWithinLimit(PackedCell cell, int level) {
+    return cell.countEdgesUpTo(limits[2 * level], limits[2 * level + 1]);
   }
 }

@@ -17,9 +17,11 @@ final class LabelTable {
   /** Returns the index of {@code label}; a new label gets the next index. */
   int addLabel(long label) {
     int index = indexes.putIfAbsent(label, labels.size());
-    if (index >= 0) {
-      return index;
-    }
+    return index >= 0 ? index : appendLabel(label);
+  }
+
+  /** Gives {@code label} the next index even if it has one; {@link #findIndex} ignores it. */
+  int appendLabel(long label) {
     labels.add(label);
     return labels.size() - 1;
   }

@@ -6,11 +6,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 
 /**
- * The components whose labels hash to one worker in one round: the lightest edge of each, and the
- * root of the tree that those edges form.
+ * The components that one worker owns in one round: the lightest edge of each, and the root of the
+ * tree that those edges form.
  */
 final class OwnedComponents {
   private final Exchange exchange;
+  private final LabelOwners owners;
+  private final boolean deduplicatesQueries;
   private final LabelTable components;
   private final LongArrayList weights = new LongArrayList();
   private final LongArrayList edgeIds = new LongArrayList();
@@ -21,13 +23,12 @@ final class OwnedComponents {
 
   private int rootCount;
 
-  OwnedComponents(Exchange exchange, int expectedCount) {
+  OwnedComponents(
+      Exchange exchange, LabelOwners owners, boolean deduplicatesQueries, int expectedCount) {
     this.exchange = exchange;
+    this.owners = owners;
+    this.deduplicatesQueries = deduplicatesQueries;
     components = new LabelTable(expectedCount);
-  }
-
-  static int getOwnerRank(Exchange exchange, long label) {
-    return Hashing.selectBucket(label, exchange.getWorkerCount());
   }
 
   /** Records an edge that leaves component {@code label}, and returns the component's index. */
@@ -61,10 +62,12 @@ final class OwnedComponents {
     for (int index = 0, component = -1; index < pending.length; index++) {
       component = resolved.nextClearBit(component + 1);
       pending[index] = component;
-      queryIndexes[index] = queries.addLabel(parents.getLong(component));
+      long parent = parents.getLong(component);
+      queryIndexes[index] =
+          deduplicatesQueries ? queries.addLabel(parent) : queries.appendLabel(parent);
     }
     RequestLog requests = new RequestLog();
-    if (sendQueries(queries, requests) == 0) {
+    if (requests.exchangeQueries(exchange, owners, queries, components::findIndex) == 0) {
       return false;
     }
     long[] grandparents = new long[queries.getSize()];
@@ -84,36 +87,27 @@ final class OwnedComponents {
     return true;
   }
 
-  /** Returns the number of queries of all workers. */
-  private long sendQueries(LabelTable queries, RequestLog requests) {
-    return exchange
-        .runSuperstep(
-            outbox -> {
-              for (int query = 0; query < queries.getSize(); query++) {
-                long label = queries.getLabel(query);
-                outbox.beginRecord(getOwnerRank(exchange, label)).putLong(label).putInt(query);
-              }
-              return new long[] {queries.getSize()};
-            },
-            (senderRank, records) -> {
-              while (records.hasRemaining()) {
-                int component = components.findIndex(records.getLong());
-                requests.addRequest(senderRank, records.getInt(), component);
-              }
-            },
-            Exchange.Reducer.SUM)[0];
-  }
-
-  /** Two components that chose the same edge form the only cycle; the smaller label is the root. */
+  /**
+   * Two components that chose the same edge form the only cycle. A hash, independent of the owners'
+   * hash, selects the root, so that the surviving labels stay spread over the workers.
+   */
   private void updateParent(int component, long grandparent, boolean grandparentIsRoot) {
     long label = components.getLabel(component);
     if (grandparent == label) {
-      parents.set(component, Math.min(label, parents.getLong(component)));
+      long parent = parents.getLong(component);
+      parents.set(component, Hashing.mixBits(~label) < Hashing.mixBits(~parent) ? label : parent);
       rootCount += isRoot(component) ? 1 : 0;
     } else {
       parents.set(component, grandparent);
     }
     resolved.set(component, grandparentIsRoot || grandparent == label);
+  }
+
+  /** Adds each component's merge into its root, after {@link #resolveRoots}. */
+  void recordMerges(MergedLabels merges) {
+    for (int component = 0; component < getCount(); component++) {
+      merges.addMerge(components.getLabel(component), parents.getLong(component));
+    }
   }
 
   int getCount() {

@@ -4,6 +4,7 @@ import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongToIntFunction;
 
 /** The requests that a worker received for its components, kept until it replies. */
 final class RequestLog {
@@ -21,6 +22,30 @@ final class RequestLog {
     senderRanks.add(senderRank);
     tokens.add(token);
     components.add(component);
+  }
+
+  /**
+   * Collective: sends each of {@code queries} to its owner, with its index as the token, and logs
+   * the received ones. Returns the number of queries of all workers.
+   */
+  long exchangeQueries(
+      Exchange exchange, LabelOwners owners, LabelTable queries, LongToIntFunction findComponent) {
+    return exchange
+        .runSuperstep(
+            outbox -> {
+              for (int query = 0; query < queries.getSize(); query++) {
+                long label = queries.getLabel(query);
+                outbox.beginRecord(owners.getOwnerRank(label)).putLong(label).putInt(query);
+              }
+              return new long[] {queries.getSize()};
+            },
+            (senderRank, records) -> {
+              while (records.hasRemaining()) {
+                int component = findComponent.applyAsInt(records.getLong());
+                addRequest(senderRank, records.getInt(), component);
+              }
+            },
+            Exchange.Reducer.SUM)[0];
   }
 
   int getCount() {

@@ -85,6 +85,11 @@ final class ResidualGraph {
     return edgeCount;
   }
 
+  /** Returns the labels by component index. */
+  LabelTable getComponents() {
+    return components;
+  }
+
   int getComponentCount() {
     return components.getSize();
   }

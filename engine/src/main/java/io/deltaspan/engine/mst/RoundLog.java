@@ -20,6 +20,7 @@ final class RoundLog {
 
   void endRound(long workCount) {
     long receivedBytes = exchange.getCounters().bytesReceived();
+    exchange.recordWork(workCount, 0);
     samples.add(workCount);
     samples.add(receivedBytes - previousReceivedBytes);
     previousReceivedBytes = receivedBytes;

@@ -2,63 +2,62 @@ package io.deltaspan.engine.mst;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
-import java.util.SplittableRandom;
-import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The receive imbalance on graphs whose giant component would overload its owner. */
 class ForestBalanceTest {
   private static final int WORKER_COUNT = 64;
-  private static final int VERTEX_COUNT = 1 << 14;
-  private static final int EDGE_COUNT = 3 * VERTEX_COUNT;
-  private static final long MIN_MEASURED_ROUND_BYTES = 4 << 10;
+  private static final int SIDE_LENGTH = 128;
+
+  /** A component's owner receives up to 60 bytes per worker, which must be below half of this. */
+  private static final long MIN_MEASURED_ROUND_BYTES = 8 << 10;
+
+  private static final int NO_HUBS = Integer.MAX_VALUE;
+  private static final double LIMIT = 2;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void balancesTheCandidatesOfAGiantComponent(boolean hasTiedWeights) {
-    TestGraph graph =
-        createGraph(hasTiedWeights ? edge -> edge / (EDGE_COUNT - 100) : edge -> edge);
-    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, WORKER_COUNT, Integer.MAX_VALUE, 1);
-    assertThat(measureImbalance(graph, snapshot, true)).isBetween(1.0, 2.0);
-    assertThat(measureImbalance(graph, snapshot, false)).isGreaterThan(4);
+  @CsvSource({"GIANT_COMPONENT", "TIED_GIANT_COMPONENT"})
+  void balancesAGiantComponentOnlyWithBothRemedies(SkewedWorkload workload) {
+    TestGraph graph = workload.createGraph(SIDE_LENGTH, 1);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, WORKER_COUNT, NO_HUBS, 1);
+    assertThat(measureImbalance(graph, snapshot)).isBetween(1.0, LIMIT);
+    assertThat(measureImbalance(graph, snapshot, Remedy.COMBINED_CANDIDATES)).isGreaterThan(LIMIT);
+    assertThat(measureImbalance(graph, snapshot, Remedy.DEDUPLICATED_QUERIES)).isGreaterThan(LIMIT);
   }
 
-  /**
-   * The lightest edges form one tree over the first half of the vertices and pair up the others, so
-   * the first round produces exactly those components. A quarter of all edges leave the tree.
-   */
-  private static TestGraph createGraph(IntToLongFunction weightOfEdge) {
-    SplittableRandom random = new SplittableRandom(1);
-    int half = VERTEX_COUNT / 2;
-    long[] triples = new long[3 * EDGE_COUNT];
-    for (int edge = 0; edge < EDGE_COUNT; edge++) {
-      int source;
-      int target;
-      if (edge < half) {
-        source = edge;
-        target = random.nextInt(Math.max(1, edge));
-      } else if (edge < half + half / 2) {
-        source = half + 2 * (edge - half);
-        target = source + 1;
-      } else {
-        source = random.nextInt(half) + (edge % 3 == 0 ? 0 : half);
-        target = random.nextInt(half) + half;
-      }
-      triples[3 * edge] = source;
-      triples[3 * edge + 1] = target;
-      triples[3 * edge + 2] = weightOfEdge.applyAsLong(edge);
-    }
-    return TestGraph.fromTriples(false, triples);
+  @Test
+  void balancesTheQueriesOfAChainThatMergesInOneRound() {
+    TestGraph chain =
+        TestGraph.fromTriples(
+            false,
+            LongStream.range(0, SIDE_LENGTH * SIDE_LENGTH)
+                .flatMap(edge -> LongStream.of(edge, edge + 1, edge))
+                .toArray());
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(chain, WORKER_COUNT, NO_HUBS, 1);
+    assertThat(measureImbalance(chain, snapshot)).isBetween(1.0, LIMIT);
+  }
+
+  @Test
+  void balancesLargeHubsOnlyIfTheyAreDelegated() {
+    TestGraph graph = SkewedWorkload.LARGE_HUBS.createGraph(SIDE_LENGTH, 1);
+    assertThat(measureImbalance(graph, TestSnapshots.createSnapshot(graph, WORKER_COUNT, 100, 1)))
+        .isBetween(1.0, LIMIT);
+    assertThat(
+            measureImbalance(graph, TestSnapshots.createSnapshot(graph, WORKER_COUNT, NO_HUBS, 1)))
+        .isGreaterThan(LIMIT);
   }
 
   private static double measureImbalance(
-      TestGraph graph, TestSnapshot snapshot, boolean combinesCandidates) {
-    ForestOptions options =
-        new ForestOptions(64, combinesCandidates, true, MIN_MEASURED_ROUND_BYTES);
+      TestGraph graph, TestSnapshot snapshot, Remedy... disabled) {
+    ForestOptions options = TestForests.createOptions(64, MIN_MEASURED_ROUND_BYTES, disabled);
     return TestForests.computeCheckedForest(graph, snapshot, WORKER_COUNT, 0, options)
         .output()
         .counters()

@@ -2,6 +2,7 @@ package io.deltaspan.engine.mst;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.WorkCounters;
@@ -9,16 +10,18 @@ import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ForestRunnerTest {
-  private static final ForestOptions ROUNDS_ONLY = new ForestOptions(0, true, true, 1);
+  private static final ForestOptions ROUNDS_ONLY = TestForests.createOptions(0, 1);
   private static final int NO_HUBS = Integer.MAX_VALUE;
 
   @Test
@@ -30,23 +33,27 @@ class ForestRunnerTest {
       TestSnapshot snapshot =
           TestSnapshots.createSnapshot(graph, random.nextInt(1, 14), hubDegree, seed);
       ForestOptions options =
-          new ForestOptions(
+          TestForests.createOptions(
               new int[] {0, 10, 4096}[random.nextInt(3)],
-              random.nextInt(5) > 0,
-              random.nextInt(5) > 0,
-              1);
-      TestForests.computeCheckedForest(graph, snapshot, random.nextInt(1, 7), seed, options);
+              random.nextBoolean() ? 1 : 1 << 20,
+              Stream.of(Remedy.values())
+                  .filter(_ -> random.nextInt(5) == 0)
+                  .toArray(Remedy[]::new));
+      int workerCount = random.nextInt(1, 7);
+      // From one pass to about eight.
+      long budgetBytes = (2048L * graph.edges().getEdgeCount() / workerCount) >> random.nextInt(5);
+      TestForests.computeCheckedForest(graph, snapshot, workerCount, seed, options, budgetBytes);
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"64, 0", "64, 7", "300, 0"})
+  @CsvSource({"64, 0", "64, 7", "1000, 0"})
   void equalsKruskalOnManyWorkers(int workerCount, long seed) {
     GraphGenerator generator = GraphGenerator.create("transport", 12, workerCount);
     TestGraph graph = new TestGraph(generator.generateBlock(0), false, WeightFormat.INTEGER);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 100, 100, seed);
     TestForests.computeCheckedForest(
-        graph, snapshot, workerCount, seed, new ForestOptions(300, true, true, 1));
+        graph, snapshot, workerCount, seed, TestForests.createOptions(300, 1 << 20));
   }
 
   @Test
@@ -97,7 +104,7 @@ class ForestRunnerTest {
     TestGraph graph =
         TestGraph.fromTriples(false, new SplittableRandom(3).longs(90_000, 0, 300).toArray());
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 64, 1, 1);
-    ForestOptions unfiltered = new ForestOptions(0, true, false, 1);
+    ForestOptions unfiltered = TestForests.createOptions(0, 1, Remedy.HUB_LEVELS);
     WorkCounters expected =
         TestForests.computeCheckedForest(graph, snapshot, 64, 0, unfiltered).output().counters();
     WorkCounters actual =
@@ -105,9 +112,39 @@ class ForestRunnerTest {
     assertThat(actual.bytesSent()).isLessThan(expected.bytesSent() * 2 / 3);
   }
 
+  @Test
+  void runsInPassesIfTheUndecidedEdgesExceedTheBudget() {
+    TestGraph graph = SkewedWorkload.TIED_GIANT_COMPONENT.createGraph(64, 1);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 8, NO_HUBS, 1);
+    ForestOptions options = TestForests.createOptions(64, 1);
+    long budgetBytes = 32L * graph.edges().getEdgeCount() / 4;
+    WorkCounters unlimited =
+        TestForests.computeCheckedForest(graph, snapshot, 4, 0, options).output().counters();
+    WorkCounters limited =
+        TestForests.computeCheckedForest(graph, snapshot, 4, 0, options, budgetBytes)
+            .output()
+            .counters();
+    assertThat(limited.superstepCount()).isGreaterThan(4 * unlimited.superstepCount());
+  }
+
+  @Test
+  void sendsFewerFramesWithOwnersByCellOnAGraphWithLocality() {
+    TestGraph graph = SkewedWorkload.UNIFORM.createGraph(160, 1);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 64, NO_HUBS, 0);
+    // With 1 as the negligible size, the uneven borders select owners by hash.
+    WorkCounters byHash =
+        TestForests.computeCheckedForest(graph, snapshot, 64, 0, ROUNDS_ONLY).output().counters();
+    WorkCounters byCell =
+        TestForests.computeCheckedForest(
+                graph, snapshot, 64, 0, TestForests.createOptions(0, 1 << 20))
+            .output()
+            .counters();
+    assertThat(byCell.frameCount()).isLessThan(byHash.frameCount() / 2);
+  }
+
   private static void assertForest(TestGraph graph, long componentCount, long... expectedEdgeIds) {
     for (int cellCount : new int[] {1, 5}) {
-      for (ForestOptions options : List.of(ForestOptions.DEFAULT, ROUNDS_ONLY)) {
+      for (ForestOptions options : List.of(TestForests.createOptions(4096, 1), ROUNDS_ONLY)) {
         TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, cellCount, NO_HUBS, 2);
         TestForests.Computed forest =
             TestForests.computeCheckedForest(graph, snapshot, cellCount, 2, options);

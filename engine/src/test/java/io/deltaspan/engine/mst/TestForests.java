@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.MemoryArtifact;
+import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.TestWorkers;
 import io.deltaspan.graph.Cell;
@@ -11,6 +12,8 @@ import io.deltaspan.testing.SequentialKruskal;
 import io.deltaspan.testing.TestGraph;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 
 /** Runs the forest computation and compares it with Kruskal's. */
 final class TestForests {
@@ -21,12 +24,30 @@ final class TestForests {
 
   static Computed computeCheckedForest(
       TestGraph graph, TestSnapshot snapshot, int workerCount, long seed, ForestOptions options) {
+    return computeCheckedForest(graph, snapshot, workerCount, seed, options, 1L << 31);
+  }
+
+  /** Returns options with every remedy except {@code disabled}. */
+  static ForestOptions createOptions(int baseCaseCount, long minRoundBytes, Remedy... disabled) {
+    Set<Remedy> remedies = java.util.EnumSet.allOf(Remedy.class);
+    remedies.removeAll(List.of(disabled));
+    return new ForestOptions(baseCaseCount, remedies, minRoundBytes);
+  }
+
+  static Computed computeCheckedForest(
+      TestGraph graph,
+      TestSnapshot snapshot,
+      int workerCount,
+      long seed,
+      ForestOptions options,
+      long memoryBudgetBytes) {
     MemoryArtifact parts = new MemoryArtifact();
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     ForestOutput output =
         TestWorkers.runWorkers(
                 workerCount,
                 seed,
+                memoryBudgetBytes,
                 parts,
                 worker -> ForestRunner.runForest(worker, assigned, options))
             .getFirst();

@@ -34,7 +34,7 @@ class ScaleFailureTest {
   private static final long SMALL_DELTA = SkewedWorkload.MEAN_WEIGHT / 1000;
 
   @ParameterizedTest
-  @EnumSource(SkewedWorkload.class)
+  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*GIANT_COMPONENT")
   void boundsRelaxationsForAutomaticAndBadDelta(SkewedWorkload workload) {
     Scenario scenario = createScenario(workload, PartitionOptions.AUTOMATIC, SIDE_LENGTH);
     for (long delta : new long[] {0, SMALL_DELTA, LARGE_DELTA, 1_000_000_000_000_000L}) {

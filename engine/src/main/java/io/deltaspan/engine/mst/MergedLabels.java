@@ -1,0 +1,77 @@
+package io.deltaspan.engine.mst;
+
+import io.deltaspan.transport.Exchange;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** The merges of the earlier passes: a union-find over labels, partitioned by hash. */
+final class MergedLabels {
+  private final Exchange exchange;
+  private final LabelOwners owners;
+
+  /** The labels of this worker that are no longer roots. */
+  private final LabelTable merged = new LabelTable(0);
+
+  private final LongArrayList parents = new LongArrayList();
+
+  MergedLabels(Exchange exchange) {
+    this.exchange = exchange;
+    owners = LabelOwners.createByHash(exchange);
+  }
+
+  /** Records that this worker's root {@code label} is now part of {@code parent}. */
+  void addMerge(long label, long parent) {
+    if (label != parent) {
+      merged.addLabel(label);
+      parents.add(parent);
+    }
+  }
+
+  /** Records this worker's share of the merges along {@code forest}, which all workers hold. */
+  void addMerges(EdgeRun forest) {
+    ResidualGraph graph = new ResidualGraph(forest);
+    LabelTable labels = graph.getComponents();
+    DisjointSets sets = new DisjointSets(labels.getSize());
+    for (int edge = 0; edge < graph.getEdgeCount(); edge++) {
+      sets.mergeSets(graph.getComponent(2 * edge), graph.getComponent(2 * edge + 1));
+    }
+    for (int component = 0; component < labels.getSize(); component++) {
+      if (owners.getOwnerRank(labels.getLabel(component)) == exchange.getRank()) {
+        addMerge(labels.getLabel(component), labels.getLabel(sets.findRoot(component)));
+      }
+    }
+  }
+
+  /** Collective: replaces every parent by its root, by pointer jumping. */
+  void compressPaths() {
+    int[] queryIndexes = new int[parents.size()];
+    long changedCount;
+    do {
+      LabelTable queries = new LabelTable(0);
+      Arrays.setAll(queryIndexes, index -> queries.addLabel(parents.getLong(index)));
+      long[] grandparents = findRoots(queries);
+      changedCount = 0;
+      for (int index = 0; index < queryIndexes.length; index++) {
+        long grandparent = grandparents[queryIndexes[index]];
+        changedCount += parents.getLong(index) == grandparent ? 0 : 1;
+        parents.set(index, grandparent);
+      }
+    } while (exchange.allReduce(new long[] {changedCount}, Exchange.Reducer.SUM)[0] > 0);
+  }
+
+  /** Collective: returns the parent of each label, which is its root after path compression. */
+  long[] findRoots(LabelTable labels) {
+    long[] roots = new long[labels.getSize()];
+    RequestLog requests = new RequestLog();
+    requests.exchangeQueries(exchange, owners, labels, merged::findIndex);
+    requests.sendReplies(
+        exchange,
+        request ->
+            requests.getComponent(request) < 0
+                ? 0
+                : parents.getLong(requests.getComponent(request)),
+        request -> requests.getComponent(request) >= 0,
+        (query, parent, isMerged) -> roots[query] = isMerged ? parent : labels.getLabel(query));
+    return roots;
+  }
+}
