@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param writeRefusal why loads and jobs are refused now; absent when they are accepted
  */
 public record ClusterStatus(
-    List<Node> nodes, long underReplicatedCount, @Nullable String writeRefusal) {
+    List<Node> nodes, int replicaCount, long underReplicatedCount, @Nullable String writeRefusal) {
 
   /**
    * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out
-   * after a failure.
+   * after a failure. {@code memoryBytes} is the budget of its jobs and caches.
    */
   public record Node(
       int id,
@@ -24,5 +24,7 @@ public record ClusterStatus(
       long pid,
       String dataDirectory,
       String address,
-      String httpAddress) {}
+      String httpAddress,
+      int threadCount,
+      long memoryBytes) {}
 }

@@ -22,8 +22,12 @@ public record Job(
     Metrics metrics,
     @Nullable ErrorResponse error) {
 
-  /** How much of the whole job is done, from 0 to 1. */
-  public record Progress(String phase, double fraction) {}
+  /**
+   * How much of the whole job is done, from 0 to 1.
+   *
+   * @param remainingSeconds extrapolated from the rate so far; absent at the start
+   */
+  public record Progress(String phase, double fraction, @Nullable Double remainingSeconds) {}
 
   /** {@code sources} for sssp, the three forest fields for mst, the last two for verify. */
   public record Summary(

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param weightType integer, decimal or float64
  * @param indexState none, building, ready, failed, or unused if a plain search is as fast
  * @param sizeBytes size of one replica, without the index
+ * @param user who loaded it
  * @param notes what the user should know about how the input was read
  */
 public record Snapshot(
@@ -25,5 +26,6 @@ public record Snapshot(
     String indexState,
     @Nullable String indexJobId,
     long indexSizeBytes,
+    String user,
     String createdAt,
     List<String> notes) {}

@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     description = "Start, stop, initialize and inspect clusters.",
+    footer = {"%nExample:", "  deltaspan cluster start", "  deltaspan cluster status"},
     synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommand extends BaseCommand {
   /** The directory of a local cluster. */
@@ -48,7 +49,8 @@ final class ClusterCommand extends BaseCommand {
 
   @Command(
       name = "stop",
-      description = "Stop the nodes that 'cluster start' started. Their data stays.")
+      description = "Stop the nodes that 'cluster start' started. Their data stays.",
+      footer = {"%nExample:", "  deltaspan cluster stop --data-dir /tmp/cluster"})
   void stopCluster(@Mixin DirectoryOption directory) {
     LocalCluster cluster = LocalCluster.open(directory.path);
     long runningCount = cluster.getNodes().stream().filter(LocalNode::isRunning).count();
@@ -57,7 +59,10 @@ final class ClusterCommand extends BaseCommand {
         .printResult(Map.of("stopped_count", runningCount), "stopped " + runningCount + " nodes");
   }
 
-  @Command(name = "status", description = "Show the nodes and the health of the replicas.")
+  @Command(
+      name = "status",
+      description = "Show the nodes and the health of the replicas.",
+      footer = {"%nExample:", "  deltaspan cluster status --json"})
   void showStatus(
       @Option(
               names = "--data-dir",
@@ -73,7 +78,8 @@ final class ClusterCommand extends BaseCommand {
   @Command(
       name = "drain",
       description =
-          "Move a node's data and duties to the others. It may be shut down once 'cluster status' shows it as drained.")
+          "Move a node's data and duties to the others. It may be shut down once 'cluster status' shows it as drained.",
+      footer = {"%nExample:", "  deltaspan cluster drain 7"})
   void drainNode(
       @Parameters(paramLabel = "NODE", description = "The id in 'cluster status'.") int nodeId) {
     DeltaspanClient client = createClient();

@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     description =
-        "Start a temporary cluster, run and verify both jobs on a generated graph, and stop.")
+        "Start a temporary cluster, run and verify both jobs on a generated graph, and stop.",
+    footer = {"%nExample:", "  deltaspan demo --scale 18"})
 final class DemoCommand extends BaseCommand implements Callable<Integer> {
   private static final String SNAPSHOT = "demo";
   private static final String MODEL = "transport";

@@ -64,7 +64,7 @@ public final class Main {
   private final OutputStream standardOutput;
   private final PrintStream standardError;
 
-  private Main(OutputStream standardOutput, PrintStream standardError) {
+  Main(OutputStream standardOutput, PrintStream standardError) {
     this.standardOutput = standardOutput;
     this.standardError = standardError;
   }
@@ -91,6 +91,9 @@ public final class Main {
     commands.put("export", ExportCommand.class);
     commands.put("distance", DistanceCommand.class);
     commands.put("verify", VerifyCommand.class);
+    commands.put("token", TokenCommand.class);
+    commands.put("dashboard", DashboardCommand.class);
+    commands.put("completion", CompletionCommand.class);
     return commands;
   }
 
@@ -103,17 +106,10 @@ public final class Main {
   public static int runCommand(
       OutputStream standardOutput, PrintStream standardError, String... arguments) {
     Main main = new Main(standardOutput, standardError);
-    CommandLine commandLine = new CommandLine(main);
     // Building a command's model is slow, so the others are skipped when the command is evident.
     String selected =
         arguments.length > 0 && COMMANDS.containsKey(arguments[0]) ? arguments[0] : null;
-    COMMANDS.forEach(
-        (name, type) -> {
-          if (selected == null || selected.equals(name)) {
-            commandLine.addSubcommand(name, type);
-          }
-        });
-    return commandLine
+    return main.createCommandLine(selected)
         .setExpandAtFiles(false)
         .setOut(new java.io.PrintWriter(standardOutput, true, StandardCharsets.UTF_8))
         .setErr(new java.io.PrintWriter(standardError, true, StandardCharsets.UTF_8))
@@ -122,12 +118,28 @@ public final class Main {
         .execute(arguments);
   }
 
+  /** Returns the model of the command named {@code selected}, or of all commands. */
+  CommandLine createCommandLine(@Nullable String selected) {
+    CommandLine commandLine = new CommandLine(this);
+    COMMANDS.forEach(
+        (name, type) -> {
+          if (selected == null || selected.equals(name)) {
+            commandLine.addSubcommand(name, type);
+          }
+        });
+    return commandLine;
+  }
+
   static Path getDefaultDataDirectory() {
     String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
     return Path.of(home, ".deltaspan");
   }
 
   DeltaspanClient createClient() {
+    return new DeltaspanClient(readConfig());
+  }
+
+  ClientConfig readConfig() {
     String variable = System.getenv().getOrDefault("DELTASPAN_CONFIG", "");
     Path file = configFile != null ? configFile : variable.isEmpty() ? null : Path.of(variable);
     if (file == null) {
@@ -139,7 +151,7 @@ public final class Main {
                 + " does not exist: run 'deltaspan cluster start', or name a cluster's client.json with --config or DELTASPAN_CONFIG");
       }
     }
-    return new DeltaspanClient(ClientConfig.read(file));
+    return ClientConfig.read(file);
   }
 
   Console getConsole() {

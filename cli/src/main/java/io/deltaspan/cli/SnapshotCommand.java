@@ -11,18 +11,27 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND",
     footer = {"%nExample:", "  deltaspan snapshot show roads --json"})
 final class SnapshotCommand extends BaseCommand {
-  @Command(name = "list", description = "List all snapshots.")
+  @Command(
+      name = "list",
+      description = "List all snapshots.",
+      footer = {"%nExample:", "  deltaspan snapshot list"})
   void listSnapshots() {
     List<Snapshot> snapshots = createClient().listSnapshots();
     getConsole().printResult(snapshots, TextFormats.formatSnapshots(snapshots));
   }
 
-  @Command(name = "show", description = "Show a snapshot's size, weight type and index state.")
+  @Command(
+      name = "show",
+      description = "Show a snapshot's size, weight type and index state.",
+      footer = {"%nExample:", "  deltaspan snapshot show roads --json"})
   void showSnapshot(@Parameters(paramLabel = "NAME") String name) {
     reportSnapshot(createClient(), name, false);
   }
 
-  @Command(name = "delete", description = "Delete a snapshot that no job or result uses.")
+  @Command(
+      name = "delete",
+      description = "Delete a snapshot that no job or result uses.",
+      footer = {"%nExample:", "  deltaspan snapshot delete roads"})
   void deleteSnapshot(@Parameters(paramLabel = "NAME") String name) {
     createClient().deleteSnapshot(name);
     getConsole().printResult(Map.of("deleted", name), "deleted snapshot " + name);

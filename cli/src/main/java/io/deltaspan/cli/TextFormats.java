@@ -57,9 +57,11 @@ final class TextFormats {
   }
 
   static String formatJobs(List<Job> jobs) {
-    TextTable table = new TextTable().addRow("job_id", "kind", "state", "snapshot", "submitted_at");
+    TextTable table =
+        new TextTable().addRow("job_id", "kind", "state", "snapshot", "user", "submitted_at");
     for (Job job : jobs) {
-      table.addRow(job.jobId(), job.kind(), job.state(), job.snapshot(), job.submittedAt());
+      table.addRow(
+          job.jobId(), job.kind(), job.state(), job.snapshot(), job.user(), job.submittedAt());
     }
     return table.toString();
   }

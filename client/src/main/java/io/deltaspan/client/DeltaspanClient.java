@@ -9,6 +9,8 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
+import io.deltaspan.api.Token;
+import io.deltaspan.api.TokenRequest;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -55,7 +57,7 @@ public final class DeltaspanClient {
     this(config, retryTimeout, System.getProperty("user.name"));
   }
 
-  /** Submits jobs as {@code userName}; the scheduler shares the cluster fairly between users. */
+  /** With the root token, acts as {@code userName}; a named token determines its own user. */
   public DeltaspanClient(ClientConfig config, Duration retryTimeout, String userName) {
     transport = new FailoverTransport(config, retryTimeout, userName);
   }
@@ -162,7 +164,7 @@ public final class DeltaspanClient {
         return job;
       }
       Job.Progress progress =
-          Objects.requireNonNullElse(job.progress(), new Job.Progress(job.state(), 0));
+          Objects.requireNonNullElse(job.progress(), new Job.Progress(job.state(), 0, null));
       listener.reportProgress(progress.phase(), progress.fraction());
     }
   }
@@ -240,6 +242,26 @@ public final class DeltaspanClient {
 
   public void deleteSnapshot(String name) {
     sendWithoutResponse("DELETE", "/v1/snapshots/" + encode(name));
+  }
+
+  /** Creates a user's token; only this response contains the secret. */
+  public Token createToken(TokenRequest request) {
+    return transport.send(
+        new HttpCall<>(
+            "POST",
+            "/v1/tokens",
+            HttpCall.Body.encodeJson(request),
+            createIdempotencyKey(),
+            HttpCall.CONTROL_TIMEOUT,
+            HttpCall.ResponseReader.decodeJson(Token.class)));
+  }
+
+  public List<Token> listTokens() {
+    return List.of(get("/v1/tokens", Token[].class));
+  }
+
+  public void revokeToken(String name) {
+    sendWithoutResponse("DELETE", "/v1/tokens/" + encode(name));
   }
 
   private <T> T get(String path, Class<T> responseType) {

@@ -5,6 +5,8 @@ public enum ErrorCode {
   /** A malformed request, option or input file. */
   INVALID_INPUT(400, 2),
   UNAUTHORIZED(401, 2),
+  /** A valid token whose user may not make the request. */
+  FORBIDDEN(403, 2),
   NOT_FOUND(404, 2),
   /** A name that is already bound, or an object whose state forbids the request. */
   CONFLICT(409, 2),

@@ -127,6 +127,11 @@ public final class ControlNode implements AutoCloseable {
     return agent.getNodeId();
   }
 
+  /** Fails with {@code UNAVAILABLE} unless the node is registered and a leader probes it. */
+  public void checkReady() {
+    agent.checkReady();
+  }
+
   /** Returns the nodes as of the leader's last probe; a remote call only if they have changed. */
   public List<NodeRecord> getKnownNodes() {
     return agent.getKnownNodes();

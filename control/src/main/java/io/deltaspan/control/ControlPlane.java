@@ -5,8 +5,10 @@ import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.TokenRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The catalog, from any node. Calls are linearizable: they go to the leader, retry for a bounded
@@ -43,4 +45,13 @@ public interface ControlPlane {
 
   /** Starts to move the node's blobs and vote elsewhere; it becomes {@code DRAINED} when done. */
   void drainNode(int nodeId);
+
+  /** Stores a token's hash; {@code CONFLICT} if the name has another token. */
+  TokenRecord createToken(String name, String hash, boolean admin);
+
+  Optional<TokenRecord> findToken(String hash);
+
+  List<TokenRecord> listTokens();
+
+  void revokeToken(String name);
 }

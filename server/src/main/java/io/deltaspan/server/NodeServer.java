@@ -8,11 +8,14 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.artifact.CatalogLocator;
 import io.deltaspan.server.artifact.PartCache;
+import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.http.ApiRoutes;
 import io.deltaspan.server.http.ApiServer;
+import io.deltaspan.server.http.OperationRoutes;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.load.ImportDirectories;
 import io.deltaspan.server.load.UploadStore;
+import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.server.query.DistanceQuery;
 import io.deltaspan.server.query.Exporter;
 import io.deltaspan.server.query.HolderCaller;
@@ -99,6 +102,7 @@ public final class NodeServer implements AutoCloseable {
     }
     BlobStore store = new BlobStore(directory.resolve("blobs"));
     own(new Scrubber(store, SCRUB_INTERVAL));
+    NodeMetrics metrics = new NodeMetrics(store);
     BlobClient blobs = new BlobClient(endpoint, store);
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
     LoadInputs inputs =
@@ -121,7 +125,7 @@ public final class NodeServer implements AutoCloseable {
             config.threadCount(),
             config.memoryBytes(),
             config.faultTolerance());
-    stepDriver.complete(new NodeStepDriver(config, endpoint, blobs, cache, inputs));
+    stepDriver.complete(new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs));
     ControlNode node = own(ControlNode.start(settings, endpoint, store, blobs, stepDriver.join()));
     ControlPlane control = node.getControlPlane();
     controlPlane.complete(control);
@@ -138,13 +142,15 @@ public final class NodeServer implements AutoCloseable {
             new DistanceQuery(results, resolver, caller),
             new Exporter(results, resolver, artifacts, locator),
             inputs.uploads());
+    Authenticator authenticator = new Authenticator(control, credentials);
     URI httpAddress = URI.create("//" + toHttpAddress(config.listenAddress()));
     own(
         new ApiServer(
             new InetSocketAddress(httpAddress.getHost(), httpAddress.getPort()),
-            credentials,
-            config.tls(),
-            routes.listRoutes()));
+            config.tls() ? credentials.createServerSslContext() : null,
+            authenticator,
+            metrics,
+            new OperationRoutes(node, authenticator, metrics).extendRoutes(routes.listRoutes())));
     LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
   }
 

@@ -94,6 +94,18 @@ public final class NodeAgent {
     return nodeId;
   }
 
+  /** Fails with {@code UNAVAILABLE} unless the node is registered and a leader probes it. */
+  public void checkReady() {
+    int registeredId = getNodeId();
+    Duration silence = Duration.ofNanos(System.nanoTime() - probedAtNanos);
+    if (silence.compareTo(timings.probeTimeout()) > 0) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "node %d has not heard from a leader for %d s"
+              .formatted(registeredId, silence.toSeconds()));
+    }
+  }
+
   /** Pushing each change to all nodes would cost the leader the square of their number. */
   public synchronized List<NodeRecord> getKnownNodes() {
     NodeProtocol.Epoch version = directory.nodeListVersion();

@@ -9,11 +9,14 @@ import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** The {@link ControlPlane} as calls to the leader. */
 public final class RemoteControlPlane implements ControlPlane {
@@ -98,6 +101,27 @@ public final class RemoteControlPlane implements ControlPlane {
   @Override
   public void drainNode(int nodeId) {
     commitCommand(new Command.StartDrain(nodeId));
+  }
+
+  @Override
+  public TokenRecord createToken(String name, String hash, boolean admin) {
+    return Json.fromTree(
+        commitCommand(new Command.CreateToken(name, hash, admin)), TokenRecord.class);
+  }
+
+  @Override
+  public Optional<TokenRecord> findToken(String hash) {
+    return Stream.of(leader.callLeader(LeaderProtocol.FIND_TOKEN, hash)).findFirst();
+  }
+
+  @Override
+  public List<TokenRecord> listTokens() {
+    return List.of(leader.callLeader(LeaderProtocol.LIST_TOKENS, true));
+  }
+
+  @Override
+  public void revokeToken(String name) {
+    commitCommand(new Command.RevokeToken(UUID.randomUUID().toString(), name));
   }
 
   private JsonNode commitCommand(Command command) {

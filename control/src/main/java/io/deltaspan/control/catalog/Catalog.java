@@ -11,6 +11,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.TokenRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,7 +34,8 @@ public final class Catalog implements ReplicatedState {
       NodeTable.Image nodes,
       ArtifactTable.Image artifacts,
       IdempotencyTable.Image idempotency,
-      JobTable.Image jobs) {}
+      JobTable.Image jobs,
+      TokenTable.Image tokens) {}
 
   private static final int FORMAT_VERSION = 1;
 
@@ -42,6 +44,7 @@ public final class Catalog implements ReplicatedState {
   private ArtifactTable artifacts = new ArtifactTable();
   private IdempotencyTable idempotency = new IdempotencyTable();
   private JobTable jobs = new JobTable(nodes, artifacts, idempotency);
+  private TokenTable tokens = new TokenTable();
   private long term;
 
   /**
@@ -89,6 +92,7 @@ public final class Catalog implements ReplicatedState {
     artifacts = new ArtifactTable();
     idempotency = new IdempotencyTable();
     jobs = new JobTable(nodes, artifacts, idempotency);
+    tokens = new TokenTable();
     term = 0;
     if (snapshot.length > 0) {
       Image image = decodeVersioned(snapshot, "the catalog's snapshot", Image.class);
@@ -97,6 +101,7 @@ public final class Catalog implements ReplicatedState {
       artifacts.restoreImage(image.artifacts());
       idempotency.restoreImage(image.idempotency());
       jobs.restoreImage(image.jobs());
+      tokens.restoreImage(image.tokens());
     }
   }
 
@@ -138,6 +143,10 @@ public final class Catalog implements ReplicatedState {
     return jobs.listSnapshots();
   }
 
+  public synchronized List<TokenRecord> listTokens() {
+    return tokens.listTokens();
+  }
+
   public synchronized boolean hasPendingIndex(String snapshotName) {
     return jobs.hasPendingIndex(snapshotName);
   }
@@ -169,7 +178,12 @@ public final class Catalog implements ReplicatedState {
 
   private synchronized Image saveImage() {
     return new Image(
-        term, nodes.saveImage(), artifacts.saveImage(), idempotency.saveImage(), jobs.saveImage());
+        term,
+        nodes.saveImage(),
+        artifacts.saveImage(),
+        idempotency.saveImage(),
+        jobs.saveImage(),
+        tokens.saveImage());
   }
 
   private synchronized Object applyEntry(LogEntry entry) {
@@ -201,6 +215,10 @@ public final class Catalog implements ReplicatedState {
       case Command.DeleteSnapshot delete ->
           idempotency.deleteOnce(
               delete.requestId(), nowMillis, () -> jobs.deleteSnapshot(delete.name(), nowMillis));
+      case Command.CreateToken create -> value = tokens.createToken(create, nowMillis);
+      case Command.RevokeToken revoke ->
+          idempotency.deleteOnce(
+              revoke.requestId(), nowMillis, () -> tokens.revokeToken(revoke.name()));
       case Command.MoveParts move -> move.moves().forEach(artifacts::moveParts);
     }
     return value;

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.CancelJob.class, name = "cancel_job"),
   @JsonSubTypes.Type(value = Command.DeleteJob.class, name = "delete_job"),
   @JsonSubTypes.Type(value = Command.DeleteSnapshot.class, name = "delete_snapshot"),
-  @JsonSubTypes.Type(value = Command.MoveParts.class, name = "move_parts")
+  @JsonSubTypes.Type(value = Command.MoveParts.class, name = "move_parts"),
+  @JsonSubTypes.Type(value = Command.CreateToken.class, name = "create_token"),
+  @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token")
 })
 public sealed interface Command {
   /**
@@ -68,6 +70,12 @@ public sealed interface Command {
 
   /** A repeated {@code requestId} gets the first response and changes nothing. */
   record DeleteSnapshot(String requestId, String name) implements Command {}
+
+  /** Responds with the token; a repetition with the same {@code hash} changes nothing. */
+  record CreateToken(String name, String hash, boolean admin) implements Command {}
+
+  /** A repeated {@code requestId} gets the first response and changes nothing. */
+  record RevokeToken(String requestId, String name) implements Command {}
 
   /** Replaces the placements of some parts, in those artifacts that still exist. */
   record MoveParts(List<Move> moves) implements Command {}

@@ -215,7 +215,8 @@ final class JobTable {
 
   private void bindSnapshot(JobRecord load, CommittedStep step, long nowMillis) {
     String name = load.request().snapshotName();
-    snapshots.put(name, new SnapshotRecord(name, nowMillis, step, null, null));
+    snapshots.put(
+        name, new SnapshotRecord(name, load.request().user(), nowMillis, step, null, null));
     JobRequest followUp = load.request().followUp();
     if (followUp != null) {
       // A line feed cannot occur in an HTTP header, so this key collides with no client's key.
@@ -242,7 +243,12 @@ final class JobTable {
     snapshots.put(
         snapshot.name(),
         new SnapshotRecord(
-            snapshot.name(), snapshot.createdAtMillis(), snapshot.load(), index, jobId));
+            snapshot.name(),
+            snapshot.user(),
+            snapshot.createdAtMillis(),
+            snapshot.load(),
+            index,
+            jobId));
   }
 
   private void abortIntent(JobEntry entry) {

@@ -8,6 +8,7 @@ import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.Signal;
@@ -64,6 +65,13 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
             Arrays.stream(ids)
                 .map(id -> catalog.getArtifact(id).toRecord())
                 .toArray(ArtifactRecord[]::new));
+    registerRead(LeaderProtocol.LIST_TOKENS, _ -> catalog.listTokens().toArray(TokenRecord[]::new));
+    registerRead(
+        LeaderProtocol.FIND_TOKEN,
+        hash ->
+            catalog.listTokens().stream()
+                .filter(token -> token.hash().equals(hash))
+                .toArray(TokenRecord[]::new));
     // A tombstone is permanent, so even a deposed leader's answer is true.
     endpoint.register(
         LeaderProtocol.FIND_TOMBSTONES,

@@ -8,6 +8,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.transport.RpcMethod;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,12 @@ public final class LeaderProtocol {
       RpcMethod.forJson("control.get_artifacts", Long[].class, ArtifactRecord[].class);
   public static final RpcMethod<Boolean, ClusterView> GET_CLUSTER_VIEW =
       RpcMethod.forJson("control.get_cluster_view", Boolean.class, ClusterView.class);
+  public static final RpcMethod<Boolean, TokenRecord[]> LIST_TOKENS =
+      RpcMethod.forJson("control.list_tokens", Boolean.class, TokenRecord[].class);
+
+  /** Returns the token with the given hash, or none. */
+  public static final RpcMethod<String, TokenRecord[]> FIND_TOKEN =
+      RpcMethod.forJson("control.find_token", String.class, TokenRecord[].class);
 
   /** Returns the nodes as the leader sees them now; not linearizable. */
   public static final RpcMethod<Boolean, NodeRecord[]> LIST_NODES =

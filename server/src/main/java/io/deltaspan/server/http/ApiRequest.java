@@ -2,9 +2,11 @@ package io.deltaspan.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
+import io.deltaspan.api.Identity;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
 import java.io.IOException;
 import java.net.URLDecoder;
@@ -17,7 +19,8 @@ import java.util.regex.MatchResult;
 import java.util.stream.Stream;
 
 /** One HTTP request, with the groups that its route captured from the path. */
-record ApiRequest(HttpExchange exchange, MatchResult path) {
+record ApiRequest(HttpExchange exchange, MatchResult path, Authenticator authenticator) {
+  private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_JSON_BYTES = 16 << 20;
   private static final int MAX_HEADER_LENGTH = 200;
 
@@ -64,10 +67,30 @@ record ApiRequest(HttpExchange exchange, MatchResult path) {
     }
   }
 
+  /** Fails with {@code UNAUTHORIZED} unless the request has a valid token. */
+  Identity getIdentity() {
+    String header = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
+    boolean isBearer = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    return authenticator.authenticateToken(
+        isBearer ? header.substring(BEARER_PREFIX.length()) : "",
+        () -> getHeader("Deltaspan-User", "root"));
+  }
+
+  void checkAccess(Route.Access access) {
+    if (access == Route.Access.PUBLIC) {
+      return;
+    }
+    Identity identity = getIdentity();
+    if (access == Route.Access.ADMIN && !identity.admin()) {
+      throw new DeltaspanException(
+          ErrorCode.FORBIDDEN,
+          "the request needs an administrator's token, and " + identity.user() + " is not one");
+    }
+  }
+
   Caller getCaller() {
     return new Caller(
-        getHeader("Deltaspan-User", "default"),
-        getHeader("Idempotency-Key", UUID.randomUUID().toString()));
+        getIdentity().user(), getHeader("Idempotency-Key", UUID.randomUUID().toString()));
   }
 
   private String getHeader(String name, String defaultValue) {

@@ -16,6 +16,7 @@ import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
 import io.deltaspan.server.job.CatalogViews;
 import io.deltaspan.server.job.JobSubmitter;
@@ -26,17 +27,14 @@ import io.deltaspan.server.query.Exporter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 
-/** The requests of docs/http-api.md. */
+/** The requests for snapshots, jobs and results; see docs/http-api.md. */
 public record ApiRoutes(
     ControlNode node,
     JobSubmitter submitter,
     DistanceQuery distances,
     Exporter exporter,
     UploadStore uploads) {
-  static final String HEALTH_PATH = "/v1/health";
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   private interface Submission<T> {
@@ -46,11 +44,13 @@ public record ApiRoutes(
   public List<Route> listRoutes() {
     ControlPlane control = node.getControlPlane();
     return List.of(
-        Route.create("GET", HEALTH_PATH, _ -> Map.of("status", "ok")),
         Route.create(
             "GET", "/v1/cluster", _ -> CatalogViews.describeCluster(control.getClusterView())),
-        createAction(
-            "POST", "/v1/nodes/{}/drain", id -> control.drainNode(parseCount("node id", id))),
+        Route.createAction(
+                "POST",
+                "/v1/nodes/{}/drain",
+                request -> control.drainNode(parseCount("node id", request.getPathParameter())))
+            .withAccess(Route.Access.ADMIN),
         Route.create("POST", "/v1/uploads", this::storeUpload),
         createSubmission("load", LoadRequest.class, submitter::submitLoad),
         createSubmission("generate", GenerateRequest.class, submitter::submitGenerate),
@@ -65,8 +65,9 @@ public record ApiRoutes(
         Route.create(
             "POST",
             "/v1/jobs/{}/cancel",
-            request -> JobViews.describeJob(control.cancelJob(request.getPathParameter()), true)),
-        createAction("DELETE", "/v1/jobs/{}", control::deleteJob),
+            request -> JobViews.describeJob(control.cancelJob(getOwnedJobId(request)), true)),
+        Route.createAction(
+            "DELETE", "/v1/jobs/{}", request -> control.deleteJob(getOwnedJobId(request))),
         Route.create("GET", "/v1/jobs/{}/distance", this::readDistance),
         Route.create("POST", "/v1/jobs/{}/export", this::exportResult),
         Route.create(
@@ -83,17 +84,24 @@ public record ApiRoutes(
             "GET",
             "/v1/snapshots/{}",
             request -> describeSnapshot(control.getSnapshot(request.getPathParameter()))),
-        createAction("DELETE", "/v1/snapshots/{}", control::deleteSnapshot));
+        Route.createAction("DELETE", "/v1/snapshots/{}", this::deleteSnapshot));
   }
 
-  private static Route createAction(String method, String template, Consumer<String> action) {
-    return Route.create(
-        method,
-        template,
-        request -> {
-          action.accept(request.getPathParameter());
-          return Route.NO_CONTENT;
-        });
+  private String getOwnedJobId(ApiRequest request) {
+    String jobId = request.getPathParameter();
+    Authenticator.checkOwner(
+        request.getIdentity(),
+        "job " + jobId,
+        () -> node.getControlPlane().getJob(jobId).request().user());
+    return jobId;
+  }
+
+  private void deleteSnapshot(ApiRequest request) {
+    String name = request.getPathParameter();
+    ControlPlane control = node.getControlPlane();
+    Authenticator.checkOwner(
+        request.getIdentity(), "snapshot " + name, () -> control.getSnapshot(name).user());
+    control.deleteSnapshot(name);
   }
 
   private static <T> Route createSubmission(String kind, Class<T> type, Submission<T> submission) {

@@ -9,18 +9,19 @@ import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
-import io.deltaspan.transport.ClusterCredentials;
+import io.deltaspan.server.auth.Authenticator;
+import io.deltaspan.server.metrics.NodeMetrics;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,14 @@ public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final int BACKLOG = 1024;
   private static final String RETRY_AFTER_SECONDS = "5";
+
+  /** A browser runs only the dashboard's own files, and stores no response. */
+  private static final Map<String, String> SECURITY_HEADERS =
+      Map.of(
+          "Content-Security-Policy",
+              "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+          "X-Content-Type-Options", "nosniff",
+          "Cache-Control", "no-store");
 
   static {
     // The JDK's server reads its limits from system properties, once.
@@ -42,18 +51,28 @@ public final class ApiServer implements AutoCloseable {
 
   private final HttpServer server;
   private final List<Route> routes;
-  private final byte[] authorization;
+  private final Authenticator authenticator;
+  private final NodeMetrics metrics;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory());
 
+  /** Serves HTTPS if there is a {@code tlsContext}. */
   public ApiServer(
-      InetSocketAddress address, ClusterCredentials credentials, boolean tls, List<Route> routes)
+      InetSocketAddress address,
+      @Nullable SSLContext tlsContext,
+      Authenticator authenticator,
+      NodeMetrics metrics,
+      List<Route> routes)
       throws IOException {
     this.routes = routes;
-    authorization = ("Bearer " + credentials.clientToken()).getBytes(StandardCharsets.UTF_8);
-    server = tls ? HttpsServer.create(address, BACKLOG) : HttpServer.create(address, BACKLOG);
-    if (server instanceof HttpsServer secure) {
-      secure.setHttpsConfigurator(new HttpsConfigurator(credentials.createServerSslContext()));
+    this.authenticator = authenticator;
+    this.metrics = metrics;
+    if (tlsContext == null) {
+      server = HttpServer.create(address, BACKLOG);
+    } else {
+      HttpsServer secure = HttpsServer.create(address, BACKLOG);
+      secure.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
+      server = secure;
     }
     server.setExecutor(threads);
     server.createContext("/", this::handleExchange);
@@ -61,11 +80,38 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
+    SECURITY_HEADERS.forEach(exchange.getResponseHeaders()::set);
+    String path = String.valueOf(exchange.getRequestURI().getPath());
+    for (Route route : routes) {
+      Matcher match = route.path().matcher(path);
+      if (route.method().equals(exchange.getRequestMethod()) && match.matches()) {
+        long startNanos = System.nanoTime();
+        try {
+          serveRequest(route, new ApiRequest(exchange, match, authenticator));
+        } finally {
+          metrics.recordRequest(
+              route.getName(), exchange.getResponseCode(), System.nanoTime() - startNanos);
+        }
+        return;
+      }
+    }
+    sendError(
+        exchange,
+        new DeltaspanException(
+            ErrorCode.NOT_FOUND, "no route for " + exchange.getRequestMethod() + " " + path));
+    exchange.close();
+  }
+
+  private static void serveRequest(Route route, ApiRequest request) throws IOException {
+    HttpExchange exchange = request.exchange();
     try {
-      Object response = dispatchRequest(exchange);
+      request.checkAccess(route.access());
+      Object response = route.handler().handleRequest(request);
       if (response instanceof Route.CsvBody body) {
         body.writeTo(openCsvStream(exchange));
         startCsvResponse(exchange);
+      } else if (response instanceof Route.Content content) {
+        sendContent(exchange, 200, content);
       } else if (response.equals(Route.NO_CONTENT)) {
         exchange.sendResponseHeaders(204, -1);
       } else {
@@ -75,24 +121,6 @@ public final class ApiServer implements AutoCloseable {
       sendError(exchange, failure);
     }
     exchange.close();
-  }
-
-  private Object dispatchRequest(HttpExchange exchange) throws IOException {
-    String path = String.valueOf(exchange.getRequestURI().getPath());
-    String header = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
-    if (!path.equals(ApiRoutes.HEALTH_PATH)
-        && !MessageDigest.isEqual(authorization, header.getBytes(StandardCharsets.UTF_8))) {
-      throw new DeltaspanException(
-          ErrorCode.UNAUTHORIZED, "the request lacks this cluster's token");
-    }
-    for (Route route : routes) {
-      Matcher match = route.path().matcher(path);
-      if (route.method().equals(exchange.getRequestMethod()) && match.matches()) {
-        return route.handler().handleRequest(new ApiRequest(exchange, match));
-      }
-    }
-    throw new DeltaspanException(
-        ErrorCode.NOT_FOUND, "no route for " + exchange.getRequestMethod() + " " + path);
   }
 
   private static void sendError(HttpExchange exchange, Throwable failure) throws IOException {
@@ -117,10 +145,14 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static void sendJson(HttpExchange exchange, int status, Object value) throws IOException {
-    byte[] body = Json.encode(value);
-    exchange.getResponseHeaders().set("Content-Type", "application/json");
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
+    sendContent(exchange, status, new Route.Content("application/json", Json.encode(value)));
+  }
+
+  private static void sendContent(HttpExchange exchange, int status, Route.Content content)
+      throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", content.contentType());
+    exchange.sendResponseHeaders(status, content.body().length);
+    exchange.getResponseBody().write(content.body());
   }
 
   /** Delays the headers until the first write, so that an early failure gets its own status. */

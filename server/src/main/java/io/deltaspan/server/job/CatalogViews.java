@@ -38,6 +38,7 @@ public final class CatalogViews {
         IndexState.readState(snapshot, control).name().toLowerCase(Locale.ROOT),
         snapshot.indexJobId(),
         snapshot.index() == null ? 0 : StepOutput.decode(snapshot.index()).sizeBytes(),
+        snapshot.user(),
         Instant.ofEpochMilli(snapshot.createdAtMillis()).toString(),
         detail.notes());
   }
@@ -45,7 +46,8 @@ public final class CatalogViews {
   public static ClusterStatus describeCluster(ClusterView view) {
     List<ClusterStatus.Node> nodes =
         view.nodes().stream().map(record -> describeNode(record, view)).toList();
-    return new ClusterStatus(nodes, view.underReplicatedCount(), view.writeRefusal());
+    return new ClusterStatus(
+        nodes, view.replicaCount(), view.underReplicatedCount(), view.writeRefusal());
   }
 
   private static ClusterStatus.Node describeNode(NodeRecord record, ClusterView view) {
@@ -61,6 +63,8 @@ public final class CatalogViews {
         record.pid(),
         record.dataDirectory(),
         node.address(),
-        record.httpAddress());
+        record.httpAddress(),
+        record.threadCount(),
+        record.memoryBytes());
   }
 }

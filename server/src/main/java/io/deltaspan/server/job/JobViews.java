@@ -2,6 +2,7 @@ package io.deltaspan.server.job;
 
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.JobTrace;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
@@ -15,15 +16,20 @@ import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.server.record.VerifyDetail;
+import io.deltaspan.server.trace.StepTrace;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Presents catalog jobs in the API's terms. */
 public final class JobViews {
   private static final int MAX_VIOLATIONS = 20;
+
+  /** Below this progress, a first step says too little about the time left. */
+  private static final double MIN_ESTIMATE_FRACTION = 0.1;
 
   private JobViews() {}
 
@@ -42,17 +48,36 @@ public final class JobViews {
         failure == null ? null : new ErrorResponse(failure.code(), failure.message()));
   }
 
+  public static JobTrace describeTrace(JobRecord job) {
+    return StepTrace.describeSteps(
+        job.steps().stream().map(step -> StepOutput.decode(step).trace()).toList());
+  }
+
   private static Job.Progress describeProgress(JobRecord job) {
-    if (job.request().kind() == JobKind.SSSP) {
-      int sourceCount = SsspSpec.decode(job).sourceIds().length;
-      int doneCount = SsspDetail.listSourceTotals(job).size();
-      return new Job.Progress(
-          doneCount + " of " + sourceCount + " sources", (double) doneCount / sourceCount);
+    JobRecord.Progress step =
+        Objects.requireNonNullElse(job.progress(), new JobRecord.Progress("starting", 0));
+    if (job.request().kind() != JobKind.SSSP) {
+      return estimateProgress(job, step.phase(), step.fraction());
     }
-    JobRecord.Progress progress = job.progress();
-    return progress == null
-        ? new Job.Progress("starting", 0)
-        : new Job.Progress(progress.phase(), progress.fraction());
+    int sourceCount = SsspSpec.decode(job).sourceIds().length;
+    int doneCount = SsspDetail.listSourceTotals(job).size();
+    // Only the workers know the running wave's width; the mean of the earlier waves stands in.
+    double waveWidth =
+        doneCount == 0
+            ? 1
+            : Math.min(sourceCount - doneCount, (double) doneCount / job.steps().size());
+    return estimateProgress(
+        job,
+        doneCount + " of " + sourceCount + " sources",
+        (doneCount + step.fraction() * waveWidth) / sourceCount);
+  }
+
+  private static Job.Progress estimateProgress(JobRecord job, String phase, double fraction) {
+    double elapsedSeconds =
+        Math.max(0, System.currentTimeMillis() - job.startedAtMillis()) / 1000.0;
+    boolean hasRate = fraction > 0 && (fraction >= MIN_ESTIMATE_FRACTION || !job.steps().isEmpty());
+    return new Job.Progress(
+        phase, fraction, hasRate ? elapsedSeconds * Math.max(0, 1 - fraction) / fraction : null);
   }
 
   private static Job.@Nullable Summary summarizeJob(JobRecord job) {

@@ -12,15 +12,18 @@ import java.util.List;
  * What the catalog keeps of a committed step.
  *
  * @param sizeBytes size of one replica of the step's artifact
+ * @param trace an encoded {@code StepTrace}
  * @param detail a record that depends on the job's kind
  */
 public record StepOutput(
-    int formatVersion, long sizeBytes, WorkCounters counters, JsonNode detail) {
+    int formatVersion, long sizeBytes, WorkCounters counters, byte[] trace, JsonNode detail) {
   /** Also the version of the job specs and details. */
   private static final int FORMAT_VERSION = 1;
 
-  public static JsonNode encode(long sizeBytes, WorkCounters counters, Object detail) {
-    return Json.toTree(new StepOutput(FORMAT_VERSION, sizeBytes, counters, Json.toTree(detail)));
+  public static JsonNode encode(
+      long sizeBytes, WorkCounters counters, byte[] trace, Object detail) {
+    return Json.toTree(
+        new StepOutput(FORMAT_VERSION, sizeBytes, counters, trace, Json.toTree(detail)));
   }
 
   public static StepOutput decode(CommittedStep step) {

@@ -9,6 +9,7 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.server.NodeConfig;
 import io.deltaspan.server.artifact.PartCache;
+import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.ExchangeService;
@@ -34,6 +35,7 @@ public final class NodeStepDriver implements StepDriver {
   private final BlobClient blobs;
   private final PartCache cache;
   private final LoadInputs loadInputs;
+  private final NodeMetrics metrics;
   private final Map<StepExecution, JobRecord> running = new ConcurrentHashMap<>();
   private final ExecutorService threads =
       new ThreadPoolExecutor(
@@ -48,6 +50,7 @@ public final class NodeStepDriver implements StepDriver {
       NodeConfig config,
       NettyEndpoint endpoint,
       BlobClient blobs,
+      NodeMetrics metrics,
       PartCache cache,
       LoadInputs loadInputs) {
     this.config = config;
@@ -55,6 +58,7 @@ public final class NodeStepDriver implements StepDriver {
     this.address = endpoint.getAddress();
     this.exchanges = new ExchangeService(endpoint);
     this.blobs = blobs;
+    this.metrics = metrics;
     this.cache = cache;
     this.loadInputs = loadInputs;
   }
@@ -91,6 +95,8 @@ public final class NodeStepDriver implements StepDriver {
                     .min()
                     .orElseThrow()),
             writer,
+            metrics,
+            assignment.job().steps().size(),
             self.threadCount(),
             computeStepBudget(assignment.job().request().kind()));
     running.put(execution, assignment.job());

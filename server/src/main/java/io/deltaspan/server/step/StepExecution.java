@@ -8,7 +8,10 @@ import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.engine.Worker;
+import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.server.trace.StepTrace;
+import io.deltaspan.server.trace.TracingExchange;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.transport.Exchange;
 import io.deltaspan.transport.ExchangeGroup;
@@ -29,15 +32,25 @@ final class StepExecution implements StepDriver.RunningStep {
 
   private final ExchangeGroup group;
   private final ArtifactWriter writer;
+  private final NodeMetrics metrics;
+  private final int stepIndex;
   private final int threadCount;
   private final long workerBudgetBytes;
   private final CompletableFuture<StepResult> result = new CompletableFuture<>();
   private final AtomicReference<@Nullable DeltaspanException> rootCause = new AtomicReference<>();
   private volatile JobRecord.Progress progress = new JobRecord.Progress("starting", 0);
 
-  StepExecution(ExchangeGroup group, ArtifactWriter writer, int threadCount, long memoryBytes) {
+  StepExecution(
+      ExchangeGroup group,
+      ArtifactWriter writer,
+      NodeMetrics metrics,
+      int stepIndex,
+      int threadCount,
+      long memoryBytes) {
     this.group = group;
     this.writer = writer;
+    this.metrics = metrics;
+    this.stepIndex = stepIndex;
     this.threadCount = threadCount;
     this.workerBudgetBytes = memoryBytes / threadCount;
   }
@@ -71,13 +84,18 @@ final class StepExecution implements StepDriver.RunningStep {
 
   private StepResult runWorker(StepProgram program, int threadIndex) {
     try {
-      NodeWorker worker = new NodeWorker(group.getExchange(threadIndex), threadIndex == 0);
+      NodeWorker worker =
+          new NodeWorker(
+              new TracingExchange(group.getExchange(threadIndex), stepIndex), threadIndex == 0);
       StepProgram.Outcome outcome = program.runWorker(worker);
       long[] sizeBytes =
           worker.exchange.allReduce(new long[] {worker.writtenBytes}, Exchange.Reducer.SUM);
+      StepTrace trace = worker.exchange.collectTrace();
+      metrics.recordWorker(worker.exchange.getCounters(), worker.writtenBytes);
       JsonNode output =
           worker.exchange.getRank() == 0
-              ? StepOutput.encode(sizeBytes[0], outcome.counters(), outcome.detail())
+              ? StepOutput.encode(
+                  sizeBytes[0], outcome.counters(), trace.encode(), outcome.detail())
               : Json.MAPPER.createObjectNode();
       return new StepResult(List.of(), output, outcome.lastStep());
     } catch (RuntimeException | Error failure) {
@@ -114,11 +132,11 @@ final class StepExecution implements StepDriver.RunningStep {
   }
 
   private final class NodeWorker implements Worker {
-    private final Exchange exchange;
+    private final TracingExchange exchange;
     private final boolean reportsProgress;
     private long writtenBytes;
 
-    NodeWorker(Exchange exchange, boolean reportsProgress) {
+    NodeWorker(TracingExchange exchange, boolean reportsProgress) {
       this.exchange = exchange;
       this.reportsProgress = reportsProgress;
     }

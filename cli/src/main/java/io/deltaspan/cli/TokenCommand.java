@@ -1,0 +1,80 @@
+package io.deltaspan.cli;
+
+import io.deltaspan.api.Token;
+import io.deltaspan.api.TokenRequest;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.client.DeltaspanClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "Create, list and revoke the users' tokens. Needs an administrator's token.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = {"%nExample:", "  deltaspan token create ada --output ada.json"})
+final class TokenCommand extends BaseCommand {
+  @Command(
+      name = "create",
+      description = "Create a user's token. It is shown only once.",
+      footer = {
+        "%nExample:",
+        "  deltaspan token create ada --output ada.json",
+        "  deltaspan job list --config ada.json"
+      })
+  void createToken(
+      @Parameters(paramLabel = "NAME", description = "The user who will own the token's jobs.")
+          String name,
+      @Option(
+              names = "--admin",
+              description = "Allow managing tokens, draining nodes and deleting others' data.")
+          boolean admin,
+      @Option(
+              names = "--output",
+              paramLabel = "FILE",
+              description = "Write the user's client.json instead of printing the token.")
+          @Nullable Path outputFile) {
+    ClientConfig config = getMain().readConfig();
+    if (outputFile != null) {
+      requireUsage(!Files.exists(outputFile), "--output " + outputFile + " already exists");
+      Path directory = outputFile.toAbsolutePath().resolveSibling(".");
+      requireUsage(Files.isWritable(directory), "cannot write --output " + outputFile);
+    }
+    Token token = new DeltaspanClient(config).createToken(new TokenRequest(name, admin));
+    String secret = Objects.requireNonNull(token.token());
+    if (outputFile == null) {
+      getConsole().printResult(token, secret);
+      return;
+    }
+    new ClientConfig(config.addresses(), secret, config.certificate()).write(outputFile);
+    getConsole()
+        .printResult(
+            new Token(name, token.admin(), token.createdAt(), null),
+            "wrote " + outputFile + " for " + name);
+  }
+
+  @Command(
+      name = "list",
+      description = "List the tokens' names.",
+      footer = {"%nExample:", "  deltaspan token list --json"})
+  void listTokens() {
+    List<Token> tokens = createClient().listTokens();
+    TextTable table = new TextTable().addRow("name", "admin", "created_at");
+    tokens.forEach(token -> table.addRow(token.name(), token.admin(), token.createdAt()));
+    getConsole().printResult(tokens, table.toString());
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Revoke a token within 5 s. The user's jobs and snapshots stay.",
+      footer = {"%nExample:", "  deltaspan token revoke ada"})
+  void revokeToken(@Parameters(paramLabel = "NAME") String name) {
+    createClient().revokeToken(name);
+    getConsole().printResult(Map.of("revoked", name), "revoked token " + name);
+  }
+}

@@ -1,0 +1,85 @@
+package io.deltaspan.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+/** Every command's help has an example, and every example parses. */
+class HelpTest {
+  private static final Pattern EXAMPLE = Pattern.compile("deltaspan ([a-z][^|&>)#\\n\"]*)");
+
+  private static CommandLine createModel() {
+    return new Main(OutputStream.nullOutputStream(), System.err).createCommandLine(null);
+  }
+
+  private static Stream<CommandLine> listWithDescendants(CommandLine command) {
+    return Stream.concat(
+        Stream.of(command),
+        command.getSubcommands().values().stream().flatMap(HelpTest::listWithDescendants));
+  }
+
+  static Stream<String> listCommandNames() {
+    return listWithDescendants(createModel()).map(each -> each.getCommandSpec().qualifiedName());
+  }
+
+  private static String runCommand(String commandLine) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ByteArrayOutputStream error = new ByteArrayOutputStream();
+    String[] arguments = commandLine.replaceFirst("deltaspan ", "").split(" ");
+    assertThat(Main.runCommand(output, new PrintStream(error), arguments)).isZero();
+    assertThat(error.toByteArray()).isEmpty();
+    return output.toString(StandardCharsets.UTF_8);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommandNames")
+  void showsValidExamples(String name) {
+    String help = runCommand(name + " --help");
+    assertThat(help).contains("\nExample");
+    List<String> examples =
+        help.substring(help.indexOf("\nExample"))
+            .lines()
+            .filter(line -> line.startsWith("  "))
+            .flatMap(line -> EXAMPLE.matcher(line).results())
+            .map(match -> match.group(1).strip())
+            .toList();
+    assertThat(examples).anyMatch(example -> ("deltaspan " + example).startsWith(name));
+    examples.forEach(example -> createModel().parseArgs(example.split(" +")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sn, snapshot", "token re, revoke", "sssp roads --no-i, --no-index"})
+  void completesInBash(String typed, String expected, @TempDir Path directory) throws Exception {
+    Path script =
+        Files.writeString(directory.resolve("completion.sh"), runCommand("deltaspan completion"));
+    Process bash =
+        new ProcessBuilder(
+                "bash",
+                "-c",
+                """
+                source "$0"
+                COMP_LINE="deltaspan $1" COMP_WORDS=(deltaspan $1)
+                COMP_CWORD=$((${#COMP_WORDS[@]} - 1))
+                _complete_deltaspan
+                echo "${COMPREPLY[@]}"
+                """,
+                script.toString(),
+                typed)
+            .start();
+    assertThat(new String(bash.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip())
+        .isEqualTo(expected);
+  }
+}

@@ -1,0 +1,159 @@
+package io.deltaspan.server.auth;
+
+import io.deltaspan.api.Identity;
+import io.deltaspan.api.Token;
+import io.deltaspan.api.TokenRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.transport.ClusterCredentials;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues named tokens, and finds the user of a request's token.
+ *
+ * <p>A named token is a secret followed by its signature under the cluster's secret, so a node
+ * refuses a wrong token without calling the leader. The secret is derived from the name and the
+ * request's idempotency key, so a retried creation returns the same token although the catalog
+ * stores only its hash.
+ */
+public final class Authenticator {
+  /** How long a node may accept a token after its revocation. */
+  private static final Duration CACHE_LIFETIME = Duration.ofSeconds(5);
+
+  private static final String SIGNATURE_ALGORITHM = "HmacSHA256";
+  private static final int SIGNATURE_BYTES = 16;
+  private static final String TOKEN_PREFIX = "dsp_";
+  private static final Pattern NAMED_TOKEN =
+      Pattern.compile(TOKEN_PREFIX + "([0-9a-f]{32})([0-9a-f]{32})");
+  private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}._@-]{0,63}");
+
+  /** The catalog's answer for one token; {@code identity} is null if it was revoked. */
+  private record Lookup(@Nullable Identity identity, long startNanos) {}
+
+  private final ControlPlane control;
+  private final ClusterCredentials credentials;
+
+  /** Has at most one entry for each token that was ever issued. */
+  private final Map<String, Lookup> lookupsByHash = new ConcurrentHashMap<>();
+
+  public Authenticator(ControlPlane control, ClusterCredentials credentials) {
+    this.control = control;
+    this.credentials = credentials;
+  }
+
+  /** The root token acts as the user that {@code claimedUser} names; a named token ignores it. */
+  public Identity authenticateToken(String token, Supplier<String> claimedUser) {
+    if (isEqual(token, credentials.clientToken())) {
+      return new Identity(claimedUser.get(), true);
+    }
+    Matcher parts = NAMED_TOKEN.matcher(token);
+    if (!parts.matches() || !isEqual(parts.group(2), signText("signature", parts.group(1)))) {
+      throw new DeltaspanException(
+          ErrorCode.UNAUTHORIZED, "the request lacks a token of this cluster");
+    }
+    Identity identity = lookUpHash(hashToken(token));
+    if (identity == null) {
+      throw new DeltaspanException(ErrorCode.UNAUTHORIZED, "the token has been revoked");
+    }
+    return identity;
+  }
+
+  private @Nullable Identity lookUpHash(String hash) {
+    long nowNanos = System.nanoTime();
+    Lookup lookup = lookupsByHash.get(hash);
+    if (lookup == null || nowNanos - lookup.startNanos() > CACHE_LIFETIME.toNanos()) {
+      Optional<Identity> identity =
+          control.findToken(hash).map(token -> new Identity(token.name(), token.admin()));
+      lookup = new Lookup(identity.orElse(null), nowNanos);
+      lookupsByHash.put(hash, lookup);
+    }
+    return lookup.identity();
+  }
+
+  public Token createToken(TokenRequest request, String idempotencyKey) {
+    if (request.name() == null || !NAME.matcher(request.name()).matches()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "token name '%s' must be 1 to 64 letters, digits, '_', '.', '@' or '-', starting with a letter, a digit or '_'"
+              .formatted(request.name()));
+    }
+    String secret = signText("secret", request.name() + "\n" + idempotencyKey);
+    String token = TOKEN_PREFIX + secret + signText("signature", secret);
+    return describeToken(
+        control.createToken(request.name(), hashToken(token), request.admin()), token);
+  }
+
+  public List<Token> listTokens() {
+    return control.listTokens().stream().map(record -> describeToken(record, null)).toList();
+  }
+
+  public void revokeToken(String name) {
+    control.revokeToken(name);
+    lookupsByHash.clear();
+  }
+
+  /** Fails with {@code FORBIDDEN} unless {@code identity} is {@code owner} or an administrator. */
+  public static void checkOwner(Identity identity, String subject, Supplier<String> owner) {
+    if (identity.admin()) {
+      return;
+    }
+    String ownerName = owner.get();
+    if (!identity.user().equals(ownerName)) {
+      throw new DeltaspanException(
+          ErrorCode.FORBIDDEN,
+          "%s belongs to %s, and %s is not an administrator"
+              .formatted(subject, ownerName, identity.user()));
+    }
+  }
+
+  private static Token describeToken(TokenRecord record, @Nullable String token) {
+    String createdAt = Instant.ofEpochMilli(record.createdAtMillis()).toString();
+    return new Token(record.name(), record.admin(), createdAt, token);
+  }
+
+  private String signText(String purpose, String text) {
+    try {
+      Mac mac = Mac.getInstance(SIGNATURE_ALGORITHM);
+      mac.init(new SecretKeySpec(encodeText(credentials.clusterSecret()), SIGNATURE_ALGORITHM));
+      byte[] signature = mac.doFinal(encodeText("token " + purpose + "\n" + text));
+      return HexFormat.of().formatHex(signature, 0, SIGNATURE_BYTES);
+    } catch (GeneralSecurityException failure) {
+      throw DeltaspanException.from(failure);
+    }
+  }
+
+  private static String hashToken(String token) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(encodeText(token)));
+    } catch (GeneralSecurityException failure) {
+      throw DeltaspanException.from(failure);
+    }
+  }
+
+  /** Compares in constant time. */
+  private static boolean isEqual(String actual, String expected) {
+    return MessageDigest.isEqual(encodeText(expected), encodeText(actual));
+  }
+
+  private static byte[] encodeText(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,84 @@
+package io.deltaspan.server.metrics;
+
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/** The leader's view of the cluster as Prometheus gauges. */
+public final class ClusterMetrics {
+  private static final List<String> NODE_STATES =
+      List.of("up", "excluded", "down", "draining", "drained");
+  private static final List<String> JOB_STATES =
+      List.of("queued", "running", "complete", "failed", "cancelled");
+
+  private ClusterMetrics() {}
+
+  /** Returns the metrics in Prometheus's text format; {@code jobs} are in order of submission. */
+  public static byte[] formatMetrics(ClusterStatus status, List<Snapshot> snapshots, List<Job> jobs)
+      throws IOException {
+    MetricSet metrics = new MetricSet();
+    List<String> nodeStates = status.nodes().stream().map(ClusterStatus.Node::state).toList();
+    addStateCounts(metrics, "deltaspan_nodes", "Nodes by state.", NODE_STATES, nodeStates);
+    metrics.addGauge(
+        "deltaspan_live_voters",
+        "Voters that are not down.",
+        () ->
+            status.nodes().stream()
+                .filter(node -> node.voter() && !node.state().equals("down"))
+                .count());
+    metrics.addGauge(
+        "deltaspan_under_replicated_parts",
+        "Parts with too few copies on live, distinct machines.",
+        status::underReplicatedCount);
+    metrics.addGauge(
+        "deltaspan_accepting_jobs",
+        "1 while enough machines are up for loads and jobs, else 0.",
+        () -> status.writeRefusal() == null ? 1 : 0);
+    metrics.addGauge("deltaspan_snapshots", "Stored snapshots.", snapshots::size);
+    metrics.addGauge(
+        "deltaspan_snapshot_bytes",
+        "Size of one replica of all snapshots and indexes.",
+        () -> snapshots.stream().mapToLong(each -> each.sizeBytes() + each.indexSizeBytes()).sum());
+    List<String> jobStates = jobs.stream().map(Job::state).toList();
+    addStateCounts(metrics, "deltaspan_jobs", "Stored jobs by state.", JOB_STATES, jobStates);
+    addLastJobs(metrics, jobs);
+    return metrics.formatText();
+  }
+
+  private static void addStateCounts(
+      MetricSet metrics, String name, String help, List<String> allStates, List<String> states) {
+    metrics.addGauges(
+        name,
+        help,
+        List.of("state"),
+        callback ->
+            allStates.forEach(state -> callback.call(Collections.frequency(states, state), state)));
+  }
+
+  private static void addLastJobs(MetricSet metrics, List<Job> jobs) {
+    Map<String, Job.Metrics> lastByKind = new TreeMap<>();
+    jobs.stream()
+        .filter(job -> job.state().equals("complete"))
+        .forEach(job -> lastByKind.put(job.kind(), job.metrics()));
+    Map.<String, ToDoubleFunction<Job.Metrics>>of(
+            "elapsed_seconds", Job.Metrics::elapsedSeconds,
+            "work_imbalance", Job.Metrics::workImbalance,
+            "relaxations_per_arc", Job.Metrics::relaxationsPerArc,
+            "receive_imbalance", Job.Metrics::receiveImbalance)
+        .forEach(
+            (field, reader) ->
+                metrics.addGauges(
+                    "deltaspan_last_job_" + field,
+                    "The " + field + " of the latest complete job of each kind.",
+                    List.of("kind"),
+                    callback ->
+                        lastByKind.forEach(
+                            (kind, values) -> callback.call(reader.applyAsDouble(values), kind))));
+  }
+}

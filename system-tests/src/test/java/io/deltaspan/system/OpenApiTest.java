@@ -1,0 +1,221 @@
+package io.deltaspan.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.atlassian.oai.validator.OpenApiInteractionValidator;
+import com.atlassian.oai.validator.model.Request;
+import com.atlassian.oai.validator.model.SimpleRequest;
+import com.atlassian.oai.validator.model.SimpleResponse;
+import com.atlassian.oai.validator.report.ValidationReport;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.common.Json;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Calls every operation, and validates the requests and responses against the served document. */
+@Timeout(300)
+class OpenApiTest {
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final ClientConfig config = TestCluster.getShared().getClientConfig();
+  private final Set<String> calledOperations = new HashSet<>();
+  private JsonNode document;
+  private OpenApiInteractionValidator validator;
+
+  @BeforeEach
+  void readDocument() throws Exception {
+    HttpResponse<String> response = send("GET", "/v1/openapi.json", "", "", "key");
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    document = Json.MAPPER.readTree(response.body());
+    validator =
+        OpenApiInteractionValidator.createForInlineApiSpecification(response.body()).build();
+  }
+
+  private HttpResponse<String> send(
+      String method, String path, String body, String token, String idempotencyKey)
+      throws Exception {
+    return HTTP.send(
+        HttpRequest.newBuilder(URI.create("http://" + config.addresses().getFirst() + path))
+            .header("Authorization", "Bearer " + token)
+            .header("Idempotency-Key", idempotencyKey)
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private ValidationReport validateResponse(
+      String method, String path, int status, String type, String body) {
+    SimpleResponse.Builder response = SimpleResponse.Builder.status(status);
+    if (!body.isEmpty()) {
+      response.withContentType(type).withBody(body);
+    }
+    return validator.validateResponse(path, Request.Method.valueOf(method), response.build());
+  }
+
+  /**
+   * Sends {@code request}, a method and a path; {@code body} is JSON with ' for ", or an upload.
+   */
+  private String call(int expectedStatus, String request, String body) throws Exception {
+    String method = request.substring(0, request.indexOf(' '));
+    URI uri = URI.create(request.substring(method.length() + 1));
+    String content = body.replace('\'', '"');
+    SimpleRequest.Builder model =
+        new SimpleRequest.Builder(method, uri.getPath()).withAuthorization("Bearer token");
+    Stream.ofNullable(uri.getQuery())
+        .flatMap(query -> Stream.of(query.split("&")))
+        .map(pair -> pair.split("=", 2))
+        .forEach(pair -> model.withQueryParam(pair[0], pair[1]));
+    if (!body.isEmpty()) {
+      model.withContentType(body.startsWith("{") ? "application/json" : "application/octet-stream");
+      model.withBody(content);
+    }
+    assertThat(validator.validateRequest(model.build()).getMessages()).as(request).isEmpty();
+
+    HttpResponse<String> response =
+        send(method, uri.toString(), content, config.token(), UUID.randomUUID().toString());
+    assertThat(response.statusCode())
+        .as(request + ": " + response.body())
+        .isEqualTo(expectedStatus);
+    String type = response.headers().firstValue("Content-Type").orElse("");
+    assertThat(
+            validateResponse(method, uri.getPath(), expectedStatus, type, response.body())
+                .getMessages())
+        .as(request)
+        .isEmpty();
+    calledOperations.add(method + " " + uri.getPath());
+    return response.body();
+  }
+
+  private String get(String path) throws Exception {
+    return call(200, "GET " + path, "");
+  }
+
+  /** Returns the id of the complete job. */
+  private String runJob(String kind, String body) throws Exception {
+    String jobId =
+        Json.MAPPER.readTree(call(200, "POST /v1/jobs/" + kind, body)).get("job_id").asText();
+    assertThat(get("/v1/jobs/" + jobId + "?wait_millis=60000")).contains("\"state\":\"complete\"");
+    return jobId;
+  }
+
+  private Map<String, JsonNode> listOperations() {
+    Map<String, JsonNode> operations = new TreeMap<>();
+    document
+        .get("paths")
+        .forEachEntry(
+            (path, methods) ->
+                methods.forEachEntry(
+                    (method, operation) ->
+                        operations.put(method.toUpperCase(Locale.ROOT) + " " + path, operation)));
+    return operations;
+  }
+
+  @Test
+  void describesEveryRequestAndResponse() throws Exception {
+    String chunk = call(200, "POST /v1/uploads", "0,1,2\n1,2,3\n7,8,1\n");
+    runJob(
+        "load",
+        "{'name': 'described', 'directed': false, 'files': [{'name': 'a', 'chunks': [%s]}]}"
+            .formatted(chunk));
+    runJob("generate", "{'name': 'described-generated', 'model': 'transport', 'scale': 12}");
+    String searchId = runJob("sssp", "{'snapshot': 'described', 'sources': ['0', '7']}");
+    String search = "/v1/jobs/" + searchId;
+    String forest = "/v1/jobs/" + runJob("mst", "{'snapshot': 'described'}");
+    runJob("verify", "{'job_id': '" + searchId + "'}");
+    for (String path :
+        "health ready openapi.json identity cluster jobs snapshots snapshots/described metrics metrics/cluster metrics/targets"
+            .split(" ", -1)) {
+      get("/v1/" + path);
+    }
+    get(search + "/trace");
+    get(search + "/distance?source=0&vertex=2");
+    get(search + "/distance?source=0&vertex=8");
+    call(200, "POST " + search + "/export", "{'sources': ['0']}");
+    call(200, "POST " + search + "/export-plan", "{}");
+    call(200, "POST " + forest + "/cancel", "");
+    call(204, "DELETE " + forest, "");
+    call(404, "GET " + forest, "");
+    call(409, "DELETE /v1/snapshots/described", "");
+    call(204, "DELETE /v1/snapshots/described-generated", "");
+    call(404, "POST /v1/nodes/999/drain", "");
+    call(200, "POST /v1/tokens", "{'name': 'described'}");
+    get("/v1/tokens");
+    call(204, "DELETE /v1/tokens/described", "");
+
+    assertThat(listOperations().keySet())
+        .allMatch(
+            name ->
+                calledOperations.stream()
+                    .anyMatch(called -> called.matches(name.replaceAll("\\{\\w+}", "[^/]+"))),
+            "was called");
+  }
+
+  @Test
+  void rejectsResponsesThatDepartFromTheDocument() {
+    for (String body : List.of("{}", "{\"status\": 1}", "{\"status\": \"ok\", \"extra\": 1}")) {
+      assertThat(validateResponse("GET", "/v1/health", 200, "application/json", body).hasErrors())
+          .as(body)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void requiresTokenExceptWhereTheDocumentSaysSo() throws Exception {
+    List<String> publicOperations = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> operation : listOperations().entrySet()) {
+      String[] words = operation.getKey().replaceAll("\\{\\w+}", "999").split(" ", 2);
+      boolean isPublic = operation.getValue().has("security");
+      assertThat(send(words[0], words[1], "", "wrong", "key").statusCode())
+          .as(operation.getKey())
+          .isEqualTo(isPublic ? 200 : 401);
+      if (isPublic) {
+        publicOperations.add(words[1]);
+      }
+    }
+    assertThat(publicOperations).containsExactly("/v1/health", "/v1/openapi.json", "/v1/ready");
+  }
+
+  @Test
+  void returnsTheSameTokenToARetryUntilItIsRevoked() throws Exception {
+    String body = "{\"name\": \"retried\"}";
+    String first = send("POST", "/v1/tokens", body, config.token(), "one").body();
+    assertThat(first).contains("dsp_");
+    assertThat(send("POST", "/v1/tokens", body, config.token(), "one").body()).isEqualTo(first);
+    call(204, "DELETE /v1/tokens/retried", "");
+    assertThat(send("POST", "/v1/tokens", body, config.token(), "one").statusCode()).isEqualTo(409);
+  }
+
+  @Test
+  void countsRequestsAndJobsInMetrics() throws Exception {
+    get("/v1/metrics");
+    call(404, "GET /v1/snapshots/missing", "");
+    runJob("generate", "{'name': 'measured', 'model': 'transport', 'scale': 12}");
+    assertThat(get("/v1/metrics"))
+        .containsPattern(
+            "request_duration_seconds_count\\{route=\"GET /v1/snapshots/\\{}\",status=\"404\"} [1-9]")
+        .containsPattern("\ndeltaspan_exchange_sent_bytes_total [1-9]")
+        .containsPattern("\ndeltaspan_disk_free_bytes [1-9]")
+        .contains("\njvm_memory_used_bytes");
+    assertThat(get("/v1/metrics/cluster"))
+        .contains("\ndeltaspan_nodes{state=\"drained\"} 0", "\ndeltaspan_accepting_jobs 1")
+        .containsPattern("\ndeltaspan_jobs\\{state=\"complete\"} [1-9]")
+        .contains("\ndeltaspan_last_job_elapsed_seconds{kind=\"load\"}");
+    assertThat(get("/v1/metrics/targets")).contains(config.addresses());
+  }
+}
