@@ -4,7 +4,7 @@ import java.util.Objects;
 
 /** Random access to a column of {@link ByteWriter#putPackedColumn} without unpacking all of it. */
 public final class PackedColumn {
-  public static final int BLOCK_LENGTH = ByteWriter.BLOCK_LENGTH;
+  static final int BLOCK_LENGTH = ByteWriter.BLOCK_LENGTH;
 
   /** A value of at most this width lies within the eight bytes from its first byte. */
   private static final int MAX_SINGLE_LOAD_BITS = 57;
@@ -47,29 +47,32 @@ public final class PackedColumn {
     return minima[block] + (((low >>> bit) | (high << 1 << ~bit)) & (-1L >>> -bitWidth));
   }
 
-  /**
-   * Unpacks the values from index {@code start} to the end of its block, or to {@code end} if that
-   * is smaller, into {@code output}, and returns their number.
-   */
-  public int unpackInts(int start, int end, int[] output) {
+  /** Unpacks {@code count} values from index {@code start} to the beginning of {@code output}. */
+  public void unpackInts(int start, int count, int[] output) {
+    for (int offset = 0; offset < count; ) {
+      int runLength = Math.min(count - offset, BLOCK_LENGTH - (start + offset) % BLOCK_LENGTH);
+      unpackWithinBlock(start + offset, runLength, output, offset);
+      offset += runLength;
+    }
+  }
+
+  private void unpackWithinBlock(int start, int count, int[] output, int offset) {
     int block = start / BLOCK_LENGTH;
-    int count = Math.min(end - start, BLOCK_LENGTH - start % BLOCK_LENGTH);
     int bitWidth = bitWidths[block];
     int firstByte = firstBytes[block];
     if (bitWidth > MAX_SINGLE_LOAD_BITS
         || bytes.length - firstByte < BLOCK_LENGTH / Byte.SIZE * bitWidth + Long.BYTES) {
       for (int index = 0; index < count; index++) {
-        output[index] = (int) getValue(start + index);
+        output[offset + index] = (int) getValue(start + index);
       }
-      return count;
+      return;
     }
     int minimum = (int) minima[block];
     int mask = (int) ((1L << bitWidth) - 1);
     for (int index = 0, bit = start % BLOCK_LENGTH * bitWidth; index < count; index++) {
       long word = (long) LittleEndian.LONG.get(bytes, firstByte + (bit >>> 3));
-      output[index] = minimum + ((int) (word >>> (bit & 7)) & mask);
+      output[offset + index] = minimum + ((int) (word >>> (bit & 7)) & mask);
       bit += bitWidth;
     }
-    return count;
   }
 }

@@ -24,9 +24,10 @@ class PackedColumnTest {
       assertThat(reader.hasRemaining()).isFalse();
       assertThat(IntStream.range(0, column.getLength()).mapToLong(column::getValue).toArray())
           .isEqualTo(values);
-      int[] block = new int[PackedColumn.BLOCK_LENGTH];
+      int[] block = new int[values.length];
       for (int start = 0; start < values.length; ) {
-        int count = column.unpackInts(start, random.nextInt(start, values.length) + 1, block);
+        int count = random.nextInt(values.length - start) + 1;
+ column.unpackInts(start, count, block);
         assertThat(Arrays.copyOf(block, count))
             .isEqualTo(
                 Arrays.stream(values, start, start + count)

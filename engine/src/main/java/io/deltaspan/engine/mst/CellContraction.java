@@ -1,6 +1,5 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.common.PackedColumn;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.PackedCell;
 import io.deltaspan.graph.VertexAddress;
@@ -43,6 +42,8 @@ final class CellContraction {
 
   private static final int TOP_HUB_RANK = 96;
 
+  private static final int BLOCK_LENGTH = 4096;
+
   private final int cellSlot;
   private final ForestMarks marks;
   private final HubLevels levels;
@@ -57,9 +58,9 @@ final class CellContraction {
   /** The positions, among the cell's hubs, of those that no level has merged with hub 0. */
   private final int[] separateHubs;
 
-  private final int[] blockSources = new int[PackedColumn.BLOCK_LENGTH];
-  private final int[] blockTargets = new int[PackedColumn.BLOCK_LENGTH];
-  private final int[] blockOffsets = new int[PackedColumn.BLOCK_LENGTH];
+  private final int[] blockSources = new int[BLOCK_LENGTH];
+  private final int[] blockTargets = new int[BLOCK_LENGTH];
+  private final int[] blockOffsets = new int[BLOCK_LENGTH];
   private int separateHubCount;
   private int nextLevel;
   private int nextEdge;
@@ -111,8 +112,9 @@ final class CellContraction {
 
   private void scanEdges(PackedCell cell, int end, CutEdgeJoin cutEdges, EdgeRun undecided) {
     while (nextEdge < end) {
-      int length = cell.edgeSources().unpackInts(nextEdge, end, blockSources);
-      cell.edgeTargets().unpackInts(nextEdge, end, blockTargets);
+      int length = Math.min(BLOCK_LENGTH, end - nextEdge);
+      cell.edgeSources().unpackInts(nextEdge, length, blockSources);
+      cell.edgeTargets().unpackInts(nextEdge, length, blockTargets);
       decideEdges(cell, filterBlock(length), cutEdges, undecided);
       nextEdge += length;
     }

@@ -78,11 +78,13 @@ final class HubLevels {
     int firstHub = cell.layout().firstHub();
     int[] hubIndexes = cell.layout().hubIndexes();
     long[] cellLimits = new long[limits.length];
+    // Most cells have no hub-to-hub edge; without this bound they would be scanned to the end.
+    long end = Math.min(cell.getEdgeCount(), firstLevelLength << LEVEL_COUNT);
     int edge = 0;
     int sampledCount = 0;
     int lastSampled = -1;
     for (int level = 0; level < LEVEL_COUNT; level++) {
-      for (; edge < cell.getEdgeCount() && sampledCount < firstLevelLength << level; edge++) {
+      for (; edge < end && sampledCount < firstLevelLength << level; edge++) {
         int source = (int) cell.edgeSources().getValue(edge) - firstHub;
         int target = (int) cell.edgeTargets().getValue(edge) - firstHub;
         if (Math.min(source, target) >= 0 && Math.max(source, target) < hubIndexes.length) {
