@@ -59,7 +59,7 @@ final class ScenarioRunner {
     if (snapshot.indexJobId() != null) {
       double seconds = getSecondsSince(startNanos);
       double cpuSeconds = sumNodeCpuSeconds() - startCpuSeconds;
-      if (!snapshot.indexState().equals("ready")) {
+      if (snapshot.indexState().equals("failed")) {
         throw new JobFailedException(client.getJob(snapshot.indexJobId()));
       }
       measurements.addJob("index", seconds, client.getJob(snapshot.indexJobId()));

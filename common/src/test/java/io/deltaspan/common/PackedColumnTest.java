@@ -27,7 +27,7 @@ class PackedColumnTest {
       int[] block = new int[values.length];
       for (int start = 0; start < values.length; ) {
         int count = random.nextInt(values.length - start) + 1;
- column.unpackInts(start, count, block);
+        column.unpackInts(start, count, block);
         assertThat(Arrays.copyOf(block, count))
             .isEqualTo(
                 Arrays.stream(values, start, start + count)
