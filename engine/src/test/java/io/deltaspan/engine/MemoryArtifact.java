@@ -2,6 +2,7 @@ package io.deltaspan.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.engine.index.IndexCache;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -9,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one artifact, in memory. */
-public final class MemoryArtifact implements PartSource {
+public final class MemoryArtifact implements PartSource, IndexCache {
   private record CacheKey(int partIndex, Decoder<?> decoder) {}
 
   private final Map<Integer, byte[]> parts = new ConcurrentHashMap<>();
@@ -20,6 +21,14 @@ public final class MemoryArtifact implements PartSource {
   /** Stores a part, which must be new. */
   public void writePart(int partIndex, byte[] content) {
     assertThat(parts.put(partIndex, content)).as("earlier content of part %d", partIndex).isNull();
+  }
+
+  /** Keeps only the even parts, so that tests use both built and decoded ones. */
+  @Override
+  public <T> void putDecoded(int partIndex, Decoder<T> decoder, T value) {
+    if (partIndex % 2 == 0) {
+      decodedParts.put(new CacheKey(partIndex, decoder), value);
+    }
   }
 
   public int getPartCount() {

@@ -18,7 +18,7 @@ record CellIndex(CoreCell core, SweepProgram program) {
   /** A cell's decoded part; {@code cellCount} locates the {@link IndexSummary}. */
   record Part(int cellCount, SweepProgram program) {}
 
-  private static final PartSource.Decoder<Part> DECODER =
+  static final PartSource.Decoder<Part> DECODER =
       new PartSource.Decoder<>(CellIndex::decodePart, part -> part.program().getMemoryBytes());
 
   static CellIndex build(

@@ -6,6 +6,7 @@ import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.sssp.SearchGraph;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -31,16 +32,22 @@ record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
   }
 
   /** Each of {@code memberIndexes} maps a member's core indexes to the group's local indexes. */
-  static byte[] encode(CellIndex index, List<int[]> memberIndexes) {
-    ByteWriter graph = new ByteWriter().putByte(index.program().isDirected() ? 1 : 0);
-    index.core().write(graph);
+  static GroupIndex create(SweepProgram program, List<int[]> memberIndexes) {
+    int[] positions = program.computePositions();
+    return new GroupIndex(
+        program,
+        memberIndexes.stream()
+            .map(indexes -> Arrays.stream(indexes).map(index -> positions[index]).toArray())
+            .toList());
+  }
+
+  byte[] encodePart(CoreCell remaining) {
+    ByteWriter graph = new ByteWriter().putByte(program.isDirected() ? 1 : 0);
+    remaining.write(graph);
     ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION).putInt(graph.getSize());
     output.putBytes(graph.getArray(), 0, graph.getSize());
-    index.program().write(output);
-    int[] positions = index.program().computePositions();
-    for (int[] localIndexes : memberIndexes) {
-      output.putPackedColumn(localIndexes.length, coreIndex -> positions[localIndexes[coreIndex]]);
-    }
+    program.write(output);
+    memberPositions.forEach(output::putPackedInts);
     return output.toByteArray();
   }
 

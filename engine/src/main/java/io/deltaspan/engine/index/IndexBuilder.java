@@ -33,19 +33,25 @@ public final class IndexBuilder {
   /** A level above the first is discarded if it keeps a larger share of the arcs. */
   private static final double MAX_KEPT_ARC_SHARE = 0.9;
 
-  private record BuiltGroup(CellIndex index, byte[] part) {}
-
   /** This worker's groups of one level, and the totals of all workers. */
   private record BuiltLevel(
-      IndexLevel level, List<BuiltGroup> groups, long remainingVertexCount, long sweepArcCount) {}
+      IndexLevel level,
+      AssignedLevel assigned,
+      List<CoreCell> cores,
+      long remainingVertexCount,
+      long sweepArcCount) {}
 
   private final Worker worker;
   private final Exchange exchange;
   private final AssignedSnapshot snapshot;
   private final boolean directed;
+  private final IndexCache cache;
+  private final Map<Integer, SweepProgram> warmUpPrograms = new TreeMap<>();
+  private final List<AssignedLevel> assignedLevels = new ArrayList<>();
   private long sweepArcCount;
 
-  private IndexBuilder(Worker worker, AssignedSnapshot snapshot) {
+  private IndexBuilder(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
+    this.cache = cache;
     this.worker = worker;
     this.snapshot = snapshot;
     exchange = worker.getExchange();
@@ -67,12 +73,16 @@ public final class IndexBuilder {
    *
    * @throws IllegalArgumentException if the snapshot has float64 weights
    */
-  public static IndexOutput buildIndex(Worker worker, AssignedSnapshot snapshot) {
+  public static IndexOutput buildIndex(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
     if (snapshot.layout().weightFormat().float64()) {
       throw new IllegalArgumentException("a snapshot with float64 weights cannot be indexed");
     }
-    IndexBuilder builder = new IndexBuilder(worker, snapshot);
-    return builder.contractLevels(builder.contractCells());
+    IndexBuilder builder = new IndexBuilder(worker, snapshot, cache);
+    IndexOutput output = builder.contractLevels(builder.contractCells());
+    if (output.useful()) {
+      WarmUpWave.runWave(worker, snapshot, builder.warmUpPrograms, builder.assignedLevels);
+    }
+    return output;
   }
 
   private List<CoreCell> contractCells() {
@@ -83,7 +93,13 @@ public final class IndexBuilder {
       Cell cell = Cell.decode(snapshot.parts().readPart(cellIndex));
       CellIndex index =
           CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
-      worker.writePart(cellIndex, index.encodePart(snapshot.layout().countCells()));
+      int cellCount = snapshot.layout().countCells();
+      worker.writePart(cellIndex, index.encodePart(cellCount));
+      cache.putDecoded(
+          cellIndex, CellIndex.DECODER, new CellIndex.Part(cellCount, index.program()));
+      if (warmUpPrograms.size() < WarmUpWave.CELL_COUNT) {
+        warmUpPrograms.put(cellIndex, index.program());
+      }
       cores.add(index.core());
       sweepArcCount += index.program().inArcs().getArcCount();
       worker.reportProgress("contract", CELL_PROGRESS_SHARE * cores.size() / cellIndexes.length);
@@ -110,11 +126,8 @@ public final class IndexBuilder {
       IndexLevel level = top.level();
       levels.add(level);
       totalSweepArcCount += top.sweepArcCount();
-      List<CoreCell> members = new ArrayList<>();
-      for (BuiltGroup group : top.groups()) {
-        members.add(group.index().core());
-        worker.writePart(level.firstPart() + members.getLast().layout().cellIndex(), group.part());
-      }
+      writeLevel(top);
+      List<CoreCell> members = top.cores();
       long arcCount = level.remainingArcCount();
       Optional<BuiltLevel> next =
           planner
@@ -136,6 +149,16 @@ public final class IndexBuilder {
         totalSweepArcCount,
         WorkCounters.collectTraffic(exchange),
         MIN_ARC_REDUCTION * topArcCount <= arcsPerEdge * snapshot.layout().edgeCount());
+  }
+
+  private void writeLevel(BuiltLevel built) {
+    for (CoreCell core : built.cores()) {
+      GroupIndex group = built.assigned().getGroup(core.layout().cellIndex());
+      int partIndex = built.level().firstPart() + core.layout().cellIndex();
+      worker.writePart(partIndex, group.encodePart(core));
+      cache.putDecoded(partIndex, GroupIndex.DECODER, group);
+    }
+    assignedLevels.add(built.assigned());
   }
 
   /** Collective: merges and contracts each of {@code groups}; {@code cores} are of any members. */
@@ -160,13 +183,19 @@ public final class IndexBuilder {
         rankOfMember,
         members.values().stream().map(CoreCell::layout).toList(),
         addressesByMember);
-    List<BuiltGroup> built = new ArrayList<>();
+    AssignedLevel assigned = new AssignedLevel(groups, owners, new TreeMap<>());
+    List<CoreCell> remainingCores = new ArrayList<>();
     long[] totals = new long[4];
     for (GroupMerger merger : mergers) {
       Cell cell = merger.mergeCells(addressesByMember, directed);
       CellIndex index =
           CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
-      built.add(new BuiltGroup(index, GroupIndex.encode(index, merger.listMemberIndexes())));
+      assigned
+          .ownGroups()
+          .put(
+              cell.layout().cellIndex(),
+              GroupIndex.create(index.program(), merger.listMemberIndexes()));
+      remainingCores.add(index.core());
       SearchGraph remaining = index.core().buildGraph(directed);
       totals[0] += remaining.getArcCount();
       totals[1] += remaining.getMemoryBytes();
@@ -175,7 +204,11 @@ public final class IndexBuilder {
     }
     totals = exchange.allReduce(totals, Exchange.Reducer.SUM);
     return new BuiltLevel(
-        new IndexLevel(groups, firstPart, totals[0], totals[1]), built, totals[2], totals[3]);
+        new IndexLevel(groups, firstPart, totals[0], totals[1]),
+        assigned,
+        remainingCores,
+        totals[2],
+        totals[3]);
   }
 
   /** Collective: sends each core to the worker of its group. Returns those received, by cell. */

@@ -13,9 +13,7 @@ import io.deltaspan.engine.sssp.WaveOutput;
 import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.engine.sssp.WaveRequest;
 import io.deltaspan.engine.sssp.WaveSearch;
-import io.deltaspan.engine.sssp.WaveTotals;
 import io.deltaspan.engine.sssp.WaveWidth;
-import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
@@ -24,7 +22,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * Computes and stores one wave of sources with an index: an upward search in each source's cell, a
@@ -38,7 +35,6 @@ import java.util.stream.IntStream;
 public final class IndexedWaveRunner {
   private static final double ESTIMATED_NANOS_PER_TOP_ARC = 40;
   private static final double ESTIMATED_NANOS_PER_SWEEP_ARC = 0.25;
-  private static final double SEARCH_PROGRESS_SHARE = 0.5;
 
   /** One worker needs about 1 s for a search of a graph of this size. */
   private static final long MAX_REPLICATED_BYTES = 256 << 20;
@@ -93,35 +89,11 @@ public final class IndexedWaveRunner {
     boolean replicated = loadUpperLevels(request.sourceAddresses().length, maxReplicatedBytes);
     int width = describeCosts(replicated).chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
-    WaveSearch search = createTopSearch(replicated, width, request.delta());
-    for (int level = levels.size() - 1; level > 0; level--) {
-      search =
-          new CoreSearch(
-              worker, levels.get(level - 1).owners()::getRank, levels.get(level), search, width);
-    }
-    search =
-        new CoreSearch(
-            worker, (cell, _) -> snapshot.rankOfCell()[cell], levels.getFirst(), search, width);
-    UpwardSearch[] upwardSearches = new UpwardSearch[width];
-    for (int source = 0; source < width; source++) {
-      int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
-      SweepProgram program = programsByCell.get(cellIndex);
-      if (program != null) {
-        upwardSearches[source] =
-            UpwardSearch.runSearch(program, VertexAddress.getLocalIndex(sourceAddresses[source]));
-        upwardSearches[source].addSeeds(search, source, cellIndex);
-      }
-    }
-    WorkCounters work =
-        search.runSearch(
-            fraction -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * fraction));
-    List<SourceTotals> sources =
-        sweepCells(search, sourceAddresses, upwardSearches).collectTotals(exchange);
-    SweepWork cellWork = new SweepWork();
-    programsByCell.values().forEach(program -> cellWork.addSweep(program, width));
-    long[] reducedWork = exchange.allReduce(cellWork.toOperand(), SweepWork.REDUCER);
-    work = work.add(SweepWork.toCounters(reducedWork, exchange.getWorkerCount()));
-    return new WaveOutput(sources, work.add(WorkCounters.collectTraffic(exchange)));
+    WaveSweep.Result result =
+        new WaveSweep(worker, snapshot, programsByCell, levels)
+            .sweepSources(createTopSearch(replicated, width, request.delta()), sourceAddresses);
+    List<SourceTotals> sources = result.totals().collectTotals(exchange);
+    return new WaveOutput(sources, result.work().add(WorkCounters.collectTraffic(exchange)));
   }
 
   /**
@@ -192,7 +164,12 @@ public final class IndexedWaveRunner {
     GroupOwners owners = levels.getLast().owners();
     if (replicated) {
       return new ReplicatedSearch(
-          exchange, owners::getRank, () -> summary.loadMergedGraph(indexParts), format, width);
+          exchange,
+          owners::getRank,
+          () -> summary.loadMergedGraph(indexParts),
+          summary.levels.getLast().remainingArcCount(),
+          format,
+          width);
     }
     int[] rankOfGroup = new int[owners.groupCount()];
     Arrays.setAll(rankOfGroup, group -> owners.getRank(group, 0));
@@ -203,47 +180,5 @@ public final class IndexedWaveRunner {
         format,
         width,
         SearchOptions.withInitialDelta(delta));
-  }
-
-  private WaveTotals sweepCells(
-      WaveSearch search, long[] sourceAddresses, UpwardSearch[] upwardSearches) {
-    WaveTotals totals = new WaveTotals(snapshot.layout().weightFormat(), sourceAddresses.length);
-    CellSweeper sweeper = new CellSweeper();
-    int remainingCount = programsByCell.size();
-    for (Map.Entry<Integer, SweepProgram> cell : programsByCell.entrySet()) {
-      int cellIndex = cell.getKey();
-
-      WavePart part = new WavePart(sourceAddresses.length);
-      for (int first = 0; first < sourceAddresses.length; first += IntLaneSweep.LANE_COUNT) {
-        exchange.checkAborted();
-        List<SweepInput> inputs =
-            IntStream.range(
-                    first, Math.min(sourceAddresses.length, first + IntLaneSweep.LANE_COUNT))
-                .mapToObj(
-                    source ->
-                        new SweepInput(
-                            search.takeDistances(cellIndex, source),
-                            VertexAddress.getCellIndex(sourceAddresses[source]) == cellIndex
-                                ? upwardSearches[source]
-                                : UpwardSearch.EMPTY))
-                .toList();
-        List<SweepResult> results = sweeper.sweepCell(cell.getValue(), inputs, new int[0]);
-        for (int lane = 0; lane < inputs.size(); lane++) {
-          int source = first + lane;
-          SweepResult result = results.get(lane);
-          totals.addAggregate(
-              source,
-              result.reachedCount(),
-              result.maxDistance(),
-              result.highSum(),
-              result.lowSum());
-          StoredColumn.appendColumn(part, inputs.get(lane), 0, result);
-        }
-      }
-      worker.writePart(cellIndex, part.toByteArray());
-      double remainingShare = (double) --remainingCount / programsByCell.size();
-      worker.reportProgress("sweep", 1 - (1 - SEARCH_PROGRESS_SHARE) * remainingShare);
-    }
-    return totals;
   }
 }

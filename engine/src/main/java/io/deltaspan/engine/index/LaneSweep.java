@@ -158,13 +158,35 @@ abstract sealed class LaneSweep permits IntLaneSweep, LongLaneSweep {
       int to = Math.min(program.getPositionCount(), from + SweepProgram.BLOCK_LENGTH);
       seed = relaxBlock(program, Math.max(from, program.ownedCoreCount()), to, seeds, seed);
       summarizePositions(program, from, to);
-      for (; target < targetPositions.length && targetPositions[target] < to; target++) {
-        int slot = program.slots()[targetPositions[target]];
-        for (int lane = 0; lane < targetDistances.length; lane++) {
-          long offset = getOffset(slot, lane);
-          targetDistances[lane][target] = offset == infinity ? UNREACHABLE : bases[lane] + offset;
-        }
+      int firstTarget = target;
+      while (target < targetPositions.length && targetPositions[target] < to) {
+        target++;
       }
+      for (int lane = 0; firstTarget < target && lane < targetDistances.length; lane++) {
+        storeLane(
+            program,
+            lane,
+            bases[lane],
+            targetPositions,
+            firstTarget,
+            target,
+            targetDistances[lane]);
+      }
+    }
+  }
+
+  private void storeLane(
+      SweepProgram program,
+      int lane,
+      long base,
+      int[] positions,
+      int from,
+      int to,
+      long[] distances) {
+    int[] slots = program.slots();
+    for (int target = from; target < to; target++) {
+      long offset = getOffset(slots[positions[target]], lane);
+      distances[target] = offset == infinity ? UNREACHABLE : base + offset;
     }
   }
 

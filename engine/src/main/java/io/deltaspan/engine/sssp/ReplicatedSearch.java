@@ -26,6 +26,9 @@ public final class ReplicatedSearch implements WaveSearch {
   /** Each searcher's node loads the graph, so their number is bounded. */
   private static final int MAX_SEARCHER_COUNT = 128;
 
+  /** A searcher takes as many sources in one superstep as have this many arcs, but at least one. */
+  private static final int ARCS_PER_SUPERSTEP = 1 << 20;
+
   private record Seed(int source, int cellIndex, int localIndex, long distance) {}
 
   private final Exchange exchange;
@@ -33,6 +36,7 @@ public final class ReplicatedSearch implements WaveSearch {
   private final WeightFormat format;
   private final int sourceCount;
   private final int searcherCount;
+  private final int sourcesPerSuperstep;
 
   /** This worker's position among the searchers, or -1 if it has no source. */
   private final int searcherIndex;
@@ -53,6 +57,7 @@ public final class ReplicatedSearch implements WaveSearch {
       Exchange exchange,
       IntBinaryOperator rankOfCell,
       Supplier<MergedGraph> graphLoader,
+      long arcCount,
       WeightFormat format,
       int sourceCount) {
     this.exchange = exchange;
@@ -60,6 +65,8 @@ public final class ReplicatedSearch implements WaveSearch {
     this.format = format;
     this.sourceCount = sourceCount;
     searcherCount = countSearchers(exchange.getWorkerCount());
+    sourcesPerSuperstep =
+        searcherCount * Math.clamp(ARCS_PER_SUPERSTEP / (arcCount + 1), 1, sourceCount);
     int index = Math.ceilDiv(exchange.getRank() * searcherCount, exchange.getWorkerCount());
     searcherIndex =
         index < sourceCount && getSearcherRank(index) == exchange.getRank() ? index : -1;
@@ -84,22 +91,19 @@ public final class ReplicatedSearch implements WaveSearch {
   public WorkCounters runSearch(DoubleConsumer progressListener) {
     Map<Integer, List<Seed>> seedsBySource = routeSeeds();
     WorkCounters counters = WorkCounters.ZERO;
-    for (int firstSource = 0; firstSource < sourceCount; firstSource += searcherCount) {
-      int source = firstSource + searcherIndex;
+    for (int firstSource = 0; firstSource < sourceCount; firstSource += sourcesPerSuperstep) {
+      int ownSource = firstSource + searcherIndex;
+      int endSource = Math.min(sourceCount, firstSource + sourcesPerSuperstep);
       long[] work =
           exchange.runSuperstep(
-              outbox ->
-                  merged != null && source < sourceCount
-                      ? searchSource(
-                          outbox, merged, source, seedsBySource.getOrDefault(source, List.of()))
-                      : new long[3],
+              outbox -> searchSources(outbox, ownSource, endSource, seedsBySource),
               this::receiveColumns,
               (left, right) ->
                   new long[] {Math.max(left[0], right[0]), left[1] + right[1], left[2] + right[2]});
       double meanWork = (double) work[1] / exchange.getWorkerCount();
       counters =
           counters.add(new WorkCounters(0, 0, 0, (double) work[0], meanWork, work[1], work[2], 0));
-      progressListener.accept(Math.min(1, (double) (firstSource + searcherCount) / sourceCount));
+      progressListener.accept((double) endSource / sourceCount);
     }
     return counters;
   }
@@ -138,6 +142,19 @@ public final class ReplicatedSearch implements WaveSearch {
   }
 
   /** Returns the scanned arcs, once for the maximum and once for the sum, and the reached arcs. */
+  private long[] searchSources(
+      Exchange.Outbox outbox,
+      int ownSource,
+      int endSource,
+      Map<Integer, List<Seed>> seedsBySource) {
+    long[] work = new long[3];
+    for (int source = ownSource; merged != null && source < endSource; source += searcherCount) {
+      List<Seed> seeds = seedsBySource.getOrDefault(source, List.of());
+      work = Exchange.Reducer.SUM.merge(work, searchSource(outbox, merged, source, seeds));
+    }
+    return work;
+  }
+
   private long[] searchSource(
       Exchange.Outbox outbox, MergedGraph merged, int source, List<Seed> seeds) {
     CellDistances state = new CellDistances(merged.graph.getSlotCount());

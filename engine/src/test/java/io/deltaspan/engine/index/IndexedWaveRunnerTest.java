@@ -213,7 +213,7 @@ class IndexedWaveRunnerTest {
             0,
             budgetBytes,
             index,
-            worker -> IndexBuilder.buildIndex(worker, snapshot));
+            worker -> IndexBuilder.buildIndex(worker, snapshot, index));
     assertThat(outputs).containsOnly(outputs.getFirst());
     return outputs.getFirst();
   }

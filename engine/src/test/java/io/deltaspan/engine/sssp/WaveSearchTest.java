@@ -68,7 +68,12 @@ class WaveSearchTest {
               List.of(
                   new DeltaStepping(exchange, ranks, own, format, seeds.size(), options),
                   new ReplicatedSearch(
-                      exchange, (cell, _) -> ranks[cell], () -> merged, format, seeds.size()))) {
+                      exchange,
+                      (cell, _) -> ranks[cell],
+                      () -> merged,
+                      1L << 19,
+                      format,
+                      seeds.size()))) {
             for (int source = 0; source < seeds.size(); source++) {
               for (Seed seed : seeds.get(source)) {
                 if (ranks[seed.cellIndex()] == exchange.getRank()) {

@@ -41,8 +41,14 @@ public final class PartCache {
       return (T) entry.value();
     }
     T value = decoder.function().apply(content.get());
-    entries.put(key, Entry.create(value, decoder.sizeInBytes().applyAsLong(value)));
+    putDecoded(id, decoder, value);
     return value;
+  }
+
+  public <T> void putDecoded(BlobId id, PartSource.Decoder<T> decoder, T value) {
+    entries.put(
+        new Key(id.artifactId(), id.partIndex(), decoder),
+        Entry.create(value, decoder.sizeInBytes().applyAsLong(value)));
   }
 
   @SuppressWarnings("unchecked")

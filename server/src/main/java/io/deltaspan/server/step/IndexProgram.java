@@ -1,24 +1,37 @@
 package io.deltaspan.server.step;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.index.IndexBuilder;
+import io.deltaspan.engine.index.IndexCache;
 import io.deltaspan.engine.index.IndexOutput;
+import io.deltaspan.server.artifact.PartCache;
+import io.deltaspan.storage.BlobId;
 
 /** Builds a snapshot's index. */
-final class IndexProgram implements StepProgram {
+final class IndexProgram implements StepProgram, IndexCache {
   private final AssignedSnapshot snapshot;
+  private final PartCache cache;
+  private final long artifactId;
 
   IndexProgram(StepContext context) {
     snapshot = context.assignSnapshot();
+    cache = context.getReader().cache();
+    artifactId = context.getOutputArtifactId();
+  }
+
+  @Override
+  public <T> void putDecoded(int partIndex, PartSource.Decoder<T> decoder, T value) {
+    cache.putDecoded(new BlobId(artifactId, partIndex), decoder, value);
   }
 
   @Override
   public Outcome runWorker(Worker worker) {
     IndexOutput index =
         IndexBuilder.isWorthBuilding(snapshot.layout())
-            ? IndexBuilder.buildIndex(worker, snapshot)
+            ? IndexBuilder.buildIndex(worker, snapshot, this)
             : new IndexOutput(0, 0, 0, WorkCounters.ZERO, false);
     return new Outcome(index, index.counters(), true);
   }

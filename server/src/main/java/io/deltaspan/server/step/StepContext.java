@@ -54,6 +54,10 @@ final class StepContext {
     return assignment.job();
   }
 
+  long getOutputArtifactId() {
+    return assignment.artifactId();
+  }
+
   JobRecord getInputJob() {
     return Objects.requireNonNull(assignment.inputJob());
   }
