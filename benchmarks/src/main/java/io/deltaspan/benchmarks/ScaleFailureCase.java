@@ -23,12 +23,18 @@ record ScaleFailureCase(
     long largeDelta = SkewedWorkload.MEAN_WEIGHT * 1000;
     return List.of(
         create("F1", "transport", DEPOTS),
-        create("F1", "transport", NO_INDEX, Remedy.HUB_DELEGATION),
+        create(
+            "F1",
+            "transport",
+            NO_INDEX,
+            Remedy.HUB_DELEGATION,
+            Remedy.WORK_BUDGET,
+            Remedy.LOOKAHEAD),
         create("F1", "large-hubs", DEPOTS),
         create("F1", "large-hubs", NO_INDEX, Remedy.HUB_DELEGATION),
         create("F1", "medium-hubs", NO_INDEX, Remedy.HUB_DELEGATION),
         create("F1", "one-district", DEPOTS),
-        create("F1", "one-district", NO_INDEX),
+        create("F1", "one-district", NO_INDEX, Remedy.WORK_BUDGET, Remedy.LOOKAHEAD),
         createWithDelta("medium-hubs", smallDelta),
         createWithDelta("medium-hubs", largeDelta),
         createWithDelta("large-hubs", largeDelta),

@@ -16,10 +16,8 @@ import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -130,14 +128,6 @@ final class Workload {
             .parallel()
             .mapToObj(generator::generateBlock)
             .toList();
-    Function<Function<EdgeBatch, long[]>, long[]> concatenate =
-        column -> blocks.stream().map(column).flatMapToLong(Arrays::stream).toArray();
-    EdgeBatch edges =
-        new EdgeBatch(
-            concatenate.apply(EdgeBatch::sources),
-            concatenate.apply(EdgeBatch::targets),
-            concatenate.apply(EdgeBatch::weights),
-            concatenate.apply(EdgeBatch::edgeIds));
-    return new TestGraph(edges, false, WeightFormat.INTEGER);
+    return TestGraph.concatenateBatches(blocks);
   }
 }

@@ -17,6 +17,12 @@ public enum Remedy {
   /** Stores a hub's edges with their other ends. Without it one worker scans all of them. */
   HUB_DELEGATION,
 
+  /** Bounds a worker's arcs per superstep. Without it all wait for the most crowded cells. */
+  WORK_BUDGET,
+
+  /** Lets an idle worker relax later buckets. Without it the worker waits at the barrier. */
+  LOOKAHEAD,
+
   /** Lets Δ follow the measured re-relaxation. Without it the first Δ is used throughout. */
   ADAPTIVE_DELTA,
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -22,6 +23,19 @@ public record TestGraph(EdgeBatch edges, boolean directed, WeightFormat weightFo
     long[] edgeIds = LongStream.range(0, edgeCount).toArray();
     EdgeBatch edges = new EdgeBatch(column.apply(0), column.apply(1), column.apply(2), edgeIds);
     return new TestGraph(edges, directed, WeightFormat.INTEGER);
+  }
+
+  /** Builds an undirected integer graph from the edges of all {@code batches}. */
+  public static TestGraph concatenateBatches(List<EdgeBatch> batches) {
+    Function<Function<EdgeBatch, long[]>, long[]> concatenate =
+        column -> batches.stream().map(column).flatMapToLong(Arrays::stream).toArray();
+    EdgeBatch edges =
+        new EdgeBatch(
+            concatenate.apply(EdgeBatch::sources),
+            concatenate.apply(EdgeBatch::targets),
+            concatenate.apply(EdgeBatch::weights),
+            concatenate.apply(EdgeBatch::edgeIds));
+    return new TestGraph(edges, false, WeightFormat.INTEGER);
   }
 
   /** Returns the distinct vertex ids, ascending. */

@@ -57,6 +57,7 @@ final class BucketSchedule {
   private double scannedArcCount;
   private double reachedArcCount;
   private double previousAdvance;
+  private double tightening = 1;
   private int epoch;
   private double largestEpochDelta;
 
@@ -81,6 +82,16 @@ final class BucketSchedule {
     return threshold;
   }
 
+  /**
+   * Returns the distance that is {@code bucketCount} buckets beyond the threshold, or fewer once
+   * work is being wasted.
+   */
+  long getLookaheadThreshold(double bucketCount) {
+    return threshold == 0
+        ? 0
+        : addWidth(threshold, bucketCount * delta / (tightening * tightening));
+  }
+
   long getArcLimit() {
     return arcLimit;
   }
@@ -99,7 +110,7 @@ final class BucketSchedule {
     if (nextMinimum != UNREACHABLE) {
       if (delta == 0 && threshold > 0) {
         delta = toNumber(nextMinimum) - toNumber(minimum);
-      } else if (adaptive && threshold > 0) {
+      } else if (adaptive && threshold > 0 && !isWaiting(report, source)) {
         adaptDelta(report, source, arcCount);
       }
       threshold =
@@ -110,13 +121,18 @@ final class BucketSchedule {
     minimum = nextMinimum;
   }
 
+  /** Whether the source got no share of any {@link WorkBudget}, which says nothing about its Δ. */
+  private boolean isWaiting(StepReport report, int source) {
+    return report.getScannedArcCount(source) == 0 && report.getMinimum(source) == minimum;
+  }
+
   private void adaptDelta(StepReport report, int source, long arcCount) {
     double bucketArcCount = (double) report.getScannedArcCount(source);
     scannedArcCount += bucketArcCount;
     reachedArcCount += (double) report.getReachedArcCount(source);
     smoothedScannedCount = smoothedScannedCount / 2 + bucketArcCount;
     smoothedRepeatedCount = smoothedRepeatedCount / 2 + (double) report.getRepeatedArcCount(source);
-    double tightening = computeTightening(arcCount);
+    tightening = computeTightening(arcCount);
     double toleratedCount =
         Math.max(TARGET_REPEAT_RATIO * smoothedScannedCount, 2 * REPEAT_SHARE * arcCount);
     double repeatLoad = tightening * smoothedRepeatedCount / Math.max(1, toleratedCount);

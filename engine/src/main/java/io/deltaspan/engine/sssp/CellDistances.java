@@ -2,6 +2,7 @@ package io.deltaspan.engine.sssp;
 
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -26,6 +27,9 @@ final class CellDistances {
 
   /** A lower bound on all pending distances. */
   long minimum = UNREACHABLE;
+
+  /** The arcs scanned in the running superstep. */
+  long superstepArcCount;
 
   private int epoch;
 
@@ -55,6 +59,29 @@ final class CellDistances {
       distances[slot] = distance;
       markPending(slot, distance);
     }
+  }
+
+  /** Moves the pending slots in {@code [from, to)} to {@code slots}. */
+  void removePending(int from, int to, IntArrayList slots) {
+    for (int slot = from; (slot = pollSlot(pendingBits, slot, to)) < to; ) {
+      slots.add(slot);
+    }
+  }
+
+  /** Clears and returns the first set bit in {@code [from, to)}, or returns {@code to}. */
+  static int pollSlot(long[] bits, int from, int to) {
+    long mask = -1L << from;
+    for (int word = from >>> 6; word << 6 < to; word++, mask = -1) {
+      if ((bits[word] & mask) != 0) {
+        int slot = word << 6 | Long.numberOfTrailingZeros(bits[word] & mask);
+        if (slot >= to) {
+          break;
+        }
+        bits[word] &= ~(1L << slot);
+        return slot;
+      }
+    }
+    return to;
   }
 
   void markPending(int slot, long distance) {

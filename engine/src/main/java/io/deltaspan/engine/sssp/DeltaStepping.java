@@ -10,6 +10,7 @@ import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -22,13 +23,13 @@ import org.jspecify.annotations.Nullable;
  * of sources that share supersteps. It computes the distances of sequential Dijkstra, saturated at
  * {@link WeightFormat#OVERFLOW}, on any graph that is given as one {@link SearchGraph} per cell.
  *
- * <p>In a superstep each source has a current bucket ({@link BucketSchedule}). The worker visits
- * its cells one by one, and in each relaxes every source's bucket to a local fixpoint ({@link
- * CellSearch}). A ghost's slot combines the updates to it by minimum and remembers the last value
- * sent; improved ghosts go to their owners after the visit. Improved hubs are reduced on the
- * barrier ({@link StepReport}), after which every cell relaxes its own share of the hub's arcs. The
- * barrier also yields each source's smallest pending distance, which selects the next non-empty
- * bucket and detects termination.
+ * <p>In a superstep each source has a current bucket ({@link BucketSchedule}). The worker relaxes
+ * each source's bucket in each of its cells to a local fixpoint ({@link CellSearch}), as far as its
+ * {@link WorkBudget} reaches, and spends any rest of that on later buckets. A ghost's slot combines
+ * the updates to it by minimum and remembers the last value sent; improved ghosts go to their
+ * owners after the visit. Improved hubs are reduced on the barrier ({@link StepReport}), after
+ * which every cell relaxes its own share of the hub's arcs. The barrier also yields each source's
+ * smallest pending distance, which selects the next non-empty bucket and detects termination.
  *
  * <p>Departures from the paper: Δ adapts per source; a bucket opens before the previous ones are
  * final; and light arcs precede heavy ones in chunks of ascending weight instead of two classes, so
@@ -41,12 +42,14 @@ public final class DeltaStepping implements WaveSearch {
   private final SearchGraph[] graphs;
   private final Int2IntOpenHashMap graphIndexOfCell = new Int2IntOpenHashMap();
 
-  /** Per graph and source; null until the source reaches the cell. */
+  /** Per source and graph; null until the source reaches the cell. */
   private final @Nullable CellDistances[][] states;
 
   private final BucketSchedule[] schedules;
   private final CellSearch search;
+  private final WorkBudget budget;
   private final HubSlots hubSlots;
+  private final IntArrayList withheldHubs = new IntArrayList();
   private final Long2LongOpenHashMap improvedHubs = new Long2LongOpenHashMap();
 
   /**
@@ -70,9 +73,10 @@ public final class DeltaStepping implements WaveSearch {
       graphIndexOfCell.put(this.graphs[index].layout.cellIndex(), index);
     }
     hubSlots = HubSlots.build(this.graphs);
-    states = new CellDistances[graphs.size()][sourceCount];
+    states = new CellDistances[sourceCount][graphs.size()];
     schedules = new BucketSchedule[sourceCount];
     Arrays.setAll(schedules, _ -> new BucketSchedule(format, options));
+    budget = new WorkBudget(options, exchange.getWorkerCount());
     search =
         new CellSearch(format, graphs.stream().mapToInt(SearchGraph::getSlotCount).max().orElse(0));
     improvedHubs.defaultReturnValue(UNREACHABLE);
@@ -120,6 +124,7 @@ public final class DeltaStepping implements WaveSearch {
         finished &= schedules[source].isFinished();
         reachedArcCount += report.getReachedArcCount(source);
       }
+      budget.updateLimits(report, (double) arcCount * schedules.length);
       busiestWork += report.getBusiestWork();
       totalWork += report.getTotalWork();
       progressListener.accept(reachedArcCount / Math.max(1, (double) arcCount * schedules.length));
@@ -132,40 +137,34 @@ public final class DeltaStepping implements WaveSearch {
   public long[] takeDistances(int cellIndex, int source) {
     int graphIndex = graphIndexOfCell.get(cellIndex);
     long[] distances = getState(graphIndex, source).distances;
-    states[graphIndex][source] = null;
+    states[source][graphIndex] = null;
     return distances;
   }
 
   private CellDistances getState(int graphIndex, int source) {
-    CellDistances state = states[graphIndex][source];
+    CellDistances state = states[source][graphIndex];
     if (state == null) {
       state = new CellDistances(graphs[graphIndex].getSlotCount());
-      states[graphIndex][source] = state;
+      states[source][graphIndex] = state;
     }
     return state;
   }
 
   private long[] visitCells(Exchange.Outbox outbox) {
     StepReport report = new StepReport(schedules.length);
-    for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
-      SearchGraph graph = graphs[graphIndex];
+    for (int pass = 0; pass < budget.getPassCount(); pass++) {
+      // Serving the first sources first staggers sources whose wavefronts would coincide.
       for (int source = 0; source < schedules.length; source++) {
-        CellDistances state = states[graphIndex][source];
-        if (state == null) {
-          continue;
-        }
-        BucketSchedule schedule = schedules[source];
-        if (state.minimum < schedule.getThreshold()) {
-          state.enterEpoch(schedule.getEpoch());
-          search.visitCell(graph, state, schedule.getThreshold(), schedule.getArcLimit());
-          report.addVisit(source, search);
-          collectImprovedHubs(graph.layout, state.distances, source);
-          report.addPendingDistance(
-              source, sendImprovedGhosts(outbox, graph.layout, state.distances, source));
-        }
-        report.addPendingDistance(source, state.minimum);
+        visitCellsOfSource(outbox, report, pass, source);
       }
-      exchange.checkAborted();
+    }
+    for (int source = 0; source < schedules.length; source++) {
+      for (CellDistances state : states[source]) {
+        if (state != null) {
+          report.addPendingDistance(source, state.minimum);
+          state.superstepArcCount = 0;
+        }
+      }
     }
     improvedHubs.forEach(
         (key, distance) -> report.addPendingDistance((int) (key >>> 32), distance));
@@ -175,20 +174,42 @@ public final class DeltaStepping implements WaveSearch {
     return operand;
   }
 
-  /** Clears and returns the first outgoing slot in {@code [from, to)}, or returns {@code to}. */
-  private int pollOutgoingSlot(int from, int to) {
-    long[] bits = search.outgoingBits;
-    for (int word = from >>> 6; word << 6 < to; word++) {
-      if (bits[word] != 0) {
-        int slot = word << 6 | Long.numberOfTrailingZeros(bits[word]);
-        if (slot >= to) {
-          break;
+  private void visitCellsOfSource(Exchange.Outbox outbox, StepReport report, int pass, int source) {
+    BucketSchedule schedule = schedules[source];
+    long threshold = budget.getThreshold(pass, schedule);
+    for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
+      CellDistances state = states[source][graphIndex];
+      if (state == null || state.minimum >= threshold) {
+        continue;
+      }
+      long arcLimit =
+          Math.min(
+              budget.getArcLimit(pass) - report.getTotalWork(),
+              schedule.getArcLimit() - state.superstepArcCount);
+      if (arcLimit > 0) {
+        SearchGraph graph = graphs[graphIndex];
+        state.enterEpoch(schedule.getEpoch());
+        if (pass > 1) {
+          // A hub's distance is not relaxed far ahead: if it improves, all cells repeat their work.
+          state.removePending(graph.layout.firstHub(), graph.layout.getFirstGhost(), withheldHubs);
         }
-        bits[word] &= bits[word] - 1;
-        return slot;
+        search.visitCell(graph, state, threshold, arcLimit);
+        withheldHubs.forEach((int slot) -> state.markPending(slot, state.distances[slot]));
+        withheldHubs.clear();
+        state.superstepArcCount += search.scannedArcCount;
+        report.addVisit(source, search, state.superstepArcCount);
+        exchange.recordWork(
+            search.scannedArcCount, search.scannedArcCount - search.reachedArcCount);
+        collectImprovedHubs(graph.layout, state.distances, source);
+        report.addPendingDistance(
+            source, sendImprovedGhosts(outbox, graph.layout, state.distances, source));
+        exchange.checkAborted();
       }
     }
-    return to;
+  }
+
+  private int pollOutgoingSlot(int from, int to) {
+    return CellDistances.pollSlot(search.outgoingBits, from, to);
   }
 
   private void collectImprovedHubs(CellLayout layout, long[] distances, int source) {

@@ -4,6 +4,7 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -63,9 +64,11 @@ public final class SearchGraph {
 
   /** Returns the search graph of a snapshot's cell, from the node's cache when it is there. */
   public static SearchGraph load(AssignedSnapshot snapshot, int cellIndex) {
-    return snapshot
-        .parts()
-        .getDecoded(cellIndex, snapshot.layout().directed() ? DIRECTED : UNDIRECTED);
+    return load(snapshot.parts(), snapshot.layout(), cellIndex);
+  }
+
+  static SearchGraph load(PartSource snapshotParts, SnapshotLayout layout, int cellIndex) {
+    return snapshotParts.getDecoded(cellIndex, layout.directed() ? DIRECTED : UNDIRECTED);
   }
 
   /** Returns the search graphs of this worker's cells, in ascending cell order. */

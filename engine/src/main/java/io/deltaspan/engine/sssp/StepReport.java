@@ -53,7 +53,10 @@ final class StepReport {
     words[offset] = Math.min(words[offset], distance);
   }
 
-  void addVisit(int source, CellSearch visit) {
+  /** {@code cellArcCount} includes the earlier visits of this cell and source in the superstep. */
+  void addVisit(int source, CellSearch visit, long cellArcCount) {
+    int offset = getSourceOffset(source) + LARGEST_VISIT;
+    words[offset] = Math.max(words[offset], cellArcCount);
     addVisit(
         source,
         visit.largestDistance,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored result of one wave in one cell: a column of distances per source, behind an offset
- * table. A plain wave stores all owned vertices and an indexed wave far fewer; both store the
+ * table. A column has all owned vertices, or far fewer from which a read restores them, and the
  * {@link DistanceChecksum} of all owned vertices. The layout is in docs/formats.md.
  *
  * <p>A part may have a reference column. Columns that differ little from it, apart from an offset,

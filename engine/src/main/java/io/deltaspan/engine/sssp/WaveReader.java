@@ -1,25 +1,35 @@
 package io.deltaspan.engine.sssp;
 
 import io.deltaspan.engine.PartSource;
+import io.deltaspan.graph.SnapshotLayout;
 
 /** Reads the distances that {@link WaveRunner} stored. Thread-safe. */
 public final class WaveReader {
   private final PartSource waveParts;
+  private final PartSource snapshotParts;
+  private final SnapshotLayout layout;
 
-  public WaveReader(PartSource waveParts) {
+  public WaveReader(PartSource waveParts, PartSource snapshotParts, SnapshotLayout layout) {
+    this.snapshotParts = snapshotParts;
+    this.layout = layout;
     this.waveParts = waveParts;
   }
 
   /**
    * Returns the encoded distances of the cell's owned vertices by local index, with {@link
-   * WeightFormat#UNREACHABLE} where the source has no path.
+   * WeightFormat#UNREACHABLE} where the source has no path. A {@link BoundaryColumn} costs a search
+   * of the cell.
    *
    * @throws DeltaspanException with {@code DATA_LOST} if they do not have the stored checksum
    */
   public long[] readDistances(int cellIndex, int sourceIndexInWave) {
     WavePart.Column column = WavePart.readColumn(waveParts, cellIndex, sourceIndexInWave);
-    DistanceChecksum.verifyChecksum(
-        column.distances(), column.checksum(), cellIndex, sourceIndexInWave);
-    return column.distances();
+    long[] distances = column.distances();
+    if (distances.length < layout.cellVertexCounts()[cellIndex]) {
+      SearchGraph graph = SearchGraph.load(snapshotParts, layout, cellIndex);
+      distances = BoundaryColumn.restoreDistances(graph, layout.weightFormat(), distances);
+    }
+    DistanceChecksum.verifyChecksum(distances, column.checksum(), cellIndex, sourceIndexInWave);
+    return distances;
   }
 }

@@ -6,11 +6,15 @@ import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.transport.Exchange;
+import java.util.Arrays;
 import java.util.List;
 
 /** Computes and stores one wave of sources by Δ-stepping on the whole snapshot. */
 public final class WaveRunner {
-  private static final int MIN_WIDTH = 16;
+  /** A source keeps about this many workers busy, which sets the narrowest efficient wave. */
+  private static final int WORKERS_PER_SOURCE = 8;
+
+  private static final int MAX_MIN_WIDTH = 16;
   private static final double ESTIMATED_NANOS_PER_SLOT = 150;
   private static final double ESTIMATED_NANOS_PER_ARC = 5;
 
@@ -29,7 +33,7 @@ public final class WaveRunner {
       return LaneWaveRunner.runWave(worker, snapshot, request, pruning.graph(), pruning.work());
     }
     List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
-    int width = describeCosts(graphs).chooseWidth(worker, request);
+    int width = describeCosts(graphs, exchange.getWorkerCount()).chooseWidth(worker, request);
     DeltaStepping search =
         new DeltaStepping(
             exchange,
@@ -38,7 +42,8 @@ public final class WaveRunner {
             layout.weightFormat(),
             width,
             SearchOptions.withInitialDelta(request.delta()));
-    search.addSources(request.sourceAddresses());
+    long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
+    search.addSources(sourceAddresses);
     WorkCounters work =
         search
             .runSearch(fraction -> worker.reportProgress("search", 0.9 * fraction))
@@ -46,33 +51,37 @@ public final class WaveRunner {
     WaveTotals totals = new WaveTotals(layout.weightFormat(), width);
     for (SearchGraph graph : graphs) {
       exchange.checkAborted();
-      worker.writePart(graph.layout.cellIndex(), encodeCell(search, graph.layout, width, totals));
+      worker.writePart(
+          graph.layout.cellIndex(), encodeCell(search, graph.layout, sourceAddresses, totals));
     }
     List<SourceTotals> sources = totals.collectTotals(exchange);
     return new WaveOutput(sources, work.add(WorkCounters.collectTraffic(exchange)));
   }
 
-  private static WaveWidth describeCosts(List<SearchGraph> graphs) {
+  private static WaveWidth describeCosts(List<SearchGraph> graphs, int workerCount) {
     return new WaveWidth(
         graphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum(),
         graphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum(),
-        graphs.stream().mapToInt(graph -> graph.layout.ownedCount()).max().orElse(0),
+        graphs.stream()
+            .mapToInt(graph -> BoundaryColumn.countStoredValues(graph.layout))
+            .max()
+            .orElse(0),
         ESTIMATED_NANOS_PER_SLOT * graphs.stream().mapToDouble(SearchGraph::getSlotCount).sum()
             + ESTIMATED_NANOS_PER_ARC * graphs.stream().mapToDouble(SearchGraph::getArcCount).sum(),
-        MIN_WIDTH,
+        Math.clamp(workerCount / WORKERS_PER_SOURCE, 1, MAX_MIN_WIDTH),
         1);
   }
 
   private static byte[] encodeCell(
-      DeltaStepping search, CellLayout layout, int width, WaveTotals totals) {
-    WavePart part = new WavePart(width);
+      DeltaStepping search, CellLayout layout, long[] sourceAddresses, WaveTotals totals) {
+    WavePart part = new WavePart(sourceAddresses.length);
     int ownedCount = layout.ownedCount();
-    for (int source = 0; source < width; source++) {
+    for (int source = 0; source < sourceAddresses.length; source++) {
       long[] distances = search.takeDistances(layout.cellIndex(), source);
       totals.addDistances(source, distances, ownedCount);
       part.appendColumn(
-          distances,
-          ownedCount,
+          BoundaryColumn.selectStoredValues(layout, distances, sourceAddresses[source]),
+          BoundaryColumn.countStoredValues(layout),
           DistanceChecksum.computeChecksum(distances, ownedCount),
           WavePart.findMinimum(distances, ownedCount));
     }

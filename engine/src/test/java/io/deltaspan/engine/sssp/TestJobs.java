@@ -99,7 +99,7 @@ public final class TestJobs {
 
   static long[] readDistances(
       TestSnapshot snapshot, MemoryArtifact wave, int source, long[] vertexIds) {
-    WaveReader reader = new WaveReader(wave);
+    WaveReader reader = new WaveReader(wave, snapshot.parts(), snapshot.layout());
     long[][] distancesByCell = new long[snapshot.layout().countCells()][];
     Arrays.setAll(distancesByCell, cell -> reader.readDistances(cell, source));
     return selectDistances(snapshot, distancesByCell, vertexIds);

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.MemoryArtifact;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.WeightFormat;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,8 @@ class WavePartTest {
   private static WaveReader createReader(byte[] content) {
     MemoryArtifact wave = new MemoryArtifact();
     wave.writePart(0, content);
-    return new WaveReader(wave);
+    SnapshotLayout layout =
+        new SnapshotLayout(false, WeightFormat.INTEGER, 0, 0, 0, 0, 0, 1, new int[1], new int[1]);
+    return new WaveReader(wave, new MemoryArtifact(), layout);
   }
 }

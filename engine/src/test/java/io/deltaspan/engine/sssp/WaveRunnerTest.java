@@ -145,7 +145,7 @@ class WaveRunnerTest {
                 new MemoryArtifact(),
                 worker -> WaveRunner.runWave(worker, snapshot.assignCells(3), request))
             .getFirst();
-    assertThat(output.sources()).hasSizeBetween(5, 12);
+    assertThat(output.sources()).hasSizeBetween(12, 23);
     assertThat(Json.decode(Json.encode(output), WaveOutput.class)).isEqualTo(output);
   }
 

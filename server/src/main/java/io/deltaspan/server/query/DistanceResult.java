@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.sssp.SourceTotals;
+import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
@@ -29,13 +30,13 @@ public final class DistanceResult {
   private final NavigableMap<Integer, StoredWave> waveOfFirstSource = new TreeMap<>();
   private final List<SourceTotals> totals;
 
-  public DistanceResult(JobRecord job, ArtifactReader artifacts) {
+  public DistanceResult(JobRecord job, SnapshotLayout layout, ArtifactReader artifacts) {
     jobId = job.jobId();
     spec = SsspSpec.decode(job);
     totals = SsspDetail.listSourceTotals(job);
     int firstSource = 0;
     for (CommittedStep step : job.steps()) {
-      StoredWave wave = new StoredWave(step, artifacts);
+      StoredWave wave = new StoredWave(step, artifacts, job.request().snapshotArtifactId(), layout);
       waveOfFirstSource.put(firstSource, wave);
       firstSource += wave.getSourceCount();
     }

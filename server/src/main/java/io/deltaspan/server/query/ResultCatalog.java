@@ -66,9 +66,10 @@ public final class ResultCatalog {
           if (snapshot.load().artifactId() != job.request().snapshotArtifactId()) {
             throw new DeltaspanException(ErrorCode.NOT_FOUND, "job " + jobId + " was deleted");
           }
+          SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
           DistanceResult distances =
-              kind == JobKind.SSSP ? new DistanceResult(job, artifacts) : null;
-          return new Result(job, snapshot, LoadDetail.decodeLayout(snapshot), distances);
+              kind == JobKind.SSSP ? new DistanceResult(job, layout, artifacts) : null;
+          return new Result(job, snapshot, layout, distances);
         });
   }
 

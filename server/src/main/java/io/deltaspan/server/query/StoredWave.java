@@ -4,6 +4,7 @@ import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.index.IndexedWaveReader;
 import io.deltaspan.engine.sssp.WaveReader;
+import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.StepOutput;
@@ -17,12 +18,16 @@ final class StoredWave {
   private final WaveReader plainReader;
   private final @Nullable IndexedWaveReader indexedReader;
 
-  StoredWave(CommittedStep step, ArtifactReader artifacts) {
+  StoredWave(
+      CommittedStep step,
+      ArtifactReader artifacts,
+      long snapshotArtifactId,
+      SnapshotLayout layout) {
     SsspDetail detail = StepOutput.decodeDetail(step, SsspDetail.class);
     artifactId = step.artifactId();
     sourceCount = detail.wave().sources().size();
     PartSource parts = artifacts.openArtifact(artifactId);
-    plainReader = new WaveReader(parts);
+    plainReader = new WaveReader(parts, artifacts.openArtifact(snapshotArtifactId), layout);
     indexedReader =
         detail.indexArtifactId() == 0
             ? null
