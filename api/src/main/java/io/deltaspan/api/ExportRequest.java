@@ -4,14 +4,33 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects rows of a result.
+ * Selects rows of a result, and their format.
  *
- * @param cell restricts the export to one cell. An export is the concatenation of its cells'
- *     exports in cell order, with the header in cell 0 only, so that clients can fetch cells in
- *     parallel and repeat one after a failure
+ * @param sources only these of the job's sources
+ * @param targets only these vertices; each gets its rows even where it is unreachable
+ * @param maxDistance treats larger distances as unreachable
+ * @param nearest one row per vertex, with its nearest source; ties go to the job's earlier source
+ * @param format {@code csv}, the default, or {@code parquet}
+ * @param verbatimIds in CSV, does not escape text ids that a spreadsheet would run as formulas
  */
 public record ExportRequest(
     @Nullable List<String> sources,
     @Nullable List<String> targets,
     @Nullable String maxDistance,
-    @Nullable Integer cell) {}
+    @Nullable Boolean nearest,
+    @Nullable String format,
+    @Nullable Boolean verbatimIds) {
+
+  /** Selects every row for each source, not only for the nearest. */
+  public ExportRequest(
+      @Nullable List<String> sources,
+      @Nullable List<String> targets,
+      @Nullable String maxDistance,
+      @Nullable String format) {
+    this(sources, targets, maxDistance, null, format, null);
+  }
+
+  public ExportRequest withoutTargets() {
+    return new ExportRequest(sources, null, maxDistance, nearest, format, verbatimIds);
+  }
+}

@@ -90,6 +90,7 @@ public final class Main {
     commands.put("snapshot", SnapshotCommand.class);
     commands.put("export", ExportCommand.class);
     commands.put("distance", DistanceCommand.class);
+    commands.put("path", PathCommand.class);
     commands.put("verify", VerifyCommand.class);
     commands.put("token", TokenCommand.class);
     commands.put("dashboard", DashboardCommand.class);

@@ -81,6 +81,12 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
   List<Path> importDirectories = new ArrayList<>();
 
   @Option(
+      names = "--export-dir",
+      paramLabel = "DIR",
+      description = "Where 'export --server-output' writes: a file system that all nodes share.")
+  @Nullable Path exportDirectory;
+
+  @Option(
       names = "--fault-tolerance",
       paramLabel = "F",
       description =
@@ -149,6 +155,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
         faultTolerance,
         timeoutScale,
         tls != null ? tls : !listen.isLoopback(),
-        importDirectories.stream().map(Path::toAbsolutePath).toList());
+        importDirectories.stream().map(Path::toAbsolutePath).toList(),
+        exportDirectory == null ? null : exportDirectory.toAbsolutePath());
   }
 }

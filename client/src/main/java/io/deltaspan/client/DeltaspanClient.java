@@ -7,6 +7,9 @@ import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.ServerExportRequest;
+import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.Token;
@@ -202,34 +205,52 @@ public final class DeltaspanClient {
     return get(getJobPath(jobId) + query, Distance.class);
   }
 
-  /** Writes a result as CSV. After a failure {@code output} holds only a prefix of it. */
+  public ShortestPath getPath(String jobId, String source, String vertex) {
+    String path =
+        getJobPath(jobId) + "/path?source=" + encode(source) + "&vertex=" + encode(vertex);
+    return transport.send(
+        new HttpCall<>(
+            "GET",
+            path,
+            null,
+            null,
+            HttpCall.DATA_TIMEOUT,
+            HttpCall.ResponseReader.decodeJson(ShortestPath.class)));
+  }
+
+  /**
+   * Writes a result in the request's format. After a failure {@code output} holds only a prefix.
+   */
   public void exportResult(
       String jobId, ExportRequest request, OutputStream output, ProgressListener listener)
       throws IOException {
-    createDownloader()
-        .download(getJobPath(jobId), request, output, LocalFiles.getTemporaryDirectory(), listener);
+    createDownloader(jobId).download(request, output, listener);
   }
 
-  /** Writes a result as CSV; {@code file} appears only when it is whole. */
+  /** Writes a result in the request's format; {@code file} appears only when it is whole. */
   public void exportResult(
       String jobId, ExportRequest request, Path file, ProgressListener listener) {
-    Path temporaryDirectory =
-        LocalFiles.isDevice(file)
-            ? LocalFiles.getTemporaryDirectory()
-            : LocalFiles.getDirectory(file);
     LocalFiles.writeAtomically(
         file,
         partialFile -> {
           try (OutputStream output = Files.newOutputStream(partialFile)) {
-            createDownloader()
-                .download(getJobPath(jobId), request, output, temporaryDirectory, listener);
+            exportResult(jobId, request, output, listener);
           }
         });
   }
 
-  private ExportDownloader createDownloader() {
+  /** Has the nodes write part files in the directory {@code name} of their export directory. */
+  public ServerExport exportOnServer(
+      String jobId, String name, ExportRequest request, ProgressListener listener) {
+    return createDownloader(jobId)
+        .awaitServerExport(new ServerExportRequest(name, request), listener);
+  }
+
+  private ExportDownloader createDownloader(String jobId) {
     return new ExportDownloader(
-        transport, Math.min(MAX_EXPORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 4));
+        transport,
+        getJobPath(jobId),
+        Math.min(MAX_EXPORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 4));
   }
 
   public List<Snapshot> listSnapshots() {

@@ -1,85 +1,142 @@
 package io.deltaspan.client;
 
+import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
-import io.deltaspan.common.Futures;
+import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.ServerExportRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.LoadBalancer;
+import io.deltaspan.common.OrderedWindow;
+import io.deltaspan.formats.TableFormat;
+import io.deltaspan.formats.TableJoiner;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Fetches the pieces of an export in parallel and writes them in order.
- *
- * <p>A piece is written only once it has arrived whole, so a failed transfer is repeated on another
- * node without affecting the output. Pieces too large for memory overflow into temporary files; a
- * node therefore never waits for the pieces ahead of the one that it sends.
+ * Fetches the pieces of an export in parallel from the nodes that store them, and joins them in
+ * order. A piece is written only once it has arrived whole, so a failed transfer is repeated on
+ * another node without affecting the output.
  */
 final class ExportDownloader {
-  private static final int WINDOW_PIECE_COUNT = 16;
+  private static final int MAX_WINDOW_SIZE = 96;
+  private static final int MAX_BUSY_COUNT = 60;
+  private static final Duration BUSY_DELAY = Duration.ofMillis(500);
 
-  /** With targets a piece is a few rows that cost a sweep, so the nodes' cores are the limit. */
-  private static final int TABLE_WINDOW_PIECE_COUNT = 64;
+  /** A truncated body is an error only to a reader that knows its length. */
+  private static final HttpCall.ResponseReader<byte[]> PIECE_READER =
+      new HttpCall.ResponseReader<>() {
+        @Override
+        public byte[] readResponse(InputStream input) throws IOException {
+          throw new IOException("the piece has no Content-Length");
+        }
+
+        @Override
+        public byte[] readResponse(InputStream input, long sizeBytes) throws IOException {
+          byte[] content = new byte[Math.toIntExact(sizeBytes)];
+          if (input.readNBytes(content, 0, content.length) < content.length) {
+            throw new IOException("the piece was cut off before its " + sizeBytes + " bytes");
+          }
+          return content;
+        }
+      };
 
   private final FailoverTransport transport;
+  private final String jobPath;
   private final long memoryBytes;
+  private final LoadBalancer balancer = new LoadBalancer();
+  private final AtomicLong largestPieceBytes = new AtomicLong();
 
-  /** Buffers at most {@code memoryBytes} of pieces in memory. */
-  ExportDownloader(FailoverTransport transport, long memoryBytes) {
+  /** Buffers about {@code memoryBytes} of pieces, and at least one. */
+  ExportDownloader(FailoverTransport transport, String jobPath, long memoryBytes) {
     this.transport = transport;
+    this.jobPath = jobPath;
     this.memoryBytes = memoryBytes;
   }
 
-  void download(
-      String jobPath,
-      ExportRequest request,
-      OutputStream output,
-      Path temporaryDirectory,
-      ProgressListener listener)
+  void download(ExportRequest request, OutputStream output, ProgressListener listener)
       throws IOException {
-    HttpCall.ResponseReader<ExportPlan> planReader =
-        HttpCall.ResponseReader.decodeJson(ExportPlan.class);
-    List<ExportPlan.Piece> pieces =
-        transport.send(createCall(jobPath + "/export-plan", request, planReader)).pieces();
-    int windowSize = request.targets() == null ? WINDOW_PIECE_COUNT : TABLE_WINDOW_PIECE_COUNT;
-    HttpCall.ResponseReader<PieceBuffer> pieceReader =
-        input -> PieceBuffer.readPiece(input, memoryBytes / windowSize, temporaryDirectory);
-    Deque<Future<PieceBuffer>> window = new ArrayDeque<>();
-    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    TableJoiner joiner = TableFormat.parse(request.format()).createJoiner(output);
+    ExportPlan plan =
+        transport.send(
+            createCall(
+                "/export-plan", request, HttpCall.ResponseReader.decodeJson(ExportPlan.class)));
+    Map<Integer, List<String>> addressesOfCell = new HashMap<>();
+    plan.cells().forEach(cell -> addressesOfCell.put(cell.cell(), cell.httpAddresses()));
+    largestPieceBytes.set(plan.pieceSizeBytes());
+    double pieceCount = (double) plan.countPieces();
+    AtomicLong writtenCount = new AtomicLong();
+    ExecutorService executor =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     try {
-      for (int index = 0; index < pieces.size(); index++) {
-        while (window.size() < windowSize && index + window.size() < pieces.size()) {
-          ExportPlan.Piece piece = pieces.get(index + window.size());
-          ExportRequest pieceRequest =
-              new ExportRequest(
-                  request.sources(), request.targets(), request.maxDistance(), piece.cell());
-          HttpCall<PieceBuffer> call = createCall(jobPath + "/export", pieceRequest, pieceReader);
-          window.add(executor.submit(() -> transport.send(call, piece.httpAddresses(), 0)));
-        }
-        try (PieceBuffer buffer = Futures.awaitResult(window.remove())) {
-          buffer.writeTo(output);
-        }
-        listener.reportProgress("export", (index + 1.0) / pieces.size());
-      }
-      output.flush();
+      OrderedWindow.runTasks(
+          plan.streamPieces().iterator(),
+          () -> (int) Math.min(MAX_WINDOW_SIZE, memoryBytes / largestPieceBytes.get()),
+          piece ->
+              executor.submit(
+                  () -> fetchPiece(piece, addressesOfCell.getOrDefault(piece.cell(), List.of()))),
+          table -> {
+            joiner.appendTable(table);
+            listener.reportProgress("export", writtenCount.incrementAndGet() / pieceCount);
+          });
+      joiner.finishFile();
     } finally {
       executor.shutdownNow();
-      for (Future<PieceBuffer> abandoned : window) {
-        if (abandoned.state() == Future.State.SUCCESS) {
-          abandoned.resultNow().close();
-        }
-      }
     }
   }
 
-  private static <T> HttpCall<T> createCall(
-      String path, ExportRequest request, HttpCall.ResponseReader<T> reader) {
+  /** An export that has begun waits for a busy node. */
+  private byte[] fetchPiece(ExportPiece piece, List<String> holders) throws InterruptedException {
+    for (int busyCount = 0; ; busyCount++) {
+      List<String> addresses = balancer.startCall(holders);
+      try {
+        byte[] content =
+            transport.send(createCall("/export-piece", piece, PIECE_READER), addresses, busyCount);
+        largestPieceBytes.accumulateAndGet(content.length, Math::max);
+        return content;
+      } catch (DeltaspanException failure) {
+        if (failure.getCode() != ErrorCode.BUSY || busyCount == MAX_BUSY_COUNT) {
+          throw failure;
+        }
+      } finally {
+        balancer.finishCall(addresses);
+      }
+      Thread.sleep(BUSY_DELAY);
+    }
+  }
+
+  /** Repeats the request until the export is complete; any node resumes it. */
+  ServerExport awaitServerExport(ServerExportRequest request, ProgressListener listener) {
+    HttpCall<ServerExport> call =
+        createCall(
+            "/server-export?wait_millis=1000",
+            request,
+            HttpCall.ResponseReader.decodeJson(ServerExport.class));
+    while (true) {
+      ServerExport export = transport.send(call);
+      if (export.state().equals("complete")) {
+        return export;
+      }
+      listener.reportProgress("export", (double) export.finishedPartCount() / export.partCount());
+    }
+  }
+
+  private <T> HttpCall<T> createCall(String path, Object body, HttpCall.ResponseReader<T> reader) {
     return new HttpCall<>(
-        "POST", path, HttpCall.Body.encodeJson(request), null, HttpCall.DATA_TIMEOUT, reader);
+        "POST",
+        jobPath + path,
+        HttpCall.Body.encodeJson(body),
+        null,
+        HttpCall.DATA_TIMEOUT,
+        reader);
   }
 }

@@ -43,6 +43,11 @@ record HttpCall<T>(
   interface ResponseReader<T> {
     T readResponse(InputStream input) throws IOException;
 
+    /** Reads a body whose length is known. */
+    default T readResponse(InputStream input, long sizeBytes) throws IOException {
+      return readResponse(input);
+    }
+
     static <T> ResponseReader<T> decodeJson(Class<T> type) {
       return input -> Json.MAPPER.readValue(input.readAllBytes(), type);
     }

@@ -75,7 +75,7 @@ public final class LocalFiles {
     }
   }
 
-  static boolean isDevice(Path file) {
+  private static boolean isDevice(Path file) {
     return Files.exists(file) && !Files.isRegularFile(file);
   }
 
@@ -92,7 +92,7 @@ public final class LocalFiles {
     return Path.of(System.getProperty("java.io.tmpdir"));
   }
 
-  static Path getDirectory(Path file) {
+  private static Path getDirectory(Path file) {
     return Objects.requireNonNull(file.toAbsolutePath().getParent());
   }
 

@@ -76,14 +76,13 @@ final class NodeConnector {
   }
 
   /**
-   * A transfer needs a virtual thread, whose interruption closes the socket even during a blocked
+   * An upload needs a virtual thread, whose interruption closes the socket even during a blocked
    * write. But once a virtual thread has waited for a socket, the JVM's exit waits 0.3 s for its
-   * poller threads. So a control call gets a platform thread, which its read timeout ends.
+   * poller threads. So any other call gets a platform thread, which its read timeout ends.
    */
   private static Thread.Builder selectThreadBuilder(HttpCall<?> call) {
-    return call.readTimeout().compareTo(HttpCall.CONTROL_TIMEOUT) <= 0
-        ? Thread.ofPlatform().daemon()
-        : Thread.ofVirtual();
+    HttpCall.Body body = call.body();
+    return body == null || !body.streamed() ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
   }
 
   private boolean isUnresponsive(String address, Duration timeout) {
@@ -124,7 +123,10 @@ final class NodeConnector {
       throw readError(connection, status);
     }
     try (InputStream input = connection.getInputStream()) {
-      return call.responseReader().readResponse(input);
+      long sizeBytes = connection.getContentLengthLong();
+      return sizeBytes < 0
+          ? call.responseReader().readResponse(input)
+          : call.responseReader().readResponse(input, sizeBytes);
     }
   }
 

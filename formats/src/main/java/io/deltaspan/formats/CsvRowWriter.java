@@ -14,7 +14,7 @@ import java.nio.charset.StandardCharsets;
  * output until {@link #flush}, reports I/O errors as {@link UncheckedIOException} and is not
  * thread-safe.
  */
-public final class CsvRowWriter {
+public final class CsvRowWriter implements RowWriter {
   private static final int BUFFER_SIZE_BYTES = 1 << 16;
 
   /** Fits a separator and the longest value: a subnormal double without an exponent. */
@@ -28,6 +28,7 @@ public final class CsvRowWriter {
   private final OutputStream output;
   private final WeightFormat weightFormat;
   private final byte separator;
+  private final boolean verbatimText;
   private final long weightScale;
   private final byte[] buffer = new byte[BUFFER_SIZE_BYTES + MAX_FIELD_SIZE_BYTES];
   private int position;
@@ -38,6 +39,13 @@ public final class CsvRowWriter {
   }
 
   public CsvRowWriter(OutputStream output, WeightFormat weightFormat, char separator) {
+    this(output, weightFormat, separator, false);
+  }
+
+  /** With {@code verbatimText}, text that a spreadsheet would run as a formula is not escaped. */
+  public CsvRowWriter(
+      OutputStream output, WeightFormat weightFormat, char separator, boolean verbatimText) {
+    this.verbatimText = verbatimText;
     this.output = output;
     this.weightFormat = weightFormat;
     this.separator = (byte) separator;
@@ -46,21 +54,31 @@ public final class CsvRowWriter {
 
   /** Writes {@code header}, such as {@code source,vertex,distance}, as a complete line. */
   public void writeHeader(String header) {
-    // Buffered, so that a failure before the first row can still get its own HTTP status.
-    for (byte character : header.getBytes(StandardCharsets.UTF_8)) {
-      drainIfFull();
-      buffer[position++] = character;
-    }
+    appendString(header);
     endRow();
   }
 
-  /** Adds a non-negative vertex id or edge id. */
+  @Override
+  public void addText(byte[] bytes, int offset, int length) {
+    addEmpty();
+    if (length < MAX_FIELD_SIZE_BYTES && CsvText.isPlain(bytes, offset, length)) {
+      System.arraycopy(bytes, offset, buffer, position, length);
+      position += length;
+    } else {
+      appendString(
+          CsvText.encodeField(
+              new String(bytes, offset, length, StandardCharsets.UTF_8), verbatimText));
+    }
+  }
+
+  @Override
   public void addId(long id) {
     addEmpty();
     appendInteger(id);
   }
 
   /** Adds an encoded weight or distance, printed as {@link WeightFormat#format} prints it. */
+  @Override
   public void addWeight(long value) {
     addEmpty();
     if (weightFormat.float64()) {
@@ -73,7 +91,7 @@ public final class CsvRowWriter {
     }
   }
 
-  /** Adds an empty field. */
+  @Override
   public void addEmpty() {
     drainIfFull();
     if (rowStarted) {
@@ -82,6 +100,7 @@ public final class CsvRowWriter {
     rowStarted = true;
   }
 
+  @Override
   public void endRow() {
     drainIfFull();
     buffer[position++] = '\n';
@@ -95,6 +114,13 @@ public final class CsvRowWriter {
       output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void appendString(String text) {
+    for (byte character : text.getBytes(StandardCharsets.UTF_8)) {
+      drainIfFull();
+      buffer[position++] = character;
     }
   }
 

@@ -44,6 +44,13 @@ public record WeightFormat(boolean float64, int decimalCount) {
     if (!float64 && decimalCount == 0) {
       return Long.toString(value);
     }
+    if (float64) {
+      // Most doubles have no exponent, and then need no BigDecimal.
+      String text = Double.toString(Double.longBitsToDouble(value));
+      if (text.indexOf('E') < 0) {
+        return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
+      }
+    }
     return printPlain(
         float64 ? BigDecimal.valueOf(Double.longBitsToDouble(value)) : toExactDecimal(value));
   }

@@ -2,6 +2,7 @@ package io.deltaspan.server;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one node.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param faultTolerance machines that may be lost; used when the cluster is first formed
  * @param timeoutScale multiplies the failure timeouts; equal on all nodes
  * @param tls whether both kinds of link use TLS
+ * @param exportDirectory where server-side exports go; all nodes share it
  */
 public record NodeConfig(
     Path dataDirectory,
@@ -27,4 +29,5 @@ public record NodeConfig(
     int faultTolerance,
     int timeoutScale,
     boolean tls,
-    List<Path> importDirectories) {}
+    List<Path> importDirectories,
+    @Nullable Path exportDirectory) {}

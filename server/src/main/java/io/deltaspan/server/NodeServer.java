@@ -12,6 +12,7 @@ import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.http.ApiRoutes;
 import io.deltaspan.server.http.ApiServer;
 import io.deltaspan.server.http.OperationRoutes;
+import io.deltaspan.server.http.ResultRoutes;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.load.ImportDirectories;
 import io.deltaspan.server.load.UploadStore;
@@ -19,7 +20,9 @@ import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.server.query.DistanceQuery;
 import io.deltaspan.server.query.Exporter;
 import io.deltaspan.server.query.HolderCaller;
+import io.deltaspan.server.query.ReadLimiter;
 import io.deltaspan.server.query.ResultCatalog;
+import io.deltaspan.server.query.ServerExporter;
 import io.deltaspan.server.query.VertexResolver;
 import io.deltaspan.server.step.LoadInputs;
 import io.deltaspan.server.step.NodeStepDriver;
@@ -134,13 +137,21 @@ public final class NodeServer implements AutoCloseable {
     ArtifactReader artifacts = new ArtifactReader(blobs, cache, locator);
     HolderCaller caller = new HolderCaller(endpoint, locator);
     VertexResolver resolver = new VertexResolver(caller, artifacts);
-    ResultCatalog results = new ResultCatalog(control, artifacts);
+    ResultCatalog results = new ResultCatalog(control, artifacts, resolver);
+    metrics.observeDecodedColumns(results::getDecodedColumnCount);
+    ReadLimiter limiter = new ReadLimiter(config.threadCount(), config.memoryBytes() / 4);
+    Exporter exporter = new Exporter(results, resolver, artifacts, caller, limiter);
+    ResultRoutes resultRoutes =
+        new ResultRoutes(
+            new DistanceQuery(results, resolver, caller, limiter),
+            exporter,
+            new ServerExporter(
+                config.exportDirectory(), results, exporter, caller, node::getKnownNodes));
     ApiRoutes routes =
         new ApiRoutes(
             node,
             new JobSubmitter(control, resolver, results, inputs.imports()),
-            new DistanceQuery(results, resolver, caller),
-            new Exporter(results, resolver, artifacts, locator),
+            resultRoutes,
             inputs.uploads());
     Authenticator authenticator = new Authenticator(control, credentials);
     URI httpAddress = URI.create("//" + toHttpAddress(config.listenAddress()));

@@ -36,7 +36,7 @@ class LayeringTest {
     "control,   common transport storage consensus",
     "api,       common",
     "server,    common graph formats transport engine storage consensus control api",
-    "client,    common api",
+    "client,    common formats api",
     "cli,       common formats transport api server client",
     "testing,   common graph transport"
   })

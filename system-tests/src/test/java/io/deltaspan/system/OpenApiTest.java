@@ -148,6 +148,11 @@ class OpenApiTest {
     get(search + "/distance?source=0&vertex=8");
     call(200, "POST " + search + "/export", "{'sources': ['0']}");
     call(200, "POST " + search + "/export-plan", "{}");
+    call(200, "POST " + search + "/export-plan", "{'targets': ['2']}");
+    call(200, "POST " + search + "/export-piece", "{'export': {}, 'cell': 0, 'index': 0}");
+    call(200, "POST " + search + "/server-export?wait_millis=60000", "{'name': 'described'}");
+    get(search + "/path?source=0&vertex=2");
+    get(search + "/path?source=0&vertex=8");
     call(200, "POST " + forest + "/cancel", "");
     call(204, "DELETE " + forest, "");
     call(404, "GET " + forest, "");

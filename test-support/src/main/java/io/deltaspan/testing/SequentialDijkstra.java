@@ -71,7 +71,7 @@ public final class SequentialDijkstra {
     return distances;
   }
 
-  private long addWeight(long distance, long weight) {
+  long addWeight(long distance, long weight) {
     if (float64) {
       double sum = Double.longBitsToDouble(distance) + Double.longBitsToDouble(weight);
       return Double.isFinite(sum) ? Double.doubleToLongBits(sum) : WeightFormat.OVERFLOW;

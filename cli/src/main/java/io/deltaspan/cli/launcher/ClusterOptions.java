@@ -50,6 +50,13 @@ public final class ClusterOptions {
       description = "A directory that 'load --server-side' may read. Repeatable.")
   @Nullable List<Path> importDirectories;
 
+  @Option(
+      names = "--export-dir",
+      paramLabel = "DIR",
+      description =
+          "Where 'export --server-output' writes (default: exports in the data directory).")
+  @Nullable Path exportDirectory;
+
   public ClusterOptions setNodeCount(int value) {
     nodeCount = value;
     return this;

@@ -24,7 +24,8 @@ record ClusterSettings(
     NodeResources resources,
     int faultTolerance,
     boolean tls,
-    List<String> importDirectories) {
+    List<String> importDirectories,
+    @Nullable String exportDirectory) {
 
   static final int FORMAT_VERSION = 1;
   private static final int DEFAULT_NODE_COUNT = 5;
@@ -53,7 +54,8 @@ record ClusterSettings(
             NodeResources.divideHost(nodeCount),
             faultTolerance,
             Boolean.TRUE.equals(options.tls),
-            List.of())
+            List.of(),
+            null)
         .update(options);
   }
 
@@ -85,7 +87,10 @@ record ClusterSettings(
             ? importDirectories
             : options.importDirectories.stream()
                 .map(directory -> directory.toAbsolutePath().toString())
-                .toList());
+                .toList(),
+        options.exportDirectory == null
+            ? exportDirectory
+            : options.exportDirectory.toAbsolutePath().toString());
   }
 
   /** Keeps the machines of existing nodes, and gives each new node the least occupied one. */

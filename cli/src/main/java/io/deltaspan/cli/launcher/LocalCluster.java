@@ -223,6 +223,9 @@ public final class LocalCluster {
         "--timeout-scale=" + computeTimeoutScale(),
         settings.tls() ? "--tls" : "--no-tls");
     settings.importDirectories().forEach(path -> arguments.add("--import-dir=" + path));
+    arguments.add(
+        "--export-dir="
+            + directory.resolve(Objects.requireNonNullElse(settings.exportDirectory(), "exports")));
     if (!extraArguments.contains("--join")) {
       nodes.stream()
           .limit(MAX_SEED_COUNT)

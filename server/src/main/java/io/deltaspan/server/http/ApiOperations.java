@@ -4,6 +4,7 @@ import static io.deltaspan.server.http.ApiOperation.describe;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Distance;
+import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.GenerateRequest;
@@ -14,6 +15,9 @@ import io.deltaspan.api.JobTrace;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.ScrapeTarget;
+import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.ServerExportRequest;
+import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.Token;
@@ -73,9 +77,26 @@ final class ApiOperations {
                   "getDistance",
                   "One distance; it is absent if the vertex is unreachable.")
               .withResponse(Distance.class),
+          describe(
+                  "GET /v1/jobs/{job_id}/path?source&vertex",
+                  "getPath",
+                  "The edges of a shortest path.")
+              .withResponse(ShortestPath.class),
           describe("POST /v1/jobs/{job_id}/export", "exportResult", "Streams rows of a result.")
               .withBody(ExportRequest.class)
-              .withContent("text/csv"),
+              .withContent("text/csv", "application/vnd.apache.parquet"),
+          describe(
+                  "POST /v1/jobs/{job_id}/export-piece",
+                  "exportPiece",
+                  "One piece of an export's plan, as a whole file.")
+              .withBody(ExportPiece.class)
+              .withContent("text/csv", "application/vnd.apache.parquet"),
+          describe(
+                  "POST /v1/jobs/{job_id}/server-export?[wait_millis]",
+                  "exportOnServer",
+                  "Starts or resumes an export to the nodes' export directory. Repeat it until the state is complete.")
+              .withBody(ServerExportRequest.class)
+              .withResponse(ServerExport.class),
           describe(
                   "POST /v1/jobs/{job_id}/export-plan",
                   "planExport",

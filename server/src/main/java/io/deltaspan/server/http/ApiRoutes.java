@@ -1,7 +1,5 @@
 package io.deltaspan.server.http;
 
-import io.deltaspan.api.Distance;
-import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.LoadRequest;
@@ -22,19 +20,14 @@ import io.deltaspan.server.job.CatalogViews;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
 import io.deltaspan.server.load.UploadStore;
-import io.deltaspan.server.query.DistanceQuery;
-import io.deltaspan.server.query.Exporter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The requests for snapshots, jobs and results; see docs/http-api.md. */
 public record ApiRoutes(
-    ControlNode node,
-    JobSubmitter submitter,
-    DistanceQuery distances,
-    Exporter exporter,
-    UploadStore uploads) {
+    ControlNode node, JobSubmitter submitter, ResultRoutes results, UploadStore uploads) {
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   private interface Submission<T> {
@@ -43,48 +36,45 @@ public record ApiRoutes(
 
   public List<Route> listRoutes() {
     ControlPlane control = node.getControlPlane();
-    return List.of(
-        Route.create(
-            "GET", "/v1/cluster", _ -> CatalogViews.describeCluster(control.getClusterView())),
-        Route.createAction(
+    List<Route> routes =
+        List.of(
+            Route.create(
+                "GET", "/v1/cluster", _ -> CatalogViews.describeCluster(control.getClusterView())),
+            Route.createAction(
+                    "POST",
+                    "/v1/nodes/{}/drain",
+                    request -> control.drainNode(parseCount("node id", request.getPathParameter())))
+                .withAccess(Route.Access.ADMIN),
+            Route.create("POST", "/v1/uploads", this::storeUpload),
+            createSubmission("load", LoadRequest.class, submitter::submitLoad),
+            createSubmission("generate", GenerateRequest.class, submitter::submitGenerate),
+            createSubmission("sssp", SsspRequest.class, submitter::submitSssp),
+            createSubmission("mst", MstRequest.class, submitter::submitMst),
+            createSubmission("verify", VerifyRequest.class, submitter::submitVerify),
+            Route.create(
+                "GET",
+                "/v1/jobs",
+                _ ->
+                    control.listJobs().stream()
+                        .map(job -> JobViews.describeJob(job, false))
+                        .toList()),
+            Route.create("GET", "/v1/jobs/{}", this::awaitJob),
+            Route.create(
                 "POST",
-                "/v1/nodes/{}/drain",
-                request -> control.drainNode(parseCount("node id", request.getPathParameter())))
-            .withAccess(Route.Access.ADMIN),
-        Route.create("POST", "/v1/uploads", this::storeUpload),
-        createSubmission("load", LoadRequest.class, submitter::submitLoad),
-        createSubmission("generate", GenerateRequest.class, submitter::submitGenerate),
-        createSubmission("sssp", SsspRequest.class, submitter::submitSssp),
-        createSubmission("mst", MstRequest.class, submitter::submitMst),
-        createSubmission("verify", VerifyRequest.class, submitter::submitVerify),
-        Route.create(
-            "GET",
-            "/v1/jobs",
-            _ -> control.listJobs().stream().map(job -> JobViews.describeJob(job, false)).toList()),
-        Route.create("GET", "/v1/jobs/{}", this::awaitJob),
-        Route.create(
-            "POST",
-            "/v1/jobs/{}/cancel",
-            request -> JobViews.describeJob(control.cancelJob(getOwnedJobId(request)), true)),
-        Route.createAction(
-            "DELETE", "/v1/jobs/{}", request -> control.deleteJob(getOwnedJobId(request))),
-        Route.create("GET", "/v1/jobs/{}/distance", this::readDistance),
-        Route.create("POST", "/v1/jobs/{}/export", this::exportResult),
-        Route.create(
-            "POST",
-            "/v1/jobs/{}/export-plan",
-            request ->
-                exporter.planExport(
-                    request.getPathParameter(), request.readJson(ExportRequest.class))),
-        Route.create(
-            "GET",
-            "/v1/snapshots",
-            _ -> control.listSnapshots().stream().map(this::describeSnapshot).toList()),
-        Route.create(
-            "GET",
-            "/v1/snapshots/{}",
-            request -> describeSnapshot(control.getSnapshot(request.getPathParameter()))),
-        Route.createAction("DELETE", "/v1/snapshots/{}", this::deleteSnapshot));
+                "/v1/jobs/{}/cancel",
+                request -> JobViews.describeJob(control.cancelJob(getOwnedJobId(request)), true)),
+            Route.createAction(
+                "DELETE", "/v1/jobs/{}", request -> control.deleteJob(getOwnedJobId(request))),
+            Route.create(
+                "GET",
+                "/v1/snapshots",
+                _ -> control.listSnapshots().stream().map(this::describeSnapshot).toList()),
+            Route.create(
+                "GET",
+                "/v1/snapshots/{}",
+                request -> describeSnapshot(control.getSnapshot(request.getPathParameter()))),
+            Route.createAction("DELETE", "/v1/snapshots/{}", this::deleteSnapshot));
+    return Stream.concat(routes.stream(), results.listRoutes().stream()).toList();
   }
 
   private String getOwnedJobId(ApiRequest request) {
@@ -122,24 +112,16 @@ public record ApiRoutes(
     return uploads.storeChunk(request.exchange().getRequestBody(), nodeId);
   }
 
-  private Job awaitJob(ApiRequest request) {
+  static Duration parseWaitTimeout(ApiRequest request) {
     int waitMillis =
         parseCount("wait_millis", request.findQueryParameter("wait_millis").orElse("0"));
-    Duration timeout = Duration.ofMillis(Math.min(waitMillis, MAX_WAIT_MILLIS));
+    return Duration.ofMillis(Math.min(waitMillis, MAX_WAIT_MILLIS));
+  }
+
+  private Job awaitJob(ApiRequest request) {
+    Duration timeout = parseWaitTimeout(request);
     return JobViews.describeJob(
         node.getControlPlane().awaitJob(request.getPathParameter(), timeout), true);
-  }
-
-  private Distance readDistance(ApiRequest request) {
-    return distances.readDistance(
-        request.getPathParameter(),
-        request.getQueryParameter("source"),
-        request.getQueryParameter("vertex"));
-  }
-
-  private Route.CsvBody exportResult(ApiRequest request) throws IOException {
-    ExportRequest export = request.readJson(ExportRequest.class);
-    return output -> exporter.writeExport(request.getPathParameter(), export, output);
   }
 
   private static int parseCount(String name, String text) {

@@ -12,7 +12,6 @@ import io.deltaspan.common.Json;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.metrics.NodeMetrics;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -107,9 +106,13 @@ public final class ApiServer implements AutoCloseable {
     try {
       request.checkAccess(route.access());
       Object response = route.handler().handleRequest(request);
-      if (response instanceof Route.CsvBody body) {
-        body.writeTo(openCsvStream(exchange));
-        startCsvResponse(exchange);
+      if (response instanceof Route.StreamedBody body) {
+        body.writeTo(
+            (contentType, sizeBytes) -> {
+              exchange.getResponseHeaders().set("Content-Type", contentType);
+              exchange.sendResponseHeaders(200, sizeBytes);
+              return exchange.getResponseBody();
+            });
       } else if (response instanceof Route.Content content) {
         sendContent(exchange, 200, content);
       } else if (response.equals(Route.NO_CONTENT)) {
@@ -153,29 +156,6 @@ public final class ApiServer implements AutoCloseable {
     exchange.getResponseHeaders().set("Content-Type", content.contentType());
     exchange.sendResponseHeaders(status, content.body().length);
     exchange.getResponseBody().write(content.body());
-  }
-
-  /** Delays the headers until the first write, so that an early failure gets its own status. */
-  private static OutputStream openCsvStream(HttpExchange exchange) {
-    return new OutputStream() {
-      @Override
-      public void write(int value) throws IOException {
-        write(new byte[] {(byte) value}, 0, 1);
-      }
-
-      @Override
-      public void write(byte[] bytes, int offset, int length) throws IOException {
-        startCsvResponse(exchange);
-        exchange.getResponseBody().write(bytes, offset, length);
-      }
-    };
-  }
-
-  private static void startCsvResponse(HttpExchange exchange) throws IOException {
-    if (exchange.getResponseCode() < 0) {
-      exchange.getResponseHeaders().set("Content-Type", "text/csv; charset=utf-8");
-      exchange.sendResponseHeaders(200, 0);
-    }
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.server.query.Exporter;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -25,14 +25,14 @@ public record Route(String method, String template, Pattern path, Access access,
   /** A response that is not JSON and is already in memory. */
   record Content(String contentType, byte[] body) {}
 
-  /** Returns {@link #NO_CONTENT}, a {@link CsvBody}, or a value to send as JSON. */
+  /** Returns {@link #NO_CONTENT}, a {@link StreamedBody}, or a value to send as JSON. */
   interface Handler {
     Object handleRequest(ApiRequest request) throws IOException;
   }
 
   /** A streamed response. */
-  interface CsvBody {
-    void writeTo(OutputStream output) throws IOException;
+  interface StreamedBody {
+    void writeTo(Exporter.ResponseOpener response) throws IOException;
   }
 
   static Route create(String method, String template, Handler handler) {

@@ -3,6 +3,7 @@ package io.deltaspan.server.metrics;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.transport.Exchange;
 import java.io.IOException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +12,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeMetrics {
   private final BlobStore store;
+  private LongSupplier decodedColumnCount = () -> 0;
   private volatile @Nullable NodeRegistry registry;
 
   public NodeMetrics(BlobStore store) {
     this.store = store;
+  }
+
+  /** Names the counter of decoded result columns; call it before the first scrape. */
+  public synchronized void observeDecodedColumns(LongSupplier counter) {
+    decodedColumnCount = counter;
   }
 
   /** Counts a request; {@code route} is its method and path template. */
@@ -37,7 +44,7 @@ public final class NodeMetrics {
   public synchronized byte[] scrapeMetrics() throws IOException {
     NodeRegistry current = registry;
     if (current == null) {
-      current = new NodeRegistry(store);
+      current = new NodeRegistry(store, decodedColumnCount);
       registry = current;
     }
     return current.scrapeMetrics();

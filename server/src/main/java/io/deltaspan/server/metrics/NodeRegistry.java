@@ -11,6 +11,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmThreadsMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.IOException;
+import java.util.function.LongSupplier;
 
 /** The Prometheus objects behind {@link NodeMetrics}. */
 final class NodeRegistry {
@@ -32,7 +33,12 @@ final class NodeRegistry {
   private final Counter writtenBytes =
       addCounter("deltaspan_step_written_bytes", "Bytes of parts that workers wrote, per replica.");
 
-  NodeRegistry(BlobStore store) {
+  NodeRegistry(BlobStore store, LongSupplier decodedColumnCount) {
+    CounterWithCallback.builder()
+        .name("deltaspan_decoded_columns")
+        .help("Decodings of one source's distances in one cell, for reads.")
+        .callback(callback -> callback.call((double) decodedColumnCount.getAsLong()))
+        .register(metrics.registry);
     metrics.addGauge(
         "deltaspan_disk_free_bytes", "Usable space on the data disk.", store::getFreeBytes);
     metrics.addGauge("deltaspan_blobs", "Copies of parts stored.", () -> store.listBlobs().size());

@@ -6,17 +6,20 @@ import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.sssp.SourceTotals;
 import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.engine.sssp.WavePart;
+import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
-import io.deltaspan.storage.BlobId;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +32,11 @@ public final class DistanceResult {
   private final SsspSpec spec;
   private final NavigableMap<Integer, StoredWave> waveOfFirstSource = new TreeMap<>();
   private final List<SourceTotals> totals;
+  private final LongAdder decodedColumnCount;
 
-  public DistanceResult(JobRecord job, SnapshotLayout layout, ArtifactReader artifacts) {
+  /** Counts in {@code decodedColumnCount} each decoding of one source's distances in one cell. */
+  public DistanceResult(JobRecord job, SnapshotLayout layout, ArtifactReader artifacts, LongAdder decodedColumnCount) {
+    this.decodedColumnCount = decodedColumnCount;
     jobId = job.jobId();
     spec = SsspSpec.decode(job);
     totals = SsspDetail.listSourceTotals(job);
@@ -55,53 +61,82 @@ public final class DistanceResult {
     if (sources == null || sources.isEmpty()) {
       return IntStream.range(0, totals.size()).toArray();
     }
-    LongLinkedOpenHashSet missing =
-        new LongLinkedOpenHashSet(UserValues.parseIds("source", sources));
+    Set<String> missing = new LinkedHashSet<>(sources);
     int[] indexes =
         IntStream.range(0, totals.size())
-            .filter(index -> missing.remove(spec.sourceIds()[index]))
+            .filter(index -> missing.remove(spec.sourceNames().get(index)))
             .toArray();
     if (!missing.isEmpty()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          "source " + missing.firstLong() + " is not a source of job " + jobId);
+          "source " + missing.iterator().next() + " is not a source of job " + jobId);
     }
     return indexes;
   }
 
-  BlobId getBlobId(int cellIndex, int sourceIndex) {
-    return new BlobId(findWave(sourceIndex).getValue().getArtifactId(), cellIndex);
+  /** Returns the largest finite distance of all sources. */
+  long getMaxDistance() {
+    return totals.stream().mapToLong(SourceTotals::maxDistance).max().orElse(0);
   }
 
-  /** Returns the distances of the cell's owned vertices. */
+  /** Returns the source's smallest distance in the cell, without decoding the cell. */
+  long readMinimum(int cellIndex, int sourceIndex) {
+    Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
+    return wave.getValue().readMinima(cellIndex)[sourceIndex - wave.getKey()];
+  }
+
+  /** Returns the distances of the cell's owned vertices, after checking their stored minimum. */
   public long[] readDistances(int cellIndex, int sourceIndex) {
     Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
-    return wave.getValue().readDistances(cellIndex, sourceIndex - wave.getKey());
+    decodedColumnCount.increment();
+    long[] distances = wave.getValue().readDistances(cellIndex, sourceIndex - wave.getKey());
+    if (WavePart.findMinimum(distances, distances.length) != readMinimum(cellIndex, sourceIndex)) {
+      throw new DeltaspanException(
+          ErrorCode.DATA_LOST,
+          "the stored minimum of source index %d in cell %d does not match its distances"
+              .formatted(sourceIndex, cellIndex));
+    }
+    return distances;
   }
 
   /**
    * Passes each of the ascending {@code sourceIndexes}, with its distances to the vertices at
-   * {@code localIndexes}, to {@code consumer}.
+   * {@code localIndexes}, to {@code consumer}. A source whose distances in the cell all exceed
+   * {@code limit} is not decoded, and gets {@code UNREACHABLE}.
    */
   void readTable(
       int cellIndex,
       int[] sourceIndexes,
       int[] localIndexes,
+      long limit,
       java.util.function.ObjIntConsumer<long[]> consumer) {
     int batchLimit =
         Integer.highestOneBit(Math.max(1, MAX_BATCH_DISTANCES / Math.max(1, localIndexes.length)));
-    for (int start = 0; start < sourceIndexes.length && localIndexes.length > 0; ) {
+    for (int start = 0; start < sourceIndexes.length; ) {
       Map.Entry<Integer, StoredWave> wave = findWave(sourceIndexes[start]);
-      int[] sources =
+      int[] batch =
           Arrays.stream(sourceIndexes, start, sourceIndexes.length)
               .map(index -> index - wave.getKey())
               .takeWhile(source -> source < wave.getValue().getSourceCount())
               .limit(batchLimit)
               .toArray();
-      for (long[] distances : wave.getValue().readDistances(cellIndex, sources, localIndexes)) {
-        consumer.accept(distances, sourceIndexes[start++]);
+      long[] minima = wave.getValue().readMinima(cellIndex);
+      int[] inRange = Arrays.stream(batch).filter(source -> minima[source] <= limit).toArray();
+      decodedColumnCount.add(inRange.length);
+      long[][] rows = wave.getValue().readDistances(cellIndex, inRange, localIndexes);
+      int row = 0;
+      for (int source : batch) {
+        consumer.accept(
+            minima[source] <= limit ? rows[row++] : createUnreached(localIndexes.length),
+            sourceIndexes[start++]);
       }
     }
+  }
+
+  private static long[] createUnreached(int count) {
+    long[] distances = new long[count];
+    Arrays.fill(distances, WeightFormat.UNREACHABLE);
+    return distances;
   }
 
   private Map.Entry<Integer, StoredWave> findWave(int sourceIndex) {

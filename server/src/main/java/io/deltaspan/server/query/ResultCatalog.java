@@ -9,21 +9,34 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.storage.BlobId;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the results of complete jobs. */
 public final class ResultCatalog {
-  /** A complete job and its snapshot; {@code distances} is null for a forest. */
+  /**
+   * A complete job and its snapshot.
+   *
+   * @param cells the snapshot's parts
+   * @param names null if the vertex ids are integers
+   * @param distances null for a forest
+   */
   public record Result(
       JobRecord job,
       SnapshotRecord snapshot,
       SnapshotLayout layout,
+      PartSource cells,
+      VertexResolver.@Nullable NameSource names,
       @Nullable DistanceResult distances) {
+
     DistanceResult requireDistances() {
       if (distances == null) {
         throw new DeltaspanException(
@@ -32,16 +45,29 @@ public final class ResultCatalog {
       }
       return distances;
     }
+
+    /** Returns a blob of the result, on whose holders the cell's reads run. */
+    BlobId getBlobId(int cellIndex) {
+      return new BlobId(job.steps().getFirst().artifactId(), cellIndex);
+    }
   }
 
   private final ControlPlane control;
   private final ArtifactReader artifacts;
+  private final VertexResolver resolver;
+  private final LongAdder decodedColumnCount = new LongAdder();
   private final Cache<String, Result> results =
       Caffeine.newBuilder().maximumSize(64).expireAfterAccess(Duration.ofMinutes(10)).build();
 
-  public ResultCatalog(ControlPlane control, ArtifactReader artifacts) {
+  public ResultCatalog(ControlPlane control, ArtifactReader artifacts, VertexResolver resolver) {
     this.control = control;
     this.artifacts = artifacts;
+    this.resolver = resolver;
+  }
+
+  /** Returns how often this node has decoded the distances of one source in one cell for a read. */
+  public long getDecodedColumnCount() {
+    return decodedColumnCount.sum();
   }
 
   /**
@@ -59,23 +85,36 @@ public final class ResultCatalog {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, "job " + jobId + " is " + state + " and has no result");
     }
-    return results.get(
-        jobId,
-        _ -> {
-          SnapshotRecord snapshot = control.getSnapshot(job.request().snapshotName());
-          if (snapshot.load().artifactId() != job.request().snapshotArtifactId()) {
-            throw new DeltaspanException(ErrorCode.NOT_FOUND, "job " + jobId + " was deleted");
-          }
-          SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
-          DistanceResult distances =
-              kind == JobKind.SSSP ? new DistanceResult(job, layout, artifacts) : null;
-          return new Result(job, snapshot, layout, distances);
-        });
+    return results.get(jobId, _ -> createResult(job));
   }
 
-  /** Returns the result of a job that the calling node has just checked. */
-  Result reopenResult(String jobId) {
-    Result result = results.getIfPresent(jobId);
-    return result != null ? result : openResult(jobId);
+  private Result createResult(JobRecord job) {
+    SnapshotRecord snapshot = control.getSnapshot(job.request().snapshotName());
+    if (snapshot.load().artifactId() != job.request().snapshotArtifactId()) {
+      throw new DeltaspanException(ErrorCode.NOT_FOUND, "job " + job.jobId() + " was deleted");
+    }
+    SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
+return new Result(job, snapshot, layout,
+        artifacts.openArtifact(snapshot.load().artifactId()),
+        resolver.openNames(snapshot),
+        job.request().kind() == JobKind.SSSP
+            ? new DistanceResult(job, layout, artifacts, decodedColumnCount)
+            : null);
+  }
+
+  /**
+   * Reads the result of a job that the caller has checked, without asking the leader again. If its
+   * blobs are missing because the job was deleted since, the failure says so.
+   */
+  <T> T readResult(String jobId, Function<Result, T> reader) {
+    Result cached = results.getIfPresent(jobId);
+    try {
+      return reader.apply(cached != null ? cached : openResult(jobId));
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() == ErrorCode.DATA_LOST) {
+        var _ = openResult(jobId);
+      }
+      throw failure;
+    }
   }
 }

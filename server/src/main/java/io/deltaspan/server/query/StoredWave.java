@@ -1,8 +1,11 @@
 package io.deltaspan.server.query;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.index.IndexedWaveReader;
+import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.engine.sssp.WaveReader;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
@@ -13,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The distances of one wave, in either encoding. Sources are indexes within the wave. */
 final class StoredWave {
-  private final long artifactId;
+  private final PartSource parts;
+  private final Cache<Integer, long[]> minimaOfCell =
+      Caffeine.newBuilder().softValues().executor(Runnable::run).build();
   private final int sourceCount;
   private final WaveReader plainReader;
   private final @Nullable IndexedWaveReader indexedReader;
@@ -24,9 +29,8 @@ final class StoredWave {
       long snapshotArtifactId,
       SnapshotLayout layout) {
     SsspDetail detail = StepOutput.decodeDetail(step, SsspDetail.class);
-    artifactId = step.artifactId();
-    sourceCount = detail.wave().sources().size();
-    PartSource parts = artifacts.openArtifact(artifactId);
+sourceCount = detail.wave().sources().size();
+    parts = artifacts.openArtifact(step.artifactId());
     plainReader = new WaveReader(parts, artifacts.openArtifact(snapshotArtifactId), layout);
     indexedReader =
         detail.indexArtifactId() == 0
@@ -34,8 +38,9 @@ final class StoredWave {
             : new IndexedWaveReader(parts, artifacts.openArtifact(detail.indexArtifactId()));
   }
 
-  long getArtifactId() {
-    return artifactId;
+  /** Returns each source's smallest distance in the cell. */
+  long[] readMinima(int cellIndex) {
+    return minimaOfCell.get(cellIndex, _ -> WavePart.readMinima(parts, cellIndex, sourceCount));
   }
 
   int getSourceCount() {

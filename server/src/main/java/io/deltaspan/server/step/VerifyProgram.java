@@ -19,6 +19,7 @@ import io.deltaspan.server.record.VerifySpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /**
@@ -71,7 +72,7 @@ final class VerifyProgram implements StepProgram {
         WORK_PER_WORKER * worker.getExchange().getWorkerCount() / snapshot.layout().edgeCount();
     int count = Math.clamp(Long.highestOneBit(capacity), 1, allIndexes.length - doneCount);
     int[] indexes = Arrays.copyOfRange(allIndexes, doneCount, doneCount + count);
-    DistanceResult stored = new DistanceResult(inputJob, snapshot.layout(), context.getReader());
+    DistanceResult stored = new DistanceResult(inputJob, snapshot.layout(), context.getReader(), new LongAdder());
     DistanceVerifier.Result result =
         DistanceVerifier.verifyDistances(
             worker,

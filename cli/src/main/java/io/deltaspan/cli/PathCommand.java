@@ -1,0 +1,53 @@
+package io.deltaspan.cli;
+
+import io.deltaspan.api.ShortestPath;
+import io.deltaspan.formats.CsvText;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = {
+      "Print the edges of a shortest path as CSV, from the source on.",
+      "An unreachable vertex gives only the header, and a note on standard error."
+    },
+    footer = {"%nExample:", "  deltaspan path JOB 17 90210"})
+final class PathCommand extends BaseCommand implements Runnable {
+  @Parameters(index = "0", paramLabel = "JOB", description = "A complete sssp job.")
+  String jobId;
+
+  @Parameters(index = "1", paramLabel = "SOURCE", description = "One of the job's sources.")
+  String source;
+
+  @Parameters(index = "2", paramLabel = "VERTEX", description = "Any vertex of the snapshot.")
+  String vertex;
+
+  @Option(names = "--verbatim-ids", description = ExportCommand.VERBATIM_IDS_DESCRIPTION)
+  boolean verbatimIds;
+
+  @Override
+  public void run() {
+    ShortestPath path = createClient().getPath(jobId, source, vertex);
+    if (path.distance() == null) {
+      getConsole().printNote("note: " + vertex + " is unreachable from " + source);
+    }
+    Stream<String> rows =
+        path.edges().stream()
+            .map(
+                edge ->
+                    String.join(
+                        ",",
+                        edge.edgeId(),
+                        CsvText.encodeField(edge.source(), verbatimIds),
+                        CsvText.encodeField(edge.target(), verbatimIds),
+                        edge.weight(),
+                        edge.distance()));
+    getConsole()
+        .printResult(
+            path,
+            Stream.concat(Stream.of("edge_id,source,target,weight,distance"), rows)
+                .collect(Collectors.joining("\n")));
+  }
+}

@@ -1,0 +1,164 @@
+package io.deltaspan.engine.path;
+
+import io.deltaspan.engine.PartSource;
+import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.graph.WeightFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One cell's share of a {@link PathTracer}'s search. It returns the <em>candidates</em> of a
+ * vertex: its incoming arcs in this cell that the search may use. Those are the descending tight
+ * arc of lowest edge id or, without one, all level tight arcs; and the arcs from other cells'
+ * vertices, whose distances the cell does not know, unless their edge id loses to that descending
+ * arc.
+ */
+public final class CellTracer {
+  /** Bounds the vertices that one call returns without being asked for them. */
+  private static final int MAX_PREFETCH_COUNT = 4096;
+
+  /** One source's stored distances in one cell. */
+  public interface Distances {
+    /** Returns the smallest distance without decoding the cell. */
+    long getMinimum();
+
+    /** Returns the distances of the owned vertices; repeated calls are cheap. */
+    long[] readDistances();
+  }
+
+  private final SnapshotLayout snapshot;
+  private final IncomingEdges edges;
+  private final CellLayout layout;
+  private final Distances distances;
+  private final long minDistance;
+  private final List<PathArc> arcs = new ArrayList<>();
+
+  private CellTracer(SnapshotLayout snapshot, IncomingEdges edges, Distances distances) {
+    this.snapshot = snapshot;
+    this.edges = edges;
+    this.distances = distances;
+    layout = edges.cell().layout();
+    minDistance = distances.getMinimum();
+  }
+
+  /** Caches the edges that {@link #traceVertices} needs. */
+  public static void loadEdges(SnapshotLayout snapshot, PartSource cells, int cellIndex) {
+    var _ = IncomingEdges.load(cells, cellIndex, snapshot.directed(), false);
+  }
+
+  /**
+   * Returns the candidates of the distinct, reached non-hub vertices at {@code localIndexes}, and
+   * those of the cell's vertices to which they lead. One call thus covers a route through the cell.
+   */
+  public static List<PathArc> traceVertices(
+      SnapshotLayout snapshot,
+      PartSource cells,
+      int cellIndex,
+      Distances distances,
+      int[] localIndexes) {
+    IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), false);
+    CellTracer tracer = new CellTracer(snapshot, edges, distances);
+    long[] values = distances.readDistances();
+    IntArrayList queue = new IntArrayList(localIndexes);
+    IntOpenHashSet queued = new IntOpenHashSet(localIndexes);
+    for (int index = 0; index < queue.size(); index++) {
+      int firstArc = tracer.arcs.size();
+      tracer.addCandidates(queue.getInt(index), values[queue.getInt(index)]);
+      for (PathArc arc : tracer.arcs.subList(firstArc, tracer.arcs.size())) {
+        int tail = VertexAddress.getLocalIndex(arc.tail());
+        if (arc.tailDistance() != PathArc.UNKNOWN
+            && tail < tracer.layout.firstHub()
+            && queue.size() < localIndexes.length + MAX_PREFETCH_COUNT
+            && queued.add(tail)) {
+          queue.add(tail);
+        }
+      }
+    }
+    return tracer.arcs;
+  }
+
+  /**
+   * Returns the cell's candidates of each of {@code hubIndexes}, whose distances are {@code
+   * hubDistances}. The cell's distances are decoded only if one of its arcs can be tight.
+   */
+  public static List<PathArc> traceHubs(
+      SnapshotLayout snapshot,
+      PartSource cells,
+      int cellIndex,
+      Distances distances,
+      int[] hubIndexes,
+      long[] hubDistances) {
+    IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), true);
+    CellTracer tracer = new CellTracer(snapshot, edges, distances);
+    CellLayout layout = tracer.layout;
+    int ownedHubCount = layout.ownedCount() - layout.firstHub();
+    for (int index = 0; index < hubIndexes.length; index++) {
+      int[] localHubs = layout.hubIndexes();
+      int rank =
+          hubIndexes[index] % snapshot.countCells() == cellIndex
+              ? Arrays.binarySearch(localHubs, 0, ownedHubCount, hubIndexes[index])
+              : Arrays.binarySearch(localHubs, ownedHubCount, localHubs.length, hubIndexes[index]);
+      if (rank >= 0) {
+        tracer.addCandidates(layout.firstHub() + rank, hubDistances[index]);
+      }
+    }
+    return tracer.arcs;
+  }
+
+  private void addCandidates(int head, long headDistance) {
+    WeightFormat format = snapshot.weightFormat();
+    List<PathArc> candidates = new ArrayList<>();
+    for (int index = edges.starts()[head]; index < edges.starts()[head + 1]; index++) {
+      int edge = edges.edgeIndexes()[index];
+      int tail = edges.getTail(edge, head);
+      long weight = edges.cell().weights()[edge];
+      if (weight > headDistance) {
+        break;
+      }
+      if (tail == head) {
+        continue;
+      }
+      if (tail >= layout.ownedCount()) {
+        candidates.add(createArc(edge, tail, head, PathArc.UNKNOWN));
+      } else if (minDistance <= headDistance && format.add(minDistance, weight) <= headDistance) {
+        long tailDistance = distances.readDistances()[tail];
+        if (PathTracer.isTight(format, tailDistance, weight, headDistance)) {
+          candidates.add(createArc(edge, tail, head, tailDistance));
+        }
+      }
+    }
+    PathArc descending = PathTracer.findDescendingArc(candidates, headDistance);
+    if (descending != null) {
+      candidates.removeIf(
+          arc -> arc.tailDistance() != PathArc.UNKNOWN || arc.edgeId() > descending.edgeId());
+      candidates.add(descending);
+    }
+    arcs.addAll(candidates);
+  }
+
+  private PathArc createArc(int edge, int tail, int head, long tailDistance) {
+    Cell cell = edges.cell();
+    return new PathArc(
+        getAddress(tail),
+        getAddress(head),
+        cell.edgeIds()[edge],
+        cell.weights()[edge],
+        cell.vertexIds()[tail],
+        tailDistance);
+  }
+
+  private long getAddress(int localIndex) {
+    if (localIndex < layout.ownedCount()) {
+      return VertexAddress.pack(layout.cellIndex(), localIndex);
+    }
+    return localIndex < layout.getFirstGhost()
+        ? HubAddresses.getAddress(snapshot, layout.hubIndexes()[localIndex - layout.firstHub()])
+        : layout.ghostAddresses()[localIndex - layout.getFirstGhost()];
+  }
+}

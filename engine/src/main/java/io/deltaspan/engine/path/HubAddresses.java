@@ -1,0 +1,28 @@
+package io.deltaspan.engine.path;
+
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.VertexAddress;
+
+/** Converts between hub indexes and addresses: a cell's last owned vertices are its hubs. */
+final class HubAddresses {
+  static final int NOT_A_HUB = -1;
+
+  private HubAddresses() {}
+
+  static long getAddress(SnapshotLayout layout, int hubIndex) {
+    int cellIndex = hubIndex % layout.countCells();
+    return VertexAddress.pack(
+        cellIndex, getFirstHub(layout, cellIndex) + hubIndex / layout.countCells());
+  }
+
+  static int findHubIndex(SnapshotLayout layout, long address) {
+    int cellIndex = VertexAddress.getCellIndex(address);
+    int rank = VertexAddress.getLocalIndex(address) - getFirstHub(layout, cellIndex);
+    return rank < 0 ? NOT_A_HUB : rank * layout.countCells() + cellIndex;
+  }
+
+  private static int getFirstHub(SnapshotLayout layout, int cellIndex) {
+    return layout.cellVertexCounts()[cellIndex]
+        - Math.ceilDiv(layout.hubCount() - cellIndex, layout.countCells());
+  }
+}

@@ -1,0 +1,45 @@
+package io.deltaspan.engine.path;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An edge in the direction of travel. Vertices are {@link VertexAddress}es.
+ *
+ * @param tailId the tail's value in {@link Cell#vertexIds}
+ * @param tailDistance {@link #UNKNOWN} if the cell that stores the edge does not own the tail
+ */
+public record PathArc(
+    long tail, long head, long edgeId, long weight, long tailId, long tailDistance) {
+  static final long UNKNOWN = -1;
+
+  PathArc withTailDistance(long distance) {
+    return new PathArc(tail, head, edgeId, weight, tailId, distance);
+  }
+
+  public static byte[] encodeArcs(List<PathArc> arcs) {
+    ByteWriter output = new ByteWriter();
+    for (PathArc arc : arcs) {
+      output.putLong(arc.tail).putLong(arc.head).putLong(arc.edgeId);
+      output.putLong(arc.weight).putLong(arc.tailId).putLong(arc.tailDistance);
+    }
+    return output.toByteArray();
+  }
+
+  public static List<PathArc> decodeArcs(byte[] content) {
+    List<PathArc> arcs = new ArrayList<>();
+    for (ByteReader input = new ByteReader(content); input.hasRemaining(); ) {
+      arcs.add(
+          new PathArc(
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong()));
+    }
+    return arcs;
+  }
+}

@@ -1,0 +1,212 @@
+package io.deltaspan.engine.path;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.sssp.WavePart;
+import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SequentialPaths;
+import io.deltaspan.testing.SequentialPaths.Step;
+import io.deltaspan.testing.TestGraph;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PathTracerTest {
+  private static final int NO_HUBS = Integer.MAX_VALUE;
+
+  /** Serves the oracle's distances, and records what the search asks for. */
+  private static final class OracleCells implements PathCells {
+    final TestSnapshot snapshot;
+    final long sourceId;
+    final long[][] distances;
+    final Set<Integer> decodedCells = new TreeSet<>();
+    int callCount;
+
+    OracleCells(TestGraph graph, TestSnapshot snapshot, long sourceId) {
+      this.snapshot = snapshot;
+      this.sourceId = sourceId;
+      distances =
+          Arrays.stream(snapshot.layout().cellVertexCounts())
+              .mapToObj(long[]::new)
+              .toArray(long[][]::new);
+      SequentialDijkstra oracle = new SequentialDijkstra(graph);
+      long[] expected = oracle.computeDistances(sourceId);
+      for (int vertex = 0; vertex < expected.length; vertex++) {
+        long address = snapshot.addresses().get(oracle.getVertexIds()[vertex]);
+        distances[VertexAddress.getCellIndex(address)][VertexAddress.getLocalIndex(address)] =
+            expected[vertex];
+      }
+    }
+
+    private CellTracer.Distances openCell(int cellIndex) {
+      callCount++;
+      return new CellTracer.Distances() {
+        @Override
+        public long getMinimum() {
+          return WavePart.findMinimum(distances[cellIndex], distances[cellIndex].length);
+        }
+
+        @Override
+        public long[] readDistances() {
+          decodedCells.add(cellIndex);
+          return distances[cellIndex];
+        }
+      };
+    }
+
+    @Override
+    public CompletableFuture<long[]> readDistances(int cellIndex, int[] localIndexes) {
+      long[] values = openCell(cellIndex).readDistances();
+      return CompletableFuture.completedFuture(
+          Arrays.stream(localIndexes).mapToLong(vertex -> values[vertex]).toArray());
+    }
+
+    @Override
+    public CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes) {
+      return transferArcs(
+          CellTracer.traceVertices(
+              snapshot.layout(), snapshot.parts(), cellIndex, openCell(cellIndex), localIndexes));
+    }
+
+    @Override
+    public CompletableFuture<List<PathArc>> traceHubs(
+        int cellIndex, int[] hubIndexes, long[] hubDistances) {
+      return transferArcs(
+          CellTracer.traceHubs(
+              snapshot.layout(),
+              snapshot.parts(),
+              cellIndex,
+              openCell(cellIndex),
+              hubIndexes,
+              hubDistances));
+    }
+
+    private static CompletableFuture<List<PathArc>> transferArcs(List<PathArc> arcs) {
+      return CompletableFuture.completedFuture(PathArc.decodeArcs(PathArc.encodeArcs(arcs)));
+    }
+
+    List<Step> traceSteps(long targetId, long maxArcCount) {
+      PathTracer.Route route =
+          new PathTracer(snapshot.layout(), this, snapshot.addresses().get(sourceId), maxArcCount)
+              .traceRoute(snapshot.addresses().get(targetId));
+      List<Step> steps = new ArrayList<>();
+      long headId = targetId;
+      long distance = route.distance();
+      for (PathArc arc : route.arcs().reversed()) {
+        steps.add(new Step(arc.edgeId(), arc.tailId(), headId, arc.weight(), distance));
+        headId = arc.tailId();
+        distance = arc.tailDistance();
+      }
+      return steps.reversed();
+    }
+  }
+
+  private static OracleCells createCells(
+      TestGraph graph, int cellCount, int hubDegree, long seed, long sourceId) {
+    return new OracleCells(
+        graph, TestSnapshots.createSnapshot(graph, cellCount, hubDegree, seed), sourceId);
+  }
+
+  /** Checks the edge ids on one cell, on several, and with every vertex as a hub. */
+  private static void assertEdgeIds(TestGraph graph, long source, long target, Long... expected) {
+    for (int cellCount : new int[] {1, 4}) {
+      for (int hubDegree : new int[] {1, 3, NO_HUBS}) {
+        assertThat(createCells(graph, cellCount, hubDegree, 1, source).traceSteps(target, 100))
+            .extracting(Step::edgeId)
+            .containsExactly(expected);
+      }
+    }
+  }
+
+  @Test
+  void matchesOracleForAnyCellsAndHubs() {
+    for (int seed = 0; seed < 400; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      TestGraph graph = RandomGraphs.createGraph(seed, 300);
+      // Half of the graphs get regions of zero weight; in float64, of weights that sums absorb.
+      long[] weights = graph.edges().weights();
+      for (int edge = 0; seed % 4 < 2 && edge < weights.length; edge++) {
+        long negligible = graph.weightFormat().float64() ? Double.doubleToLongBits(1e-30) : 0;
+        weights[edge] = random.nextInt(3) == 0 ? weights[edge] : negligible;
+      }
+      long[] vertexIds = graph.listVertexIds();
+      long sourceId = vertexIds[random.nextInt(vertexIds.length)];
+      SequentialPaths oracle = new SequentialPaths(graph, sourceId);
+      int hubDegree = new int[] {2, 6, 12, NO_HUBS}[random.nextInt(4)];
+      OracleCells cells = createCells(graph, 1 + random.nextInt(12), hubDegree, seed, sourceId);
+      for (int index : random.ints(12, 0, vertexIds.length).toArray()) {
+        assertThat(cells.traceSteps(vertexIds[index], Long.MAX_VALUE))
+            .as("seed %d, vertex %d", seed, vertexIds[index])
+            .isEqualTo(oracle.listSteps(vertexIds[index]));
+      }
+    }
+  }
+
+  @Test
+  void choosesCheapestParallelEdge() {
+    assertEdgeIds(TestGraph.fromTriples(true, 0, 1, 2, 0, 1, 1), 0, 1, 1L);
+  }
+
+  @Test
+  void breaksTiesByLowestEdgeId() {
+    assertEdgeIds(TestGraph.fromTriples(true, 0, 1, 1, 0, 2, 1, 1, 3, 1, 2, 3, 1), 0, 3, 0L, 2L);
+  }
+
+  @Test
+  void leavesZeroWeightCycleWhoseEdgesHaveTheLowestIds() {
+    TestGraph graph = TestGraph.fromTriples(true, 1, 1, 0, 1, 2, 0, 2, 1, 0, 9, 1, 1, 9, 2, 1);
+    assertEdgeIds(graph, 9, 1, 3L);
+    assertEdgeIds(graph, 9, 2, 4L);
+    assertEdgeIds(graph, 1, 9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void makesTwoCallsPerCellOnLongChain(long weight) {
+    OracleCells cells = createCells(createChain(20_000, weight), 10, NO_HUBS, 0, 0);
+    assertThat(cells.traceSteps(9_000, Long.MAX_VALUE)).hasSize(9_000);
+    // With zero weights the search also goes away from the source.
+    assertThat(cells.callCount).isLessThanOrEqualTo(weight == 0 ? 30 : 14);
+    assertThat(cells.decodedCells).hasSizeLessThanOrEqualTo(weight == 0 ? 10 : 5);
+  }
+
+  @Test
+  void decodesOnlyCellsThatCanPrecedeHub() {
+    // Hub 5000 is next to every tenth vertex of a chain, and its nearest neighbor is the source.
+    LongStream spokes =
+        LongStream.range(0, 100).flatMap(index -> LongStream.of(10 * index, 5000, 5000));
+    LongStream chain =
+        LongStream.range(0, 999).flatMap(vertex -> LongStream.of(vertex, vertex + 1, 1));
+    TestGraph graph = TestGraph.fromTriples(false, LongStream.concat(spokes, chain).toArray());
+    OracleCells cells = createCells(graph, 10, 50, 0, 0);
+    assertThat(cells.traceSteps(5000, Long.MAX_VALUE)).extracting(Step::edgeId).containsExactly(0L);
+    assertThat(cells.decodedCells).containsExactly(0);
+  }
+
+  @Test
+  void refusesSearchBeyondArcLimit() {
+    assertThatThrownBy(() -> createCells(createChain(500, 0), 3, NO_HUBS, 0, 0).traceSteps(499, 99))
+        .hasMessageContaining("more than 99 edges");
+  }
+
+  private static TestGraph createChain(int vertexCount, long weight) {
+    return TestGraph.fromTriples(
+        false,
+        LongStream.range(1, vertexCount)
+            .flatMap(vertex -> LongStream.of(vertex - 1, vertex, weight))
+            .toArray());
+  }
+}

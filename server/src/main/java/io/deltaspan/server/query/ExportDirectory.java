@@ -1,0 +1,148 @@
+package io.deltaspan.server.query;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The files of one server-side export. Parts are written in a hidden staging directory, which gets
+ * the export's name by one rename when all are synced. A part is renamed when it is whole and
+ * always has the same bytes, so nodes may repeat, resume and overlap each other's work.
+ *
+ * @param fingerprint identifies the result and the request
+ */
+record ExportDirectory(Path root, String name, String fingerprint) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+  private static final String MANIFEST_NAME = "_manifest.json";
+  private static final String MARKER_NAME = "_SUCCESS";
+  private static final int FORMAT_VERSION = 1;
+
+  /** The content of {@code _manifest.json}; {@code parts} are in the order of the export's rows. */
+  record Manifest(int formatVersion, String jobId, String fingerprint, List<Part> parts) {}
+
+  record Part(String name, long sizeBytes) {}
+
+  /** Writes the content of a file. */
+  interface ContentWriter {
+    void writeContent(OutputStream output) throws IOException;
+  }
+
+  ExportDirectory {
+    if (name == null || !NAME.matcher(name).matches()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "an export's name has 1 to 128 letters, digits, '.', '_' or '-', and begins with a letter or digit; '%s' does not"
+              .formatted(name));
+    }
+  }
+
+  Path getPath() {
+    return root.resolve(name);
+  }
+
+  private Path getStagingPath() {
+    return root.resolve("." + name + "." + fingerprint + ".partial");
+  }
+
+  /** Returns the manifest if this export is complete; {@code CONFLICT} if the name is another's. */
+  Optional<Manifest> findManifest() throws IOException {
+    if (!Files.exists(getPath(), LinkOption.NOFOLLOW_LINKS)) {
+      return Optional.empty();
+    }
+    Path file = getPath().resolve(MANIFEST_NAME);
+    if (Files.isDirectory(getPath(), LinkOption.NOFOLLOW_LINKS) && Files.isRegularFile(file)) {
+      Manifest manifest = Json.decode(Files.readAllBytes(file), Manifest.class);
+      if (fingerprint.equals(manifest.fingerprint()) && hasParts(getPath(), manifest.parts())) {
+        return Optional.of(manifest);
+      }
+    }
+    throw new DeltaspanException(
+        ErrorCode.CONFLICT, getPath() + " already exists with other content; choose another name");
+  }
+
+  void createStaging() throws IOException {
+    DurableFiles.createDirectories(getStagingPath());
+  }
+
+  /** Writes a part unless an earlier attempt has. */
+  Part writePart(String partName, ContentWriter writer) throws IOException {
+    if (!Files.isDirectory(getStagingPath())) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "a node cannot see %s; the export directory must be one file system that all nodes share"
+              .formatted(getStagingPath()));
+    }
+    Path file = getStagingPath().resolve(partName);
+    if (!Files.exists(file)) {
+      writeFile(partName, writer);
+    }
+    return new Part(partName, Files.size(file));
+  }
+
+  /** Publishes the staged {@code parts} under the export's name. */
+  void commitParts(String jobId, List<Part> parts) throws IOException {
+    Path staging = getStagingPath();
+    if (findManifest().isPresent()) {
+      deleteStagedFiles(_ -> true);
+      Files.deleteIfExists(staging);
+      return;
+    }
+    if (!hasParts(staging, parts)) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, "a part that a node has written is missing in " + staging);
+    }
+    byte[] manifest = Json.encode(new Manifest(FORMAT_VERSION, jobId, fingerprint, parts));
+    writeFile(MANIFEST_NAME, output -> output.write(manifest));
+    writeFile(MARKER_NAME, _ -> {});
+    deleteStagedFiles(file -> file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX));
+    DurableFiles.syncDirectory(staging);
+    Files.move(staging, getPath(), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncDirectory(root);
+  }
+
+  /** Unlike a node's own files, it gets the permissions of the umask, since analysts read it. */
+  private void writeFile(String fileName, ContentWriter writer) throws IOException {
+    Path temporary =
+        getStagingPath().resolve("." + UUID.randomUUID() + DurableFiles.TEMPORARY_SUFFIX);
+    try {
+      try (FileChannel channel =
+          FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        writer.writeContent(Channels.newOutputStream(channel));
+        channel.force(false);
+      }
+      Files.move(temporary, getStagingPath().resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+  }
+
+  private void deleteStagedFiles(Predicate<Path> filter) throws IOException {
+    try (Stream<Path> files = Files.list(getStagingPath())) {
+      for (Path file : files.filter(filter).toList()) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  /** No part is empty, and the length of a missing file is 0. */
+  private static boolean hasParts(Path directory, List<Part> parts) {
+    return parts.stream()
+        .allMatch(part -> directory.resolve(part.name()).toFile().length() == part.sizeBytes());
+  }
+}

@@ -1,0 +1,248 @@
+package io.deltaspan.server.query;
+
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.engine.PartSource;
+import io.deltaspan.engine.mst.ForestOutput;
+import io.deltaspan.engine.mst.ForestPart;
+import io.deltaspan.formats.CsvRowWriter;
+import io.deltaspan.formats.RowWriter;
+import io.deltaspan.formats.TableFormat;
+import io.deltaspan.formats.parquet.ParquetColumn;
+import io.deltaspan.formats.parquet.ParquetRowWriter;
+import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.VertexNames;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.server.record.SsspSpec;
+import io.deltaspan.server.record.StepOutput;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Encodes one piece of an export as a whole file. Distances are ordered by source, in the job's
+ * order, and then by the vertex's index in its cell; nearest sources by that index; and forest
+ * edges by weight and edge id.
+ */
+final class PieceEncoder {
+  private static final PartSource.Decoder<long[]> OWNED_IDS =
+      new PartSource.Decoder<>(Cell::decodeOwnedIds, ids -> 8L * ids.length);
+
+  /** Writes the id of a vertex or a source. */
+  private interface IdWriter {
+    void addId(RowWriter rows, int index);
+  }
+
+  private final ExportSelection selection;
+  private final ResultCatalog.Result result;
+  private final ArtifactReader artifacts;
+  private final ExportPiece piece;
+
+  /** Whether the request has targets, which get their rows even where they are unreachable. */
+  private final boolean hasTargets;
+
+  PieceEncoder(ResultCatalog.Result result, ArtifactReader artifacts, ExportPiece piece) {
+    this.result = result;
+    this.artifacts = artifacts;
+    this.piece = piece;
+    hasTargets = piece.vertexIndexes() != null;
+    requireValid(piece.export() != null, "a piece needs the plan's export");
+    requireValid(piece.export().targets() == null, "a piece takes vertex_indexes, not targets");
+    requireValid(
+        piece.cell() >= 0 && piece.cell() < result.layout().countCells(),
+        "the snapshot has no cell " + piece.cell());
+    selection = ExportSelection.parse(result, piece.export());
+  }
+
+  long estimateBytes() {
+    List<Integer> vertexIndexes = piece.vertexIndexes();
+    return selection.estimatePieceBytes(
+        vertexIndexes == null ? getOwnedCount() : vertexIndexes.size());
+  }
+
+  byte[] encodePiece() {
+    List<ParquetColumn> columns = listColumns();
+    if (selection.format() == TableFormat.PARQUET) {
+      ParquetRowWriter rows = new ParquetRowWriter(columns);
+      writeRows(rows);
+      return rows.finishFile();
+    }
+    FastByteArrayOutputStream output = new FastByteArrayOutputStream();
+    CsvRowWriter rows =
+        new CsvRowWriter(output, result.layout().weightFormat(), ',', selection.verbatimIds());
+    rows.writeHeader(columns.stream().map(ParquetColumn::name).collect(Collectors.joining(",")));
+    writeRows(rows);
+    rows.flush();
+    return Arrays.copyOf(output.array, output.length);
+  }
+
+  private List<ParquetColumn> listColumns() {
+    WeightFormat format = result.layout().weightFormat();
+    boolean text = result.names() != null;
+    DistanceResult distances = result.distances();
+    if (distances != null) {
+      return List.of(
+          ParquetColumn.forIds("source", text, hasTargets && selection.nearest()),
+          ParquetColumn.forIds("vertex", text, false),
+          ParquetColumn.forWeights("distance", format, distances.getMaxDistance(), hasTargets));
+    }
+    long weightBound =
+        StepOutput.decodeDetail(result.job().steps().getFirst(), ForestOutput.class)
+            .totalWeight()
+            .movePointRight(format.decimalCount())
+            .min(BigDecimal.valueOf(Long.MAX_VALUE))
+            .longValue();
+    return List.of(
+        ParquetColumn.forIds("edge_id", false, false),
+        ParquetColumn.forIds("source", text, false),
+        ParquetColumn.forIds("target", text, false),
+        ParquetColumn.forWeights("weight", format, weightBound, false));
+  }
+
+  private void writeRows(RowWriter rows) {
+    DistanceResult distances = result.distances();
+    if (distances == null) {
+      requireValid(piece.index() == 0 && !hasTargets, "a forest has one whole piece per cell");
+      writeForest(rows);
+      return;
+    }
+    int[] vertices = listVertices();
+    int[] sources =
+        selection.selectPieceSources(
+            hasTargets ? selection.sourceIndexes() : selection.selectSourcesInRange(piece.cell()),
+            vertices.length,
+            piece.index());
+    if (sources.length == 0 || vertices.length == 0) {
+      return;
+    }
+    IdWriter vertexIds =
+        createVertexWriter(() -> result.cells().getDecoded(piece.cell(), OWNED_IDS));
+    IdWriter sourceIds = createSourceWriter(distances.getSpec(), sources);
+    if (selection.nearest()) {
+      NearestSources nearest =
+          NearestSources.compute(
+              distances, piece.cell(), sources, vertices, selection.maxDistance());
+      writeNearest(rows, nearest, vertices, sourceIds, vertexIds);
+    } else {
+      distances.readTable(
+          piece.cell(),
+          sources,
+          vertices,
+          selection.maxDistance(),
+          (values, source) -> writeSource(rows, source, values, vertices, sourceIds, vertexIds));
+    }
+  }
+
+  private void writeSource(
+      RowWriter rows,
+      int source,
+      long[] distances,
+      int[] vertices,
+      IdWriter sourceIds,
+      IdWriter vertexIds) {
+    long limit = selection.maxDistance();
+    for (int index = 0; index < vertices.length; index++) {
+      if (distances[index] <= limit || hasTargets) {
+        sourceIds.addId(rows, source);
+        vertexIds.addId(rows, vertices[index]);
+        if (distances[index] <= limit) {
+          rows.addWeight(distances[index]);
+        } else {
+          rows.addEmpty();
+        }
+        rows.endRow();
+      }
+    }
+  }
+
+  private void writeNearest(
+      RowWriter rows,
+      NearestSources nearest,
+      int[] vertices,
+      IdWriter sourceIds,
+      IdWriter vertexIds) {
+    for (int index = 0; index < vertices.length; index++) {
+      if (nearest.sourceIndexes()[index] != NearestSources.NO_SOURCE) {
+        sourceIds.addId(rows, nearest.sourceIndexes()[index]);
+        vertexIds.addId(rows, vertices[index]);
+        rows.addWeight(nearest.distances()[index]);
+        rows.endRow();
+      } else if (hasTargets) {
+        rows.addEmpty();
+        vertexIds.addId(rows, vertices[index]);
+        rows.addEmpty();
+        rows.endRow();
+      }
+    }
+  }
+
+  private void writeForest(RowWriter rows) {
+    PartSource forest = artifacts.openArtifact(result.getBlobId(piece.cell()).artifactId());
+    BitSet chosen = ForestPart.decode(forest.readPart(piece.cell()));
+    Cell cell = result.cells().getDecoded(piece.cell(), PartSource.CELL);
+    IdWriter vertexIds = createVertexWriter(cell::vertexIds);
+    for (int edge = chosen.nextSetBit(0); edge >= 0; edge = chosen.nextSetBit(edge + 1)) {
+      rows.addId(cell.edgeIds()[edge]);
+      vertexIds.addId(rows, cell.edgeSources()[edge]);
+      vertexIds.addId(rows, cell.edgeTargets()[edge]);
+      rows.addWeight(cell.weights()[edge]);
+      rows.endRow();
+    }
+  }
+
+  private IdWriter createVertexWriter(Supplier<long[]> integerIds) {
+    VertexResolver.NameSource source = result.names();
+    if (source == null) {
+      return createIntegerWriter(integerIds.get());
+    }
+    VertexNames names = source.getNames(piece.cell());
+    return (rows, index) ->
+        rows.addText(names.bytes(), names.offsets()[index], names.getLength(index));
+  }
+
+  private IdWriter createSourceWriter(SsspSpec spec, int[] sources) {
+    if (result.names() == null) {
+      return createIntegerWriter(spec.sourceIds());
+    }
+    byte[][] names = new byte[spec.sourceNames().size()][];
+    for (int source : sources) {
+      names[source] = spec.sourceNames().get(source).getBytes(StandardCharsets.UTF_8);
+    }
+    return (rows, index) -> rows.addText(names[index], 0, names[index].length);
+  }
+
+  private static IdWriter createIntegerWriter(long[] ids) {
+    return (rows, index) -> rows.addId(ids[index]);
+  }
+
+  private int[] listVertices() {
+    List<Integer> indexes = piece.vertexIndexes();
+    if (indexes == null) {
+      return IntStream.range(0, getOwnedCount()).toArray();
+    }
+    requireValid(
+        indexes.size() <= getOwnedCount()
+            && indexes.stream()
+                .allMatch(index -> index != null && index >= 0 && index < getOwnedCount()),
+        "vertex_indexes must be those of the plan's cell " + piece.cell());
+    return indexes.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  private int getOwnedCount() {
+    return result.layout().cellVertexCounts()[piece.cell()];
+  }
+
+  private static void requireValid(boolean condition, String message) {
+    if (!condition) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+    }
+  }
+}
