@@ -5,8 +5,8 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.sssp.SourceTotals;
-import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.engine.sssp.WavePart;
+import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
@@ -35,7 +35,11 @@ public final class DistanceResult {
   private final LongAdder decodedColumnCount;
 
   /** Counts in {@code decodedColumnCount} each decoding of one source's distances in one cell. */
-  public DistanceResult(JobRecord job, SnapshotLayout layout, ArtifactReader artifacts, LongAdder decodedColumnCount) {
+  public DistanceResult(
+      JobRecord job,
+      SnapshotLayout layout,
+      ArtifactReader artifacts,
+      LongAdder decodedColumnCount) {
     this.decodedColumnCount = decodedColumnCount;
     jobId = job.jobId();
     spec = SsspSpec.decode(job);

@@ -94,7 +94,10 @@ public final class ResultCatalog {
       throw new DeltaspanException(ErrorCode.NOT_FOUND, "job " + job.jobId() + " was deleted");
     }
     SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
-return new Result(job, snapshot, layout,
+    return new Result(
+        job,
+        snapshot,
+        layout,
         artifacts.openArtifact(snapshot.load().artifactId()),
         resolver.openNames(snapshot),
         job.request().kind() == JobKind.SSSP

@@ -29,7 +29,7 @@ final class StoredWave {
       long snapshotArtifactId,
       SnapshotLayout layout) {
     SsspDetail detail = StepOutput.decodeDetail(step, SsspDetail.class);
-sourceCount = detail.wave().sources().size();
+    sourceCount = detail.wave().sources().size();
     parts = artifacts.openArtifact(step.artifactId());
     plainReader = new WaveReader(parts, artifacts.openArtifact(snapshotArtifactId), layout);
     indexedReader =

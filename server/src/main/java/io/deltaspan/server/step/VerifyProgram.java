@@ -72,7 +72,8 @@ final class VerifyProgram implements StepProgram {
         WORK_PER_WORKER * worker.getExchange().getWorkerCount() / snapshot.layout().edgeCount();
     int count = Math.clamp(Long.highestOneBit(capacity), 1, allIndexes.length - doneCount);
     int[] indexes = Arrays.copyOfRange(allIndexes, doneCount, doneCount + count);
-    DistanceResult stored = new DistanceResult(inputJob, snapshot.layout(), context.getReader(), new LongAdder());
+    DistanceResult stored =
+        new DistanceResult(inputJob, snapshot.layout(), context.getReader(), new LongAdder());
     DistanceVerifier.Result result =
         DistanceVerifier.verifyDistances(
             worker,
