@@ -127,14 +127,19 @@ final class AnswerChecker {
   void checkDistances(DeltaspanClient client, Job job, List<String> sources) {
     List<Job.SourceSummary> summaries = Objects.requireNonNull(getSummary(job).sources());
     requireEqual("sources", sources, summaries.stream().map(Job.SourceSummary::source).toList());
-    for (Job.SourceSummary summary : summaries) {
+    checkSummaries(job);
+    verifyCertificate(client, job, drawSample(sources, verifiedSourceCount));
+  }
+
+  /** Compares each source's summary with the oracle's, or else with that of the first run. */
+  void checkSummaries(Job job) {
+    for (Job.SourceSummary summary : Objects.requireNonNull(getSummary(job).sources())) {
       requireEqual(
           "summary", summariesBySource.computeIfAbsent(summary.source(), _ -> summary), summary);
       if (expectedDistanceSum != null && summary.source().equals(firstDepot)) {
         requireEqual("distance_sum", expectedDistanceSum, summary.distanceSum());
       }
     }
-    verifyCertificate(client, job, drawSample(sources, verifiedSourceCount));
   }
 
   void checkForest(DeltaspanClient client, Job job) {

@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
     description =
         "Start a cluster, load a workload, time jobs, check their answers and print the counters.",
     sortOptions = false,
-    subcommands = ScaleFailureCommand.class,
+    subcommands = {ScaleFailureCommand.class, NodeScalingCommand.class},
     footer = {
       "%nExamples:",
       "  bin/benchmark --scale 22 --seed 7 --nodes 8",
@@ -57,7 +57,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
       paramLabel = "JOB",
       defaultValue = "depots,one-source,mst",
       description =
-          "Any of depots, reads, export, one-source, no-index, mst, kill-worker, kill-leader (default: ${DEFAULT-VALUE}).")
+          "Any of depots, reads, export, one-source, no-index, mst, analysts, kill-worker, kill-leader (default: ${DEFAULT-VALUE}).")
   List<Scenario> requestedScenarios;
 
   @Option(names = "--repeats", paramLabel = "R", description = "Runs of each job (default: 3).")

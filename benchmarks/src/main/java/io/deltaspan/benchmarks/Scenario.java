@@ -10,6 +10,7 @@ enum Scenario {
   ONE_SOURCE,
   NO_INDEX,
   MST,
+  ANALYSTS,
   KILL_WORKER,
   KILL_LEADER;
 
@@ -23,6 +24,10 @@ enum Scenario {
 
   /** Whether the scenario reads the result, or needs the time, of the depot run. */
   boolean requiresDepotRun() {
-    return this == READS || this == EXPORT || this == KILL_WORKER || this == KILL_LEADER;
+    return this == READS
+        || this == ANALYSTS
+        || this == EXPORT
+        || this == KILL_WORKER
+        || this == KILL_LEADER;
   }
 }

@@ -10,6 +10,7 @@ import io.deltaspan.api.SsspRequest;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.Polling;
+import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.JobFailedException;
 import io.deltaspan.client.ProgressListener;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Times scenarios on a cluster, from submission to completion, and has each answer checked. */
 final class ScenarioRunner {
   private static final long EXPORT_ROW_COUNT = 64L << 20;
+  private static final int ANALYST_SECONDS = 30;
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(10);
 
   private final LocalCluster cluster;
@@ -72,15 +74,13 @@ final class ScenarioRunner {
   }
 
   private double sumNodeCpuSeconds() {
-    return cluster.getNodes().stream()
-        .map(node -> ProcessHandle.of(node.findPid().orElseThrow()).orElseThrow())
-        .mapToDouble(process -> process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3)
-        .sum();
+    return cluster.getNodes().stream().mapToDouble(ProcessUsage::readCpuSeconds).sum();
   }
 
   void timeScenario(Scenario scenario, List<String> sources, @Nullable String delta)
       throws IOException {
     switch (scenario) {
+      case ANALYSTS -> timeWithAnalysts(sources, delta);
       case READS -> timePointReads();
       case EXPORT -> timeExport(sources);
       case MST ->
@@ -156,6 +156,24 @@ final class ScenarioRunner {
           ErrorCode.INTERNAL, "the replicas were not repaired in " + REPAIR_TIMEOUT);
     }
     checker.checkDistances(client, job, sources);
+  }
+
+  /** Repeats the depot run beside the analysts, for long enough that most of them submit a job. */
+  private void timeWithAnalysts(List<String> sources, @Nullable String delta) {
+    SsspRequest request = new SsspRequest(Workload.SNAPSHOT, sources, delta, false);
+    AnalystTraffic traffic =
+        new AnalystTraffic(ClientConfig.read(cluster.getClientConfigFile()), sources);
+    long startNanos = System.nanoTime();
+    Job lastRun;
+    do {
+      lastRun = timeJob(Scenario.ANALYSTS, () -> client.submitSssp(request));
+      checker.checkSummaries(lastRun);
+    } while (getSecondsSince(startNanos) < ANALYST_SECONDS);
+    for (Job job : traffic.stopTraffic(measurements)) {
+      jobIds.add(job.jobId());
+      checker.checkSummaries(job);
+    }
+    checker.checkDistances(client, lastRun, sources);
   }
 
   private void timePointReads() {

@@ -8,8 +8,10 @@ import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Parameters;
     footer = {"%nExample:", "  deltaspan cluster start", "  deltaspan cluster status"},
     synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommand extends BaseCommand {
+  private static final int MAX_ADDED_ADDRESS_COUNT = 16;
+
   /** The directory of a local cluster. */
   static final class DirectoryOption {
     @Option(
@@ -126,6 +130,46 @@ final class ClusterCommand extends BaseCommand {
             Map.of(
                 "credentials", credentialsFile.toString(), "client_config", clientFile.toString()),
             "wrote " + credentialsFile + " for the nodes and " + clientFile + " for the clients");
+  }
+
+  @Command(
+      name = "refresh-config",
+      description = "Write a client.json with the addresses of the machines that are up now.",
+      footer = {
+        "%nExample:",
+        "  deltaspan cluster refresh-config --config client.json --output client.json"
+      })
+  void refreshConfig(
+      @Option(
+              names = "--output",
+              required = true,
+              paramLabel = "FILE",
+              description = "The file to write or replace.")
+          Path outputFile) {
+    ClientConfig config = refreshAddresses(getMain().readConfig(), createClient());
+    config.write(outputFile);
+    getConsole()
+        .printResult(
+            Map.of("addresses", config.addresses()),
+            "wrote " + config.addresses().size() + " addresses to " + outputFile);
+  }
+
+  /**
+   * Adds one node of some machines that are up. The given addresses stay, since they may be a
+   * proxy's.
+   */
+  static ClientConfig refreshAddresses(ClientConfig config, DeltaspanClient client) {
+    Map<String, String> addressesByMachine = new LinkedHashMap<>();
+    client.getClusterStatus().nodes().stream()
+        .filter(node -> node.state().equals("up"))
+        .forEach(node -> addressesByMachine.putIfAbsent(node.machine(), node.httpAddress()));
+    List<String> addresses =
+        Stream.concat(
+                config.addresses().stream(),
+                addressesByMachine.values().stream().limit(MAX_ADDED_ADDRESS_COUNT))
+            .distinct()
+            .toList();
+    return new ClientConfig(addresses, config.token(), config.certificate());
   }
 
   private void printStatus(DeltaspanClient client) {

@@ -93,11 +93,10 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
           "Machines that may be lost, 0 to 2 (default: 2). Fixed when the cluster first forms.")
   int faultTolerance = 2;
 
-  @Option(
-      names = "--timeout-scale",
-      paramLabel = "K",
-      description =
-          "Multiplies all failure timeouts; use the same on every node (default: 1). Raise it to a quarter of the workers per processor where many nodes share a host.")
+  /**
+   * For the local launcher, whose machine labels hide from the leader that all nodes share a host.
+   */
+  @Option(names = "--timeout-scale", hidden = true)
   int timeoutScale = 1;
 
   @Option(
@@ -140,9 +139,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
     requireUsage(
         faultTolerance >= 0 && faultTolerance <= 2,
         "--fault-tolerance must be 0, 1 or 2, but is " + faultTolerance);
-    requireUsage(
-        timeoutScale >= 1 && timeoutScale <= 100,
-        "--timeout-scale must be between 1 and 100, but is " + timeoutScale);
+    requireUsage(timeoutScale >= 1, "--timeout-scale must be at least 1, but is " + timeoutScale);
     return new NodeConfig(
         dataDirectory.toAbsolutePath(),
         listen.toString(),
@@ -151,6 +148,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
         joinAddresses.stream().map(address -> HostAndPort.parse(address).toString()).toList(),
         credentials,
         resources.threadCount(),
+        NodeResources.countHostProcessors(),
         resources.getBudgetBytes(),
         faultTolerance,
         timeoutScale,

@@ -45,13 +45,15 @@ final class TokenCommand extends BaseCommand {
       Path directory = outputFile.toAbsolutePath().resolveSibling(".");
       requireUsage(Files.isWritable(directory), "cannot write --output " + outputFile);
     }
-    Token token = new DeltaspanClient(config).createToken(new TokenRequest(name, admin));
+    DeltaspanClient client = new DeltaspanClient(config);
+    ClientConfig current = ClusterCommand.refreshAddresses(config, client);
+    Token token = client.createToken(new TokenRequest(name, admin));
     String secret = Objects.requireNonNull(token.token());
     if (outputFile == null) {
       getConsole().printResult(token, secret);
       return;
     }
-    new ClientConfig(config.addresses(), secret, config.certificate()).write(outputFile);
+    new ClientConfig(current.addresses(), secret, config.certificate()).write(outputFile);
     getConsole()
         .printResult(
             new Token(name, token.admin(), token.createdAt(), null),

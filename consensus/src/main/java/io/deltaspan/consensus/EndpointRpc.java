@@ -167,6 +167,10 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (request.getPreVote()
+        && getTimeSinceLeaderContact().compareTo(settings.getGracePeriod()) < 0) {
+      throw new IOException("the leader's grace period has not ended");
+    }
     return RequestVoteReplyProto.parseFrom(
         callMember(request.getServerRequest(), REQUEST_VOTE, request));
   }
@@ -249,15 +253,34 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         return response.get(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
         checkOpen();
-        boolean writing = probeMember(memberId).get().writing();
+        boolean writing = awaitProbe(memberId).writing();
         if (!writing && --remainingIdleProbes == 0) {
           throw new IOException("a message to or from member " + memberId + " was lost");
         }
-        Follower follower = followersById.get(memberId);
-        if (follower != null) {
-          follower.info().updateLastRpcResponseTime();
-        }
+        recordResponse(memberId);
       }
+    }
+  }
+
+  /** Keeps Ratis from counting the member as silent until the grace period has ended. */
+  private ProbeReply awaitProbe(String memberId) throws InterruptedException, ExecutionException {
+    Future<ProbeReply> reply = probeMember(memberId);
+    for (long count = settings.getGracePeriod().dividedBy(settings.getPollInterval());
+        count > 0;
+        count--) {
+      try {
+        return reply.get(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException _) {
+        recordResponse(memberId);
+      }
+    }
+    return reply.get();
+  }
+
+  private void recordResponse(String memberId) {
+    Follower follower = followersById.get(memberId);
+    if (follower != null) {
+      follower.info().updateLastRpcResponseTime();
     }
   }
 

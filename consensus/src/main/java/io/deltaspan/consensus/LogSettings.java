@@ -3,6 +3,7 @@ package io.deltaspan.consensus;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * The timeouts and thresholds of the log.
@@ -11,20 +12,41 @@ import java.util.List;
  * @param absentVoterDelay how long a recovery waits for each voter that does not respond
  * @param snapshotEntryCount a snapshot is taken after this many entries
  * @param segmentBytes the size of a log file; a snapshot is also taken after four times this size
+ * @param timeoutScale lengthens the timeouts while the log runs, which Ratis itself cannot
  */
 record LogSettings(
-    Duration electionTimeout, Duration absentVoterDelay, int snapshotEntryCount, int segmentBytes) {
+    Duration electionTimeout,
+    Duration absentVoterDelay,
+    int snapshotEntryCount,
+    int segmentBytes,
+    IntSupplier timeoutScale) {
   static final LogSettings DEFAULT =
       new LogSettings(Duration.ofMillis(900), Duration.ofSeconds(5), 8192, 8 << 20);
 
   static final int MAX_COMMAND_BYTES = 16 << 20;
 
-  LogSettings scaleTimeouts(int factor) {
+  LogSettings(
+      Duration electionTimeout,
+      Duration absentVoterDelay,
+      int snapshotEntryCount,
+      int segmentBytes) {
+    this(electionTimeout, absentVoterDelay, snapshotEntryCount, segmentBytes, () -> 1);
+  }
+
+  /** Applies the current value of {@code scale} to Ratis, and follows its later increases. */
+  LogSettings scaleTimeouts(IntSupplier scale) {
+    int factor = scale.getAsInt();
     return new LogSettings(
         electionTimeout.multipliedBy(factor),
         absentVoterDelay.multipliedBy(factor),
         snapshotEntryCount,
-        segmentBytes);
+        segmentBytes,
+        () -> Math.ceilDiv(scale.getAsInt(), factor));
+  }
+
+  /** Returns how much longer than Ratis's election timeout a peer may be silent; often zero. */
+  Duration getGracePeriod() {
+    return electionTimeout.multipliedBy(timeoutScale.getAsInt() - 1L);
   }
 
   /** Returns the interval of surveys, liveness probes and the leader's maintenance. */
@@ -34,12 +56,12 @@ record LogSettings(
 
   /** Returns the time without contact after which a leader counts as absent. */
   Duration getLeaderTimeout() {
-    return electionTimeout.multipliedBy(2);
+    return electionTimeout.multipliedBy(2L * timeoutScale.getAsInt());
   }
 
   /** Returns the timeout of a call that may start or stop a server, or write {@code byteCount}. */
   Duration getCallTimeout(long byteCount) {
-    return Duration.ofSeconds(10 + (byteCount >> 20));
+    return Duration.ofSeconds(10L * timeoutScale.getAsInt() + (byteCount >> 20));
   }
 
   /** Returns how long surveys must continuously allow {@code recovery} before it starts. */
@@ -48,7 +70,7 @@ record LogSettings(
     Duration delay = recovery.complete() ? Duration.ZERO : getLeaderTimeout();
     // Running servers normally elect a leader. Ratis cannot if it needs a new member's first vote.
     Duration electionDelay =
-        recovery.quorumRunning() ? electionTimeout.multipliedBy(10) : Duration.ZERO;
+        recovery.quorumRunning() ? getLeaderTimeout().multipliedBy(5) : Duration.ZERO;
     return Collections.max(
         List.of(delay, electionDelay, absentVoterDelay.multipliedBy(recovery.absentCount())));
   }

@@ -72,7 +72,7 @@ public final class RatisLog implements ReplicatedLog {
       Supplier<List<String>> seedAddresses,
       ReplicatedState state,
       LeadershipListener listener) {
-    LogSettings settings = LogSettings.DEFAULT.scaleTimeouts(endpoint.getTimeoutScale());
+    LogSettings settings = LogSettings.DEFAULT.scaleTimeouts(endpoint::getTimeoutScale);
     return start(directory, endpoint, seedAddresses, state, listener, settings);
   }
 

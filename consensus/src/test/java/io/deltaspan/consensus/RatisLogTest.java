@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +55,24 @@ final class RatisLogTest {
     assertFailure(leader.changeVoters(getAddresses(1, 1)), ErrorCode.INVALID_INPUT);
     assertFailure(
         leader.submitCommand(new byte[LogSettings.MAX_COMMAND_BYTES + 1]), ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void keepsASilentLeaderWhileTheTimeoutsAreScaled() throws InterruptedException {
+    int leader = cluster.awaitLeader().index();
+    IntStream.range(0, 5).forEach(index -> cluster.getNode(index).endpoint().setTimeoutScale(100));
+    List<Long> terms = List.copyOf(cluster.leaderTerms);
+    // Ten election timeouts, by which the followers would have elected another leader.
+    cluster.network.setDeliveryHook((_, _) -> LockSupport.parkNanos(2_000_000_000L));
+    Thread.sleep(2000);
+    cluster.network.setDeliveryHook((_, _) -> {});
+    cluster.commitCommands(3);
+    assertThat(cluster.leaderTerms).isEqualTo(terms);
+
+    IntStream.range(0, 5).forEach(index -> cluster.getNode(index).endpoint().setTimeoutScale(3));
+    cluster.killNodes(leader);
+    cluster.commitCommands(3);
+    cluster.assertNoCommandLost();
   }
 
   @Test

@@ -157,7 +157,12 @@ final class TestCluster implements AutoCloseable {
           };
       ReplicatedLog log =
           RatisLog.start(
-              getDirectory(index), endpoint, () -> seedAddresses, state, listener, settings);
+              getDirectory(index),
+              endpoint,
+              () -> seedAddresses,
+              state,
+              listener,
+              settings.scaleTimeouts(endpoint::getTimeoutScale));
       nodes.put(index, new Node(index, endpoint, log, state));
     }
   }

@@ -29,6 +29,7 @@ public final class ControlNode implements AutoCloseable {
    * The settings of one node.
    *
    * @param joinAddresses addresses of any other nodes
+   * @param processorCount the processors of the machine, which other nodes may share
    * @param faultTolerance machines that may be lost; used when the cluster is first formed
    */
   public record Settings(
@@ -37,6 +38,7 @@ public final class ControlNode implements AutoCloseable {
       String httpAddress,
       List<String> joinAddresses,
       int threadCount,
+      int processorCount,
       long memoryBytes,
       int faultTolerance) {}
 
@@ -66,6 +68,7 @@ public final class ControlNode implements AutoCloseable {
             endpoint.getAddress(),
             settings.httpAddress(),
             settings.threadCount(),
+            settings.processorCount(),
             settings.memoryBytes(),
             ProcessHandle.current().pid(),
             settings.dataDirectory().toAbsolutePath().toString());
@@ -109,13 +112,7 @@ public final class ControlNode implements AutoCloseable {
       BlobStore store,
       BlobClient blobClient,
       StepDriver driver) {
-    return new ControlNode(
-        settings,
-        endpoint,
-        store,
-        blobClient,
-        driver,
-        ControlTimings.DEFAULT.scaleBy(endpoint.getTimeoutScale()));
+    return new ControlNode(settings, endpoint, store, blobClient, driver, ControlTimings.DEFAULT);
   }
 
   public ControlPlane getControlPlane() {

@@ -17,6 +17,7 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StepAssignment;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -76,10 +77,29 @@ class SchedulingTest {
   }
 
   @Test
+  void runsInteractiveJobsBesideALongStepAndLimitsThemPerUser() {
+    StepGate gate = holdSteps(assignment -> !assignment.job().request().user().equals("bo"));
+    List<JobRecord> jobs =
+        new ArrayList<>(List.of(control.submitJob(createQuery("ana", snapshot, 1))));
+    for (int index = 0; index < 9; index++) {
+      jobs.add(control.submitJob(createQuery("script", snapshot, 1, true, 0, 0)));
+    }
+    gate.waitUntilHeld(3 * (1 + 4));
+    assertThat(cluster.runJob(createQuery("bo", snapshot, 1, true, 0, 0)).state())
+        .isEqualTo(JobState.COMPLETE);
+    assertThat(gate.getAssignments()).hasSize(1 + 4 + 1);
+    gate.openGate();
+    assertThat(jobs)
+        .extracting(job -> cluster.awaitJob(job).state())
+        .containsOnly(JobState.COMPLETE);
+  }
+
+  @Test
   void runsAQueryBesideABuildUnlessItNeedsTheIndexOrTheMemory() {
     StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
     JobRequest build =
-        new JobRequest(JobKind.INDEX, "ana", "", "", 0, null, null, false, 2000, 0, Json.toTree(1));
+        new JobRequest(
+            JobKind.INDEX, "ana", "", "", 0, null, null, false, false, 2000, 0, Json.toTree(1));
     cluster.runJob(createLoad("rail", build));
     gate.waitUntilHeld(3);
     JobRecord indexed = control.submitJob(createQuery("ana", control.getSnapshot("rail"), 1));

@@ -125,6 +125,7 @@ final class TestCluster implements AutoCloseable {
             "http",
             List.of(getAddress(0), getAddress(1), getAddress(2)),
             1,
+            1,
             NODE_MEMORY_BYTES,
             faultTolerance);
     StepDriver driver = new FakeStepDriver(getAddress(index), blobClient, () -> hook);

@@ -20,7 +20,7 @@ public final class TestRequests {
   public static NodeEntry.Registration createRegistration(
       String diskId, String machine, String address) {
     return new NodeEntry.Registration(
-        diskId, "process-" + diskId, machine, address, "http", 1, 1000, 0, "/data");
+        diskId, "process-" + diskId, machine, address, "http", 1, 1, 1000, 0, "/data");
   }
 
   public static JobRequest createLoad(String name, @Nullable JobRequest followUp) {
@@ -33,13 +33,15 @@ public final class TestRequests {
         null,
         followUp,
         false,
+        false,
         0,
         0,
         Json.toTree(1));
   }
 
   public static JobRequest createIndexBuild() {
-    return new JobRequest(JobKind.INDEX, "ana", "", "", 0, null, null, false, 0, 0, Json.toTree(1));
+    return new JobRequest(
+        JobKind.INDEX, "ana", "", "", 0, null, null, false, false, 0, 0, Json.toTree(1));
   }
 
   /** The spec is the number of steps. */
@@ -49,6 +51,16 @@ public final class TestRequests {
 
   public static JobRequest createQuery(
       String user, SnapshotRecord snapshot, int stepCount, long memoryBytes, long diskBytes) {
+    return createQuery(user, snapshot, stepCount, false, memoryBytes, diskBytes);
+  }
+
+  public static JobRequest createQuery(
+      String user,
+      SnapshotRecord snapshot,
+      int stepCount,
+      boolean interactive,
+      long memoryBytes,
+      long diskBytes) {
     return new JobRequest(
         JobKind.SSSP,
         user,
@@ -58,6 +70,7 @@ public final class TestRequests {
         null,
         null,
         true,
+        interactive,
         memoryBytes,
         diskBytes,
         Json.toTree(stepCount));

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedAddress the address at which others reach {@code listenAddress}
  * @param joinAddresses addresses of any other nodes
  * @param credentialsFile the cluster's secret, client token and TLS key
+ * @param processorCount the processors of the machine, which other nodes may share
  * @param memoryBytes the heap that jobs and caches may use
  * @param faultTolerance machines that may be lost; used when the cluster is first formed
- * @param timeoutScale multiplies the failure timeouts; equal on all nodes
+ * @param timeoutScale the lowest factor of the failure timeouts; the leader may raise it
  * @param tls whether both kinds of link use TLS
  * @param exportDirectory where server-side exports go; all nodes share it
  */
@@ -25,6 +26,7 @@ public record NodeConfig(
     List<String> joinAddresses,
     Path credentialsFile,
     int threadCount,
+    int processorCount,
     long memoryBytes,
     int faultTolerance,
     int timeoutScale,

@@ -29,6 +29,7 @@ import io.deltaspan.server.step.NodeStepDriver;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.storage.Scrubber;
+import io.deltaspan.transport.BarrierProbe;
 import io.deltaspan.transport.ClusterCredentials;
 import io.deltaspan.transport.LinkFaults;
 import io.deltaspan.transport.NettyEndpoint;
@@ -99,6 +100,7 @@ public final class NodeServer implements AutoCloseable {
                 config.tls(),
                 config.threadCount(),
                 config.timeoutScale()));
+    BarrierProbe.registerHandler(endpoint);
     String linkFaults = System.getProperty(LINK_FAULTS_PROPERTY);
     if (linkFaults != null) {
       LinkFaults.watchFile(endpoint, Path.of(linkFaults));
@@ -126,6 +128,7 @@ public final class NodeServer implements AutoCloseable {
             toHttpAddress(config.advertisedAddress()),
             config.joinAddresses(),
             config.threadCount(),
+            config.processorCount(),
             config.memoryBytes(),
             config.faultTolerance());
     stepDriver.complete(new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs));

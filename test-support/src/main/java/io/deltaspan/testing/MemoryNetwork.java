@@ -48,6 +48,7 @@ public final class MemoryNetwork {
     private final String address;
     private final Map<String, Function<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
     private volatile boolean closed;
+    private volatile int timeoutScale = 1;
 
     Endpoint(String address) {
       this.address = address;
@@ -56,6 +57,16 @@ public final class MemoryNetwork {
     @Override
     public String getAddress() {
       return address;
+    }
+
+    @Override
+    public int getTimeoutScale() {
+      return timeoutScale;
+    }
+
+    @Override
+    public void setTimeoutScale(int scale) {
+      timeoutScale = scale;
     }
 
     @Override

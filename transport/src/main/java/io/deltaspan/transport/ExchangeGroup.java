@@ -96,10 +96,10 @@ public final class ExchangeGroup implements AutoCloseable {
 
   private void dispatchMessage(GroupMessage message) {
     switch (message.kind()) {
-      case FRAME, CREDIT -> {
-        if (!deliverLocally(message)) {
-          frameRouter.relayMessage(message);
-        }
+      case FRAME, CREDIT -> deliverOrRelay(message);
+      case BUNDLE -> {
+        FrameBundles.forEachFrame(message, this::deliverOrRelay);
+        frameRouter.finishRelaying();
       }
       case ARRIVAL -> {
         barrierMessageCounts.incrementAndGet(message.source());
@@ -126,6 +126,12 @@ public final class ExchangeGroup implements AutoCloseable {
   void sendToWorker(GroupMessage message, long weight) {
     if (!deliverLocally(message)) {
       frameRouter.sendMessage(message, weight);
+    }
+  }
+
+  private void deliverOrRelay(GroupMessage message) {
+    if (!deliverLocally(message)) {
+      frameRouter.relayMessage(message);
     }
   }
 

@@ -70,11 +70,12 @@ record ExchangeTuning(
   }
 
   /**
-   * Returns the weight of a frame for {@link FrameRouter#sendMessage}. In a sparse superstep a
-   * relay saves no writes and costs a hop, so 8 to 16 frames earn a direct connection.
+   * Returns the weight of a frame for {@link FrameRouter#sendMessage}. In a superstep with few
+   * destinations a relay saves no writes and costs a hop, so 8 to 16 frames earn a direct
+   * connection.
    */
-  long computeWeight(GroupMessage frame, boolean isSparse) {
-    if (isSparse) {
+  long computeWeight(GroupMessage frame, boolean hasFewDestinations) {
+    if (hasFewDestinations) {
       return Math.max(frame.length(), directWeight / 8);
     }
     return isSmallFrame(frame) ? 0 : frame.length();

@@ -1,7 +1,5 @@
 package io.deltaspan.transport;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -14,21 +12,22 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * direct connection once its traffic repays the handshake: bulk transfers, and cell neighbors that
  * exchange frames again and again. Small frames of a dense superstep always take the grid.
  *
- * <p>Small frames wait so that they share writes: at the source for its last worker, and at the
- * relay for the barrier's release. No sender waits for their credit, so this cannot deadlock. Two
- * frames may take different routes; the receiver restores their order.
+ * <p>Small frames wait so that they travel in bundles: at the source for its last worker, and at
+ * the relay for the barrier's release. No sender waits for their credit, so this cannot deadlock.
+ * Two frames may take different routes; the receiver restores their order.
  */
 final class FrameRouter {
   private final GroupTopology topology;
   private final ExchangeTuning tuning;
   private final ExchangeGroup.Link link;
-  private final Queue<Runnable> deferredSends = new ConcurrentLinkedQueue<>();
-  private final Queue<GroupMessage> relayedFrames = new ConcurrentLinkedQueue<>();
+  private final FrameBundles ownFrames = new FrameBundles();
+  private final FrameBundles relayedFrames = new FrameBundles();
   private final AtomicLong finishedWorkerCount = new AtomicLong();
 
   /** For each member, the sum of the weights of the messages sent to it. */
   private final AtomicLongArray trafficWeights;
 
+  private final AtomicLong earliestRelayedSuperstep = new AtomicLong(Long.MAX_VALUE);
   private volatile long releasedSuperstep = -1;
 
   FrameRouter(GroupTopology topology, ExchangeTuning tuning, ExchangeGroup.Link link) {
@@ -46,7 +45,7 @@ final class FrameRouter {
   void sendMessage(GroupMessage message, long weight) {
     int nextHop = selectNextHop(topology.findMember(message.destination()), weight);
     if (tuning.isSmallFrame(message)) {
-      deferredSends.add(() -> link.sendMessage(nextHop, message));
+      ownFrames.addFrame(nextHop, message);
     } else {
       link.sendMessage(nextHop, message);
     }
@@ -68,36 +67,35 @@ final class FrameRouter {
   /** Precedes each worker's arrival at the barrier. */
   void finishSending() {
     if (finishedWorkerCount.incrementAndGet() % topology.getLocalThreadCount() == 0) {
-      Runnable send;
-      while ((send = deferredSends.poll()) != null) {
-        send.run();
-      }
+      ownFrames.sendBundles(topology.getLocalMember(), link);
     }
   }
 
-  /** Passes on a message of another member's worker. */
+  /**
+   * Passes on a message of another member's worker. {@link #finishRelaying} follows each bundle.
+   */
   void relayMessage(GroupMessage message) {
+    int member = topology.findMember(message.destination());
     if (tuning.isSmallFrame(message)) {
-      relayedFrames.add(message);
-      // A release that is not visible here flushes the queue after the frame was added.
-      if (message.superstep() <= releasedSuperstep) {
-        flushRelayedFrames();
-      }
+      relayedFrames.addFrame(member, message);
+      earliestRelayedSuperstep.accumulateAndGet(message.superstep(), Math::min);
     } else {
-      link.sendMessage(topology.findMember(message.destination()), message);
+      link.sendMessage(member, message);
+    }
+  }
+
+  /** Sends the waiting frames if the release that one of them waits for has already passed. */
+  void finishRelaying() {
+    // A release that is not visible here repeats this check after the frames were added.
+    if (earliestRelayedSuperstep.get() <= releasedSuperstep) {
+      earliestRelayedSuperstep.set(Long.MAX_VALUE);
+      relayedFrames.sendBundles(topology.getLocalMember(), link);
     }
   }
 
   /** Must be called before the local workers see the release, so that calls are in order. */
   void handleRelease(long superstep) {
     releasedSuperstep = superstep;
-    flushRelayedFrames();
-  }
-
-  private void flushRelayedFrames() {
-    GroupMessage frame;
-    while ((frame = relayedFrames.poll()) != null) {
-      link.sendMessage(topology.findMember(frame.destination()), frame);
-    }
+    finishRelaying();
   }
 }

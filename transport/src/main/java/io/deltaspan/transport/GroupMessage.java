@@ -33,7 +33,9 @@ record GroupMessage(
     /** Asks whether the destination has closed the group. */
     PROBE,
     /** Answers a probe: the source sends nothing more in this group. */
-    CLOSED
+    CLOSED,
+    /** Small frames, with their own sources and destinations. */
+    BUNDLE
   }
 
   GroupMessage(Kind kind, long superstep, int source, int destination, byte[] payload) {

@@ -31,6 +31,7 @@ public final class NettyEndpoint implements RpcEndpoint {
   private final Network network;
   private final RpcClient client;
   private final int diskThreadCount;
+  private final int minTimeoutScale;
   private final ExchangeRouter exchangeRouter;
 
   private NettyEndpoint(
@@ -42,6 +43,7 @@ public final class NettyEndpoint implements RpcEndpoint {
         Math.ceilDiv(
             DISK_THREADS_PER_WORKER * threadCount, Math.min(timeoutScale, DISK_THREADS_PER_WORKER));
     exchangeRouter = new ExchangeRouter(network);
+    minTimeoutScale = timeoutScale;
   }
 
   /**
@@ -50,7 +52,7 @@ public final class NettyEndpoint implements RpcEndpoint {
    * @param listenAddress {@code HOST:PORT}; port 0 selects a free port
    * @param advertisedAddress the address that other nodes use; port 0 stands for the bound port
    * @param threadCount the node's worker count, from which the I/O thread count is derived
-   * @param timeoutScale see {@link #getTimeoutScale}
+   * @param timeoutScale the initial and lowest value of {@link #getTimeoutScale}
    */
   public static NettyEndpoint start(
       String listenAddress,
@@ -77,6 +79,11 @@ public final class NettyEndpoint implements RpcEndpoint {
   @Override
   public int getTimeoutScale() {
     return network.getTimeoutScale();
+  }
+
+  @Override
+  public void setTimeoutScale(int scale) {
+    network.setTimeoutScale(Math.max(minTimeoutScale, scale));
   }
 
   /** Returns the number of connections that this node has initiated and not closed. */

@@ -62,7 +62,7 @@ final class Network implements AutoCloseable {
   private final ClusterCredentials credentials;
   private final @Nullable TlsContexts tlsContexts;
   private final Receiver receiver;
-  private final int timeoutScale;
+  private volatile int timeoutScale;
 
   /** Resolves host names; few threads, since a dense step opens many connections at once. */
   private final ThreadPoolExecutor resolver =
@@ -216,6 +216,10 @@ final class Network implements AutoCloseable {
 
   int getTimeoutScale() {
     return timeoutScale;
+  }
+
+  void setTimeoutScale(int scale) {
+    timeoutScale = scale;
   }
 
   /** Returns the interval of acknowledgments and probes, and the unit of silence timeouts. */

@@ -13,9 +13,9 @@ public interface RpcEndpoint extends AutoCloseable {
    * Returns the factor by which this node lengthens its failure timeouts and its probe intervals.
    * It is above 1 where many nodes share a processor, and a healthy one may not run for seconds.
    */
-  default int getTimeoutScale() {
-    return 1;
-  }
+  int getTimeoutScale();
+
+  void setTimeoutScale(int scale);
 
   /** Serves {@code method}. Handlers run on pool threads and may block. */
   <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler);

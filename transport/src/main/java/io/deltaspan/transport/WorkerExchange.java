@@ -45,6 +45,10 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
   private final int rank;
   private final int threadIndex;
   private final ExchangeTuning tuning;
+
+  /** About as many ranks as one row of the grid has. */
+  private final int gridRankCount;
+
   private final Mailbox mailbox = new Mailbox();
   private final @Nullable ByteWriter[] buffers;
   private final IntArrayList bufferedRanks = new IntArrayList();
@@ -79,6 +83,7 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     rank = topology.getFirstRank(topology.getLocalMember()) + threadIndex;
     this.tuning = tuning;
     int workerCount = topology.getWorkerCount();
+    gridRankCount = (int) (workerCount / Math.sqrt(topology.getMemberCount()));
     buffers = new ByteWriter[workerCount];
     freeBuffers = new ArrayBlockingQueue<>(workerCount + Math.min(2 * workerCount, 128));
     sentFrames = new RankCounters(workerCount);
@@ -117,12 +122,10 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     return buffer;
   }
 
-  private boolean isSparse() {
-    return bufferedRanks.size() <= buffers.length / SPARSE_RANK_DIVISOR;
-  }
-
   private int getSizeFactor() {
-    return isSparse() ? ExchangeTuning.SPARSE_FACTOR : 1;
+    return bufferedRanks.size() <= buffers.length / SPARSE_RANK_DIVISOR
+        ? ExchangeTuning.SPARSE_FACTOR
+        : 1;
   }
 
   @Override
@@ -201,7 +204,7 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
             buffer.getArray(),
             length,
             recycler);
-    group.sendToWorker(frame, tuning.computeWeight(frame, isSparse()));
+    group.sendToWorker(frame, tuning.computeWeight(frame, bufferedRanks.size() <= gridRankCount));
   }
 
   private void awaitMessages(BooleanSupplier condition) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +39,17 @@ import java.util.stream.Stream;
  */
 public final class LocalCluster {
   private static final String SETTINGS_FILE_NAME = "cluster.json";
+
+  private static final String DIRECTIVES_FILE_NAME = "compiler-directives.json";
+
+  /**
+   * A tiny node has too little work to repay the optimizing compiler, except in the index, whose
+   * vector code is ten times slower without it (journal/thousand-nodes.md).
+   */
+  private static final List<Map<String, Object>> TINY_NODE_DIRECTIVES =
+      List.of(
+          Map.of("match", "io/deltaspan/engine/index/*.*", "c2", Map.of("Exclude", false)),
+          Map.of("match", "*.*", "c2", Map.of("Exclude", true)));
 
   /** Addresses given to clients and to joining nodes; both learn the others from the cluster. */
   private static final int MAX_SEED_COUNT = 32;
@@ -77,6 +89,10 @@ public final class LocalCluster {
             cluster.format();
           }
           LocalFiles.writePrivateJson(settingsFile, settings);
+          if (settings.resources().isTiny()) {
+            LocalFiles.writePrivateJson(
+                directory.resolve(DIRECTIVES_FILE_NAME), TINY_NODE_DIRECTIVES);
+          }
           List<String> httpAddresses =
               cluster.nodes.stream().limit(MAX_SEED_COUNT).map(LocalNode::getHttpAddress).toList();
           ClusterBootstrap.createClientConfig(
@@ -201,7 +217,14 @@ public final class LocalCluster {
   }
 
   private List<String> listJavaOptions() {
+    List<String> directiveOptions =
+        settings.resources().isTiny()
+            ? List.of(
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:CompilerDirectivesFile=" + directory.resolve(DIRECTIVES_FILE_NAME))
+            : List.of();
     return Stream.of(
+            directiveOptions,
             settings.resources().listJavaOptions(),
             classArchive.listJavaOptions(),
             extraJavaOptions)

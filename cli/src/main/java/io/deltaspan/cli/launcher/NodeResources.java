@@ -19,6 +19,7 @@ public record NodeResources(long heapBytes, int threadCount) {
   /** Options appended to the computed ones, which they override. */
   public static final String OPTIONS_VARIABLE = "DELTASPAN_NODE_JAVA_OPTIONS";
 
+  private static final String PROCESSORS_PROPERTY = "deltaspan.hostProcessors";
   private static final long MIN_HEAP_BYTES = 64L << 20;
   private static final long SMALL_HEAP_BYTES = 512L << 20;
 
@@ -30,14 +31,9 @@ public record NodeResources(long heapBytes, int threadCount) {
    */
   private static final long TINY_HEAP_HEADROOM_BYTES = 192L << 20;
 
-  /**
-   * A tiny node has too little work to repay the optimizing compiler's time and memory, and keeps
-   * its heap close to its live data (journal/thousand-nodes.md).
-   */
+  /** A tiny node keeps its heap close to its live data (journal/thousand-nodes.md). */
   private static final List<String> TINY_NODE_OPTIONS =
       List.of(
-          "-XX:TieredStopAtLevel=1",
-          "-XX:CICompilerCount=1",
           "-Xmn4m",
           "-XX:MinHeapFreeRatio=20",
           "-XX:MaxHeapFreeRatio=40",
@@ -83,6 +79,11 @@ public record NodeResources(long heapBytes, int threadCount) {
         Math.max(1, Runtime.getRuntime().availableProcessors() / nodeCount));
   }
 
+  /** Returns the host's processors, which a small node's JVM is told to ignore. */
+  public static int countHostProcessors() {
+    return Integer.getInteger(PROCESSORS_PROPERTY, Runtime.getRuntime().availableProcessors());
+  }
+
   /** Replaces the components for which a value is given. */
   public NodeResources override(@Nullable Long newHeapBytes, @Nullable Integer newThreadCount) {
     return new NodeResources(
@@ -100,30 +101,30 @@ public record NodeResources(long heapBytes, int threadCount) {
         Stream.of(System.getenv().getOrDefault(OPTIONS_VARIABLE, "").split("\\s+"))
             .filter(option -> !option.isEmpty())
             .toList();
-    boolean isSmall = threadCount == 1 && heapBytes <= SMALL_HEAP_BYTES;
-    boolean isTiny = isSmall && heapBytes <= TINY_HEAP_BYTES;
+
     List<String> options = new ArrayList<>();
     Collections.addAll(
         options,
-        "-Xmx" + ((heapBytes + (isTiny ? TINY_HEAP_HEADROOM_BYTES : 0)) >> 20) + "m",
+        "-Xmx" + ((heapBytes + (isTiny() ? TINY_HEAP_HEADROOM_BYTES : 0)) >> 20) + "m",
         "--add-modules=jdk.incubator.vector",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-XX:+UseCompactObjectHeaders");
     // The JVM refuses two collectors, so this one cannot be overridden by a later option.
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add(isSmall ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+      options.add(isSmall() ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
     }
-    if (isSmall) {
+    if (isSmall()) {
       Collections.addAll(
           options,
           "-Xms8m",
           "-Xss512k",
           "-XX:ActiveProcessorCount=1",
+          "-D" + PROCESSORS_PROPERTY + "=" + countHostProcessors(),
           "-XX:CICompilerCount=2",
           "-XX:-UsePerfData",
           "-XX:ReservedCodeCacheSize=48m");
-      if (isTiny) {
+      if (isTiny()) {
         options.addAll(TINY_NODE_OPTIONS);
       }
     } else {
@@ -140,6 +141,14 @@ public record NodeResources(long heapBytes, int threadCount) {
     }
     options.addAll(overrides);
     return options;
+  }
+
+  private boolean isSmall() {
+    return threadCount == 1 && heapBytes <= SMALL_HEAP_BYTES;
+  }
+
+  boolean isTiny() {
+    return isSmall() && heapBytes <= TINY_HEAP_BYTES;
   }
 
   private static boolean hasTransparentHugePages() {

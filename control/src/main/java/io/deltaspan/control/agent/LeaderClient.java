@@ -29,9 +29,7 @@ public final class LeaderClient {
   private final RpcEndpoint endpoint;
   private final NodeIdentity identity;
   private final List<String> joinAddresses;
-  private final Duration callTimeout;
-  private final Duration tryTimeout;
-  private final Duration discoveryTimeout;
+  private final ControlTimings timings;
   private final TaskGroup tasks;
   private final Signal leaderChanges = new Signal();
   private volatile @Nullable String leaderAddress;
@@ -49,12 +47,9 @@ public final class LeaderClient {
     this.endpoint = endpoint;
     this.identity = identity;
     this.joinAddresses = joinAddresses;
-    this.callTimeout = timings.callTimeout();
-    // One lost message must not use up the whole call.
-    this.tryTimeout = timings.probeTimeout().multipliedBy(3);
+    this.timings = timings;
     this.tasks = tasks;
-    discoveryTimeout = DISCOVERY_TIMEOUT.multipliedBy(endpoint.getTimeoutScale());
-    discoveredAtNanos = System.nanoTime() - discoveryTimeout.toNanos();
+    discoveredAtNanos = System.nanoTime() - getDiscoveryTimeout().toNanos();
   }
 
   /** Returns addresses at which voters, or nodes that know them, may be found. */
@@ -91,6 +86,10 @@ public final class LeaderClient {
 
   /** Calls the leader, and retries after {@code UNAVAILABLE} until the call timeout. */
   <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
+    ControlTimings scaled = timings.scaleBy(endpoint.getTimeoutScale());
+    Duration callTimeout = scaled.callTimeout();
+    // One lost message must not use up the whole call.
+    Duration tryTimeout = scaled.probeTimeout().multipliedBy(3);
     long deadlineNanos = System.nanoTime() + callTimeout.toNanos();
     String cause = "no node at " + getSeedAddresses() + " knows a leader";
     while (!tasks.isClosed() && deadlineNanos - System.nanoTime() > 0) {
@@ -141,7 +140,8 @@ public final class LeaderClient {
   /** Asks other nodes for the leader, unless the leader's probes arrive here. Does not block. */
   private void startDiscovery() {
     synchronized (this) {
-      if (isProbed() || System.nanoTime() - discoveredAtNanos < discoveryTimeout.toNanos() / 5) {
+      if (isProbed()
+          || System.nanoTime() - discoveredAtNanos < getDiscoveryTimeout().toNanos() / 5) {
         return;
       }
       discoveredAtNanos = System.nanoTime();
@@ -152,7 +152,7 @@ public final class LeaderClient {
     for (String address : addresses.subList(0, Math.min(addresses.size(), DISCOVERY_FAN_OUT))) {
       var _ =
           endpoint
-              .call(address, NodeProtocol.FIND_LEADER, true, discoveryTimeout)
+              .call(address, NodeProtocol.FIND_LEADER, true, getDiscoveryTimeout())
               .thenAccept(this::acceptHint);
     }
   }
@@ -166,8 +166,13 @@ public final class LeaderClient {
     }
   }
 
+  private Duration getDiscoveryTimeout() {
+    return DISCOVERY_TIMEOUT.multipliedBy(endpoint.getTimeoutScale());
+  }
+
   private boolean isProbed() {
-    return leaderTerm > 0 && System.nanoTime() - probedAtNanos < 3 * discoveryTimeout.toNanos();
+    return leaderTerm > 0
+        && System.nanoTime() - probedAtNanos < 3 * getDiscoveryTimeout().toNanos();
   }
 
   private void setLeaderAddress(String address) {

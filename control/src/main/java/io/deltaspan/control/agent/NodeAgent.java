@@ -42,7 +42,7 @@ public final class NodeAgent {
   private volatile long tombstoneCount;
   private volatile long referenceNanos;
   private volatile NodeProtocol.Directory directory =
-      new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of());
+      new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of(), 1);
   private NodeProtocol.Epoch knownNodesVersion = NodeProtocol.Epoch.ZERO;
   private List<NodeRecord> knownNodes = List.of();
   private long collectedTombstoneCount;
@@ -98,7 +98,7 @@ public final class NodeAgent {
   public void checkReady() {
     int registeredId = getNodeId();
     Duration silence = Duration.ofNanos(System.nanoTime() - probedAtNanos);
-    if (silence.compareTo(timings.probeTimeout()) > 0) {
+    if (silence.compareTo(getTimings().probeTimeout()) > 0) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
           "node %d has not heard from a leader for %d s"
@@ -136,6 +136,7 @@ public final class NodeAgent {
     probedAtNanos = System.nanoTime();
     steps.updateFence(probe.fence());
     directory = probe.directory();
+    endpoint.setTimeoutScale(directory.timeoutScale());
     if (probe.tombstoneCount() != tombstoneCount) {
       tombstoneCount = probe.tombstoneCount();
       collectionRequests.notifyChange();
@@ -151,6 +152,10 @@ public final class NodeAgent {
     return blobs.createHeartbeat(referenceNanos, steps.getProgress());
   }
 
+  private ControlTimings getTimings() {
+    return timings.scaleBy(endpoint.getTimeoutScale());
+  }
+
   private void measureRoundTrip(@Nullable String address) {
     if (address == null) {
       referenceNanos = 0;
@@ -159,12 +164,12 @@ public final class NodeAgent {
     long startNanos = System.nanoTime();
     var _ =
         endpoint
-            .call(address, NodeProtocol.FIND_LEADER, true, timings.probeTimeout())
+            .call(address, NodeProtocol.FIND_LEADER, true, getTimings().probeTimeout())
             .thenRun(() -> referenceNanos = System.nanoTime() - startNanos);
   }
 
   private void maintainRegistration() {
-    Duration isolationTimeout = timings.probeTimeout().multipliedBy(ISOLATION_TIMEOUT_FACTOR);
+    Duration isolationTimeout = getTimings().probeTimeout().multipliedBy(ISOLATION_TIMEOUT_FACTOR);
     if (System.nanoTime() - probedAtNanos > isolationTimeout.toNanos()) {
       steps.abortSteps();
     }
@@ -200,7 +205,8 @@ public final class NodeAgent {
   private void collectGarbage() {
     long latestCount = tombstoneCount;
     boolean changed = latestCount != collectedTombstoneCount;
-    Duration interval = collectionRepeated ? timings.inventoryInterval() : timings.probeTimeout();
+    Duration interval =
+        collectionRepeated ? getTimings().inventoryInterval() : getTimings().probeTimeout();
     if (nodeId != 0 && (changed || System.nanoTime() - collectedAtNanos > interval.toNanos())) {
       blobs.collectGarbage(leader);
       collectedTombstoneCount = latestCount;

@@ -231,6 +231,7 @@ final class JobTable {
               null,
               null,
               followUp.usesIndex(),
+              followUp.interactive(),
               followUp.memoryBytes(),
               followUp.diskBytes(),
               followUp.spec()),

@@ -13,6 +13,7 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
    *
    * @param diskId random, and stored in the data directory
    * @param incarnation random, and drawn at each process start
+   * @param processorCount the processors of the machine, which other nodes may share
    */
   public record Registration(
       String diskId,
@@ -21,6 +22,7 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
       String address,
       String httpAddress,
       int threadCount,
+      int processorCount,
       long memoryBytes,
       long pid,
       String dataDirectory) {}

@@ -11,15 +11,13 @@ import java.time.Duration;
 final class FailureDetector {
   private static final int REFUSAL_LIMIT = 2;
 
-  private final long timeoutNanos;
   private boolean live;
   private boolean decided;
   private int refusalCount;
   private long answeredAtNanos;
   private long changedAtNanos;
 
-  FailureDetector(Duration timeout, long nowNanos) {
-    timeoutNanos = timeout.toNanos();
+  FailureDetector(long nowNanos) {
     answeredAtNanos = nowNanos;
     changedAtNanos = nowNanos;
   }
@@ -38,10 +36,15 @@ final class FailureDetector {
     return refusalCount < REFUSAL_LIMIT;
   }
 
-  void checkSilence(long nowNanos) {
-    if (nowNanos - answeredAtNanos > timeoutNanos) {
+  void checkSilence(Duration timeout, long nowNanos) {
+    if (nowNanos - answeredAtNanos > timeout.toNanos()) {
       setLive(false, nowNanos);
     }
+  }
+
+  /** Declares the process down until its next answer, because its whole machine is silent. */
+  void recordMachineFailure(long nowNanos) {
+    setLive(false, nowNanos);
   }
 
   boolean isLive() {

@@ -27,9 +27,14 @@ record LeaderContext(
     ReplicatedLog log,
     RpcEndpoint endpoint,
     AssignmentCodec assignments,
-    ControlTimings timings,
+    ControlTimings baseTimings,
     Signal changes,
     TaskGroup tasks) {
+
+  /** Returns the timings at the current timeout scale. */
+  ControlTimings timings() {
+    return baseTimings.scaleBy(endpoint.getTimeoutScale());
+  }
 
   /** Commits {@code command} and returns its response. After {@code UNAVAILABLE} it is in doubt. */
   JsonNode commitCommand(Command command) {
@@ -55,7 +60,7 @@ record LeaderContext(
   <T> T awaitLog(CompletableFuture<T> operation) {
     try {
       return Futures.awaitResult(
-          operation.copy().orTimeout(timings.callTimeout().toMillis(), TimeUnit.MILLISECONDS));
+          operation.copy().orTimeout(timings().callTimeout().toMillis(), TimeUnit.MILLISECONDS));
     } catch (DeltaspanException failure) {
       // A leader that is stepping down reports its closed queue as full; that must be retried.
       throw failure.getCode() == ErrorCode.BUSY

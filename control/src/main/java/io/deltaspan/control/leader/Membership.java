@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ final class Membership {
     NodeEntry entry;
     Heartbeat heartbeat = new Heartbeat("", 0, 0, 0, Map.of());
     boolean probing;
+    long sentProbeNanos;
+    long answeredProbeNanos;
     long nextProbeNanos;
     long liveSinceNanos;
     @Nullable String referenceAddress;
@@ -98,11 +101,21 @@ final class Membership {
         .map(peer -> peer.heartbeat.progress().get(artifactId));
   }
 
-  /** Probes the node at {@code address} without waiting for the interval. */
+  /**
+   * Probes the node at {@code address}, and the others on its machine, without waiting for the
+   * interval.
+   */
   synchronized void requestProbe(String address) {
-    peers.values().stream()
-        .filter(peer -> peer.entry.getAddress().equals(address))
-        .forEach(peer -> peer.nextProbeNanos = 0);
+    Optional<String> machine =
+        peers.values().stream()
+            .filter(peer -> peer.entry.getAddress().equals(address))
+            .map(peer -> peer.entry.getMachine())
+            .findAny();
+    machine.ifPresent(
+        name ->
+            peers.values().stream()
+                .filter(peer -> peer.entry.getMachine().equals(name))
+                .forEach(peer -> peer.nextProbeNanos = 0));
     probeRequests.notifyChange();
   }
 
@@ -113,9 +126,13 @@ final class Membership {
     synchronized (this) {
       advanceClock();
       updatePeers();
+      checkMachines();
       publishMembers();
       Directory directory =
-          new Directory(new NodeProtocol.Epoch(context.term(), nodeListSequence), voterAddresses);
+          new Directory(
+              new NodeProtocol.Epoch(context.term(), nodeListSequence),
+              voterAddresses,
+              context.endpoint().getTimeoutScale());
       for (Peer peer : peers.values()) {
         if (!peer.probing && clockNanos >= peer.nextProbeNanos) {
           sends.add(prepareProbe(peer, tombstoneCount, directory));
@@ -133,17 +150,36 @@ final class Membership {
   }
 
   private void updatePeers() {
+    Duration timeout = context.timings().probeTimeout();
     Map<Integer, Peer> previous = new HashMap<>(peers);
     peers.clear();
     for (NodeEntry entry : context.catalog().listNodes()) {
       Peer peer = previous.get(entry.id());
       if (peer == null || !peer.entry.registration().equals(entry.registration())) {
-        peer = new Peer(entry, new FailureDetector(context.timings().probeTimeout(), clockNanos));
+        peer = new Peer(entry, new FailureDetector(clockNanos));
       }
       peer.entry = entry;
-      peer.detector.checkSilence(clockNanos);
+      peer.detector.checkSilence(timeout, clockNanos);
       peers.put(entry.id(), peer);
     }
+  }
+
+  private void checkMachines() {
+    Set<String> silentMachines =
+        MachineSilence.findSilentMachines(
+            peers.values().stream()
+                .filter(peer -> peer.detector.isLive())
+                .map(
+                    peer ->
+                        new MachineSilence.Probes(
+                            peer.entry.getMachine(),
+                            peer.answeredProbeNanos,
+                            peer.probing ? peer.sentProbeNanos : Long.MAX_VALUE))
+                .toList(),
+            clockNanos - context.baseTimings().probeTimeout().toNanos());
+    peers.values().stream()
+        .filter(peer -> silentMachines.contains(peer.entry.getMachine()))
+        .forEach(peer -> peer.detector.recordMachineFailure(clockNanos));
   }
 
   private void publishMembers() {
@@ -185,6 +221,7 @@ final class Membership {
       nodeRecords =
           latest.values().stream().map(member -> member.entry().toRecord(member.live())).toList();
       nodeListSequence++;
+      context.endpoint().setTimeoutScale(TimeoutScale.computeScale(latest.values()));
     }
     if (!decided && peers.values().stream().allMatch(peer -> peer.detector.isDecided())) {
       decided = true;
@@ -218,6 +255,7 @@ final class Membership {
             directory,
             peer.referenceAddress);
     peer.probing = true;
+    peer.sentProbeNanos = clockNanos;
     peer.nextProbeNanos =
         clockNanos
             + Math.max(
@@ -242,6 +280,7 @@ final class Membership {
     boolean repeats = false;
     if (heartbeat != null && heartbeat.incarnation().equals(probe.incarnation())) {
       peer.heartbeat = heartbeat;
+      peer.answeredProbeNanos = sentAtNanos;
       peer.detector.recordAnswer(clockNanos);
       peer.probeTimes.addSample(clockNanos - sentAtNanos);
       peer.peerTimes.addSample(heartbeat.referenceNanos());

@@ -22,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts steps. One build step and one query step run at a time, together if their memory estimates
- * fit. Users take turns at step boundaries, and so do the jobs of one user.
+ * Starts steps. One build step, one query step and a few interactive steps run at a time, together
+ * if their memory estimates fit. Users take turns at step boundaries, and so do the jobs of one
+ * user.
  */
 final class Scheduler {
   /** The scheduler's own state of an unfinished job. */
@@ -44,6 +45,9 @@ final class Scheduler {
 
   private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
   private static final Duration TICK = Duration.ofMillis(50);
+
+  private static final int MAX_INTERACTIVE_STEPS = 8;
+  private static final int MAX_INTERACTIVE_STEPS_PER_USER = 4;
 
   private final StepAttempt.Services services;
   private final LeaderContext context;
@@ -144,9 +148,24 @@ final class Scheduler {
     return task.failure == null
         && task.retryPolicy.isDue()
         && !waitsForIndex
-        && listAttempts().stream()
-            .noneMatch(
-                attempt -> attempt.getRequest().kind().isBuild() == request.kind().isBuild());
+        && hasFreeSlot(request);
+  }
+
+  private boolean hasFreeSlot(JobRequest request) {
+    List<JobRequest> rivals =
+        listAttempts().stream()
+            .map(StepAttempt::getRequest)
+            .filter(
+                other ->
+                    other.interactive() == request.interactive()
+                        && other.kind().isBuild() == request.kind().isBuild())
+            .toList();
+    if (!request.interactive()) {
+      return rivals.isEmpty();
+    }
+    return rivals.size() < MAX_INTERACTIVE_STEPS
+        && rivals.stream().filter(other -> other.user().equals(request.user())).count()
+            < MAX_INTERACTIVE_STEPS_PER_USER;
   }
 
   private StepPlanner.@Nullable Plan planStep(JobRecord job, Task task) {

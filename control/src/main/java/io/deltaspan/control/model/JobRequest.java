@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputJobId the complete job whose artifacts this one reads and pins
  * @param followUp a job that the same commit enqueues when this load completes
  * @param usesIndex whether the job waits for the snapshot's pending index build
+ * @param interactive whether the job is so small that it runs beside the others instead of taking
+ *     turns with them
  * @param memoryBytes estimated minimum memory over all nodes, for admission
  * @param diskBytes estimated size of one replica of the output, for admission
  */
@@ -25,6 +27,7 @@ public record JobRequest(
     @Nullable String inputJobId,
     @Nullable JobRequest followUp,
     boolean usesIndex,
+    boolean interactive,
     long memoryBytes,
     long diskBytes,
     JsonNode spec) {}

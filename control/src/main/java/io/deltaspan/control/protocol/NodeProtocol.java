@@ -4,6 +4,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
+import io.deltaspan.transport.RpcEndpoint;
 import io.deltaspan.transport.RpcMethod;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,12 @@ public final class NodeProtocol {
   public record Fence(Epoch epoch, List<Long> artifactIds) {}
 
   /**
-   * The version of the leader's list of nodes, which a node fetches when it needs it, and the
-   * voters.
+   * What the leader tells every node about the cluster.
+   *
+   * @param nodeListVersion the version of the list of nodes, which a node fetches when it needs it
+   * @param timeoutScale see {@link RpcEndpoint#getTimeoutScale}
    */
-  public record Directory(Epoch nodeListVersion, List<String> voterAddresses) {}
+  public record Directory(Epoch nodeListVersion, List<String> voterAddresses, int timeoutScale) {}
 
   /**
    * The leader's periodic message to a node.

@@ -103,7 +103,9 @@ public final class SharedContent {
       FetchRequest request =
           new FetchRequest(digest, sourceAddresses.subList(index + 1, sourceAddresses.size()));
       try {
-        return Futures.awaitResult(endpoint.call(address, FETCH, request, timeout));
+        return Futures.awaitResult(
+            endpoint.call(
+                address, FETCH, request, timeout.multipliedBy(endpoint.getTimeoutScale())));
       } catch (DeltaspanException failure) {
         cause = failure.getMessage();
       }

@@ -6,7 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
-  private final FailureDetector detector = new FailureDetector(Duration.ofNanos(100), 0);
+  private final FailureDetector detector = new FailureDetector(0);
 
   @Test
   void needsTwoConsecutiveRefusals() {
@@ -24,9 +24,9 @@ class FailureDetectorTest {
   @Test
   void declaresDownOnlyAfterTheTimeout() {
     detector.recordAnswer(50);
-    detector.checkSilence(150);
+    detector.checkSilence(Duration.ofNanos(100), 150);
     assertThat(detector.isLive()).isTrue();
-    detector.checkSilence(151);
+    detector.checkSilence(Duration.ofNanos(100), 151);
     assertThat(detector.isLive()).isFalse();
   }
 }

@@ -42,6 +42,10 @@ public record JobSubmitter(
     ImportDirectories imports) {
   private static final Pattern SNAPSHOT_NAME =
       Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}._-]{0,127}");
+
+  /** With the index, this many sources share one sweep and cost little more than one. */
+  private static final int MAX_INTERACTIVE_SOURCES = 16;
+
   private static final int MAX_SOURCE_COUNT = 20_000;
   private static final int ESTIMATED_ROW_BYTES = 32;
 
@@ -87,6 +91,7 @@ public record JobSubmitter(
         0,
         null,
         followUp,
+        false,
         false,
         footprint.memoryBytes(),
         footprint.diskBytes(),
@@ -171,6 +176,8 @@ public record JobSubmitter(
             inputJobId,
             null,
             usesIndex,
+            spec instanceof SsspSpec search
+                && search.sourceAddresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1),
             footprint.memoryBytes(),
             footprint.diskBytes(),
             Json.toTree(spec)));

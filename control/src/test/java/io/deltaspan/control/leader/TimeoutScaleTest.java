@@ -1,0 +1,21 @@
+package io.deltaspan.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimeoutScaleTest {
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,1", "3,2", "6,3", "1000,16"})
+  void followsTheMostOversubscribedMachine(int nodesOnOneProcessor, int expectedScale) {
+    List<Member> members =
+        TestMembers.createUp(
+            IntStream.range(1, nodesOnOneProcessor).map(index -> 10 * index).toArray());
+    members.add(TestMembers.createDown(0, true));
+    members.addAll(TestMembers.createUp(1, 2));
+    assertThat(TimeoutScale.computeScale(members)).isEqualTo(expectedScale);
+  }
+}
