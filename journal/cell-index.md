@@ -2,7 +2,8 @@
 
 The plain search of `transport-26` takes about 1 s per source on 32 cores, and the depot run has 500 sources and 14 s.
 [index-contraction.md](index-contraction.md) covers the contraction of one cell and the sweep's order, and
-[core-search.md](core-search.md) the replicated search. This entry covers the levels, the lanes and the result.
+[core-search.md](core-search.md) the replicated search. This entry covers the first two contractions, the lanes and the
+result; [index-levels.md](index-levels.md) covers the levels that came later.
 
 Unless stated, the host (32 cores of an AMD EPYC with AVX-512) was shared and had a load average of 45 to 170. Figures
 are therefore thread CPU time, from one or two runs, and differences below a third are noise. All runs of one graph gave

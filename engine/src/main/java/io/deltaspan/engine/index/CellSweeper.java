@@ -14,7 +14,12 @@ final class CellSweeper {
   /** Fewer sources are swept faster one by one. */
   private static final int MIN_LANE_COUNT = 3;
 
-  private final List<LaneSweep> laneSweeps = List.of(new IntLaneSweep(), new LongLaneSweep());
+  /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
+  private static final boolean HAS_VECTOR_INTRINSICS =
+      !System.getProperty("java.vm.info", "").contains("emulated-client");
+
+  private final List<LaneSweep> laneSweeps =
+      HAS_VECTOR_INTRINSICS ? List.of(new IntLaneSweep(), new LongLaneSweep()) : List.of();
 
   /** Returns an upper bound on the bytes that sweeps of {@code program} allocate. */
   static long estimateBytes(SweepProgram program) {

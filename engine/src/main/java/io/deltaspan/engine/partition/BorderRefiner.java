@@ -19,10 +19,8 @@ final class BorderRefiner {
   enum Strategy {
     /** Local search on a coarse level, where rounds are cheap. */
     COARSE_SEARCH(0.6, 10, 0.005),
-    /** One local search on the input graph. It moves the junctions of three cells; flows do not. */
-    FINE_SEARCH(0.15, 1, 0),
     /** The exact minimum of boundary vertices in each band of the input graph. */
-    FINE_FLOW(0.1, 6, 0.05);
+    FINE_FLOW(0.08, 6, 0.3);
 
     /** The bands stop growing at this share of the vertices. */
     private final double bandShare;

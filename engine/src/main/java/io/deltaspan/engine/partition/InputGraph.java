@@ -19,28 +19,21 @@ import java.util.function.DoubleConsumer;
 record InputGraph(
     long vertexCount, long edgeCount, Deque<EdgeChunk> chunks, long[] vertexIds, long[] degrees) {
 
-  /** Enough chunks that the buffers of one are small beside the share. */
-  private static final int TARGET_CHUNK_COUNT = 32;
-
-  private static final int MIN_CHUNK_EDGES = 1 << 15;
-  private static final int MAX_CHUNK_EDGES = 1 << 20;
-
   /**
    * Collective: consumes and clears {@code batches}, and reports the share done to {@code
    * progress}.
    */
   static InputGraph readBatches(
-      Exchange exchange, List<EdgeBatch> batches, DoubleConsumer progress) {
+      Exchange exchange, List<EdgeBatch> batches, LoadMemory memory, DoubleConsumer progress) {
     BatchReader reader = new BatchReader(batches);
     long[] share = {reader.getRemainingCount()};
     long edgeCount = exchange.allReduce(share, Exchange.Reducer.SUM)[0];
     if (edgeCount == 0) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the input contains no edges");
     }
+    memory.requireCapacity(0, edgeCount);
     long largestShare = exchange.allReduce(share, Exchange.Reducer.MAX)[0];
-    int chunkEdgeCount =
-        Math.clamp(
-            Math.ceilDiv(largestShare, TARGET_CHUNK_COUNT), MIN_CHUNK_EDGES, MAX_CHUNK_EDGES);
+    int chunkEdgeCount = memory.getChunkEdgeCount(largestShare);
     VertexDictionary dictionary = new VertexDictionary(exchange);
     Deque<EdgeChunk> chunks = new ArrayDeque<>();
     for (long offset = 0; offset < largestShare; offset += chunkEdgeCount) {
@@ -51,6 +44,7 @@ record InputGraph(
     long[] degrees = new long[vertexIds.length];
     dictionary.getTable().copyVertices(vertexIds, degrees);
     long vertexCount = Collectives.sumValue(exchange, vertexIds.length);
+    memory.requireCapacity(vertexCount, edgeCount);
     return new InputGraph(vertexCount, edgeCount, chunks, vertexIds, degrees);
   }
 }

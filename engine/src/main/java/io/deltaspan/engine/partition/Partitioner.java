@@ -4,7 +4,6 @@ import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * Assigns the non-hub vertices to cells with small boundaries, from the topology alone.
@@ -32,7 +31,6 @@ final class Partitioner {
   private static final int GATHERED_VERTICES_PER_CELL = 2048;
 
   private static final int GATHERED_ARCS_PER_CELL = 768;
-  private static final int GATHERED_ARCS = 4000000;
 
   /** A contraction that exceeds either limit has found no locality. */
   private static final double MAX_KEPT_ARC_SHARE = 0.5;
@@ -42,18 +40,15 @@ final class Partitioner {
   /** The {@code finerArcCount} of the input graph. */
   private static final long NO_FINER_LEVEL = Long.MAX_VALUE;
 
-  private static final List<BorderRefiner.Strategy> COARSE_STRATEGIES =
-      List.of(BorderRefiner.Strategy.COARSE_SEARCH);
-  private static final List<BorderRefiner.Strategy> FINE_STRATEGIES =
-      List.of(BorderRefiner.Strategy.FINE_SEARCH, BorderRefiner.Strategy.FINE_FLOW);
-
   /** The cells of a level, and at least one end of each of its cut edges. */
   private record Level(CellAssignment assignment, BitSet borderCandidates) {}
 
   private final Exchange exchange;
   private final CellPlan plan;
+  private final LoadMemory memory;
 
-  private Partitioner(Exchange exchange, CellPlan plan) {
+  private Partitioner(Exchange exchange, CellPlan plan, LoadMemory memory) {
+    this.memory = memory;
     this.exchange = exchange;
     this.plan = plan;
   }
@@ -64,7 +59,8 @@ final class Partitioner {
       InputGraph input,
       HubTable hubs,
       WeightFormat format,
-      PartitionOptions options) {
+      PartitionOptions options,
+      LoadMemory memory) {
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     int[] degrees = new int[input.degrees().length];
     for (int vertex = 0; vertex < degrees.length; vertex++) {
@@ -89,7 +85,8 @@ final class Partitioner {
             Collectives.sumValue(exchange, hubEdgeCount[0]),
             options.maxCellVertexCount());
     int[] loads = plan.computeLoads(degrees);
-    Level level = new Partitioner(exchange, plan).partitionLevel(graph, loads, NO_FINER_LEVEL);
+    Level level =
+        new Partitioner(exchange, plan, memory).partitionLevel(graph, loads, NO_FINER_LEVEL);
     return CellSplitter.enforceLimit(exchange, graph, loads, level.assignment(), plan);
   }
 
@@ -132,7 +129,8 @@ final class Partitioner {
     long arcCount = totals[1];
     boolean finest = finerArcCount == NO_FINER_LEVEL;
     long cellCount = plan.cellCount();
-    boolean fewArcs = arcCount <= Math.max(GATHERED_ARCS, GATHERED_ARCS_PER_CELL * cellCount);
+    boolean fewArcs =
+        arcCount <= Math.max(memory.getMaxGatheredArcs(), GATHERED_ARCS_PER_CELL * cellCount);
     boolean gatherable = fewArcs && vertexCount <= GATHERED_VERTICES_PER_CELL * cellCount;
     boolean withoutLocality =
         !finest
@@ -163,11 +161,9 @@ final class Partitioner {
     }
     BorderRefiner refiner =
         new BorderRefiner(exchange, graph, loads, level.assignment(), plan.maxCellLoad());
-    BitSet candidates = level.borderCandidates();
-    for (BorderRefiner.Strategy strategy : finest ? FINE_STRATEGIES : COARSE_STRATEGIES) {
-      candidates = refiner.refineBorders(candidates, strategy);
-    }
-    return new Level(level.assignment(), candidates);
+    BorderRefiner.Strategy strategy =
+        finest ? BorderRefiner.Strategy.FINE_FLOW : BorderRefiner.Strategy.COARSE_SEARCH;
+    return new Level(level.assignment(), refiner.refineBorders(level.borderCandidates(), strategy));
   }
 
   /** Partitions the coarse graph and projects the result onto the fine one. */

@@ -11,7 +11,7 @@ final class RecursiveBisection {
   private static final int MAX_TRIAL_COUNT = 10;
 
   /** The trials on one subgraph together take at most this many arcs, as other workers wait. */
-  private static final int TRIAL_ARC_BUDGET = 2500000;
+  private static final int TRIAL_ARC_BUDGET = 1_000_000;
 
   private static final double MIN_IMBALANCE = 0.002;
 

@@ -81,13 +81,17 @@ public final class SnapshotBuilder {
       Worker worker, List<EdgeBatch> batches, WeightFormat weightFormat, PartitionOptions options) {
     Exchange exchange = worker.getExchange();
 
+    LoadMemory memory = LoadMemory.collectBudgets(worker);
     InputGraph input =
         InputGraph.readBatches(
-            exchange, batches, done -> worker.reportProgress("numbering vertices", 0.2 * done));
+            exchange,
+            batches,
+            memory,
+            done -> worker.reportProgress("numbering vertices", 0.2 * done));
     HubTable hubs = new HubTable(exchange, input, options.hubThreshold());
     worker.reportProgress("finding cells", 0.2);
     CellAssignment assignment =
-        Partitioner.assignCells(exchange, input, hubs, weightFormat, options);
+        Partitioner.assignCells(exchange, input, hubs, weightFormat, options, memory);
     worker.reportProgress("moving edges", 0.65);
     CellRouter router = new CellRouter(exchange, assignment.cellCount());
     long[] references = router.routeVertices(input.vertexIds(), assignment.cellOfVertex(), hubs);

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.engine.MemoryArtifact;
+import io.deltaspan.engine.TestWorkers;
+import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,37 @@ class SnapshotBuilderTest {
       assertThat(snapshot.getCells())
           .allMatch(cell -> cell.layout().firstHub() <= options.maxCellVertexCount());
     }
+  }
+
+  /** Both graphs have 10,000 edges; the budget suffices for 1,000 vertices but not for 20,000. */
+  @Test
+  void refusesGraphWhoseVerticesExceedMemoryBudget() {
+    TestGraph dense =
+        new ShapedGraphs().addEdges(10_000, edge -> edge % 1000, edge -> edge / 10).buildGraph();
+    TestGraph sparse =
+        new ShapedGraphs().addEdges(10_000, edge -> edge, edge -> edge + 10_000L).buildGraph();
+
+    assertThat(loadWithinBudget(dense, 500_000).vertexCount()).isEqualTo(1000);
+    assertThatThrownBy(() -> loadWithinBudget(sparse, 500_000))
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY));
+  }
+
+  private static SnapshotLayout loadWithinBudget(TestGraph graph, long budgetBytes) {
+    return TestWorkers.runWorkers(
+            1,
+            0,
+            budgetBytes,
+            new MemoryArtifact(),
+            worker ->
+                SnapshotBuilder.buildSnapshot(
+                    worker,
+                    new ArrayList<>(List.of(graph.edges())),
+                    false,
+                    graph.weightFormat(),
+                    PartitionOptions.DEFAULT))
+        .getFirst();
   }
 
   @Test

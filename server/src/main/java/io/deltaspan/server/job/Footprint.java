@@ -1,10 +1,11 @@
 package io.deltaspan.server.job;
 
+import io.deltaspan.engine.partition.LoadMemory;
 import io.deltaspan.graph.SnapshotLayout;
 
 /** A job's estimated minimum memory over all nodes, and the size of one replica of its output. */
 record Footprint(long memoryBytes, long diskBytes) {
-  private static final long LOAD_MEMORY_PER_EDGE = 48;
+
   private static final long SNAPSHOT_BYTES_PER_EDGE = 12;
   private static final long INDEX_MEMORY_PER_EDGE = 24;
   private static final long INDEX_BYTES_PER_EDGE = 10;
@@ -12,7 +13,8 @@ record Footprint(long memoryBytes, long diskBytes) {
   private static final long RESULT_BYTES_PER_DISTANCE = 2;
 
   static Footprint estimateLoad(long edgeCount) {
-    return new Footprint(LOAD_MEMORY_PER_EDGE * edgeCount, SNAPSHOT_BYTES_PER_EDGE * edgeCount);
+    return new Footprint(
+        LoadMemory.estimateBytes(0, edgeCount), SNAPSHOT_BYTES_PER_EDGE * edgeCount);
   }
 
   /** The build holds one cell per worker, a small part of the graph. */
