@@ -17,10 +17,15 @@ record ArcColumns(IntArrayList sources, IntArrayList targets, LongArrayList weig
   }
 
   SearchGraph buildGraph(CellLayout layout) {
+    return buildGraph(layout, true);
+  }
+
+  /** Unless {@code directed}, each arc also stands for its reverse. */
+  SearchGraph buildGraph(CellLayout layout, boolean directed) {
     sources.trim();
     targets.trim();
     weights.trim();
     return SearchGraph.build(
-        layout, true, sources.elements(), targets.elements(), weights.elements());
+        layout, directed, sources.elements(), targets.elements(), weights.elements());
   }
 }

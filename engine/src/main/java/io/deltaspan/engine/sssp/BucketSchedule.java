@@ -110,6 +110,7 @@ final class BucketSchedule {
     if (nextMinimum != UNREACHABLE) {
       if (delta == 0 && threshold > 0) {
         delta = toNumber(nextMinimum) - toNumber(minimum);
+        arcLimit = Math.max(arcLimit, 2 * report.getLargestVisit(source));
       } else if (adaptive && threshold > 0 && !isWaiting(report, source)) {
         adaptDelta(report, source, arcCount);
       }

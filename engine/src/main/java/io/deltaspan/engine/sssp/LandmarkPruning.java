@@ -7,6 +7,7 @@ import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.PackedCell;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
@@ -46,11 +47,13 @@ final class LandmarkPruning {
   /** Sums of four potentials, and a lane's guard bit, fit 63 bits. */
   private static final long MAX_POTENTIAL = 1L << 60;
 
-  /** Lanes pay if the pruning keeps at most this share of the arcs, as most arcs are then heavy. */
-  private static final double MAX_KEPT_SHARE = 0.5;
+  /**
+   * Lanes pay if at least this share of the edges, before and after pruning, touch a hub or leave
+   * their cell. Otherwise paths have many hops, and the sources reach a vertex at different times.
+   */
+  private static final double MIN_NONLOCAL_SHARE = 0.5;
 
-  /** They also pay if the mean potential of the arcs' sources leaves few distinct savings. */
-  private static final double MAX_MEAN_POTENTIAL = 8;
+  private static final int SAMPLE_STRIDE = 61;
 
   private LandmarkPruning() {}
 
@@ -95,7 +98,17 @@ final class LandmarkPruning {
   private static Result buildGraph(Worker worker, AssignedSnapshot snapshot) {
     Exchange exchange = worker.getExchange();
     worker.reportProgress("read", 0);
-    List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
+    List<PackedCell> cells = new ArrayList<>();
+    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
+      exchange.checkAborted();
+      cells.add(PackedCell.open(snapshot.parts().readPart(cellIndex)));
+    }
+    if (!lacksLocality(exchange, cells)) {
+      return NOT_PRUNED;
+    }
+    worker.reportProgress("filter", 0);
+    DetourFilter.Result filtered = DetourFilter.filterCells(exchange, snapshot, cells);
+    List<SearchGraph> graphs = filtered.graphs();
     worker.reportProgress("landmark", 0);
     DeltaStepping search =
         new DeltaStepping(
@@ -109,7 +122,7 @@ final class LandmarkPruning {
       // Hub 0 is among the largest, and is the first hub that cell 0 owns.
       search.addSeed(0, 0, graphs.getFirst().layout.firstHub(), 0);
     }
-    WorkCounters work = search.runSearch(_ -> {});
+    WorkCounters work = search.runSearch(_ -> {}).add(filtered.work());
     worker.reportProgress("prune", 0);
     Map<Integer, long[]> distancesByCell = new HashMap<>();
     List<LaneGraph.CellInput> inputs = new ArrayList<>();
@@ -125,6 +138,21 @@ final class LandmarkPruning {
         detachedPotential <= MAX_POTENTIAL && decideOnLanes(worker, snapshot.layout(), inputs);
     return new Result(
         useLanes ? new LaneGraph(snapshot.layout(), inputs, detachedPotential) : null, work);
+  }
+
+  /** Collective: returns whether enough edges in a sample have a hub or a ghost as an end. */
+  private static boolean lacksLocality(Exchange exchange, List<PackedCell> cells) {
+    long[] counts = new long[2];
+    for (PackedCell cell : cells) {
+      for (int edge = 0; edge < cell.getEdgeCount(); edge += SAMPLE_STRIDE) {
+        long largerEnd =
+            Math.max(cell.edgeSources().getValue(edge), cell.edgeTargets().getValue(edge));
+        counts[0]++;
+        counts[1] += largerEnd >= cell.layout().firstHub() ? 1 : 0;
+      }
+    }
+    counts = exchange.allReduce(counts, Exchange.Reducer.SUM);
+    return counts[1] >= MIN_NONLOCAL_SHARE * counts[0];
   }
 
   /**
@@ -166,21 +194,22 @@ final class LandmarkPruning {
   /** Collective: returns whether lanes pay, and fit every worker's memory. */
   private static boolean decideOnLanes(
       Worker worker, SnapshotLayout layout, List<LaneGraph.CellInput> inputs) {
-    long arcCount = 0;
     long keptCount = 0;
-    double potentialSum = 0;
+    long nonlocalCount = 0;
     long rowCount = layout.hubCount();
     long inputBytes = 0;
     for (LaneGraph.CellInput input : inputs) {
       worker.getExchange().checkAborted();
       SearchGraph graph = input.graph();
-      arcCount += graph.getArcCount();
       rowCount += graph.layout.firstHub();
       inputBytes += graph.getMemoryBytes() + graph.getBytesPerSource();
       for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
         for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
-          keptCount += input.isArcKept(source, arc) ? 1 : 0;
-          potentialSum += (double) input.potentials()[source];
+          if (input.isArcKept(source, arc)) {
+            keptCount++;
+            nonlocalCount +=
+                Math.max(source, graph.getTarget(arc)) >= graph.layout.firstHub() ? 1 : 0;
+          }
         }
       }
     }
@@ -192,12 +221,7 @@ final class LandmarkPruning {
     long[] totals =
         worker
             .getExchange()
-            .allReduce(
-                new long[] {
-                  fits ? 0 : 1, arcCount, keptCount, (long) Math.min(potentialSum, 0x1p52)
-                },
-                Exchange.Reducer.SUM);
-    return totals[0] == 0
-        && (totals[2] <= MAX_KEPT_SHARE * totals[1] || totals[3] <= MAX_MEAN_POTENTIAL * totals[1]);
+            .allReduce(new long[] {fits ? 0 : 1, keptCount, nonlocalCount}, Exchange.Reducer.SUM);
+    return totals[0] == 0 && totals[2] >= MIN_NONLOCAL_SHARE * totals[1];
   }
 }

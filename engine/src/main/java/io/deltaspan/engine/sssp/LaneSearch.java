@@ -32,8 +32,22 @@ import java.util.function.DoubleConsumer;
  * order of messages affect the result.
  */
 final class LaneSearch {
-  /** The bytes of a row besides its lanes: masks, key, epoch and two indexes in the queue. */
-  static final int BYTES_PER_ROW = 3 * Long.BYTES + 3 * Integer.BYTES;
+  /** The fields of a row's state. First, the lanes that changed since its last scan. */
+  private static final int LIGHT_LANES = 0;
+
+  /** The lanes that changed since the last scan of all its arcs. */
+  private static final int HEAVY_LANES = 1;
+
+  /** The lanes that were relaxed over its light arcs in the epoch of its last scan. */
+  private static final int SCANNED_LANES = 2;
+
+  /** Twice that epoch, plus 1 if all its arcs were scanned in it. */
+  private static final int SCAN_MARK = 3;
+
+  private static final int STATE_LENGTH = 4;
+
+  /** The bytes of a row besides its lanes: its state, key and two indexes in the queue. */
+  static final int BYTES_PER_ROW = (STATE_LENGTH + 1) * Long.BYTES + 2 * Integer.BYTES;
 
   private final Exchange exchange;
   private final int[] rankOfCell;
@@ -43,14 +57,7 @@ final class LaneSearch {
   /** The key of the landmark; it keeps all keys non-negative. */
   private final long originKey;
 
-  /** Per row: the lanes that changed since its last scan, and since its last scan of all arcs. */
-  private final long[] lightLanes;
-
-  private final long[] heavyLanes;
-
-  /** Per row: the epoch of its last scan of all arcs, or 0. */
-  private final int[] scanEpochs;
-
+  private final long[] rowStates;
   private final long[] keys;
   private final LongHeapIndirectPriorityQueue queue;
   private final long[] unsentHubLanes;
@@ -63,6 +70,11 @@ final class LaneSearch {
   private StepReport report = new StepReport(1);
   private long relaxationCount;
 
+  /** The arcs relaxed in this superstep, each for any number of lanes. */
+  private long scannedCount;
+
+  private long repeatedCount;
+
   LaneSearch(
       Exchange exchange, int[] rankOfCell, LaneGraph graph, LaneTable table, long originKey) {
     this.exchange = exchange;
@@ -70,9 +82,7 @@ final class LaneSearch {
     this.graph = graph;
     this.table = table;
     this.originKey = originKey;
-    lightLanes = new long[graph.getRowCount()];
-    heavyLanes = new long[graph.getRowCount()];
-    scanEpochs = new int[graph.getRowCount()];
+    rowStates = new long[graph.getRowCount() * STATE_LENGTH];
     keys = new long[graph.getRowCount()];
     queue = new LongHeapIndirectPriorityQueue(keys);
     unsentHubLanes = new long[graph.hubCount];
@@ -114,34 +124,18 @@ final class LaneSearch {
 
   private long[] relaxBucket(Exchange.Outbox outbox, BucketSchedule schedule, long keyLimit) {
     report = new StepReport(1);
+    scannedCount = 0;
+    repeatedCount = 0;
     long threshold = Math.min(schedule.getThreshold(), keyLimit);
-    int epoch = schedule.getEpoch() + 1;
     long largestKey = 0;
-    long scannedCount = 0;
-    long repeatedCount = 0;
-    long reachedCount = 0;
     while (!queue.isEmpty()
         && keys[queue.first()] < threshold
         && scannedCount < schedule.getArcLimit()) {
       int row = queue.dequeue();
-      long lanes = lightLanes[row];
-      lightLanes[row] = 0;
       largestKey = Math.max(largestKey, keys[row]);
-      long finalKey = originKey + graph.potentials[row];
-      if (finalKey >= threshold) {
-        scheduleRow(row, finalKey);
-        scannedCount += relaxArcs(outbox, row, lanes, false);
-        continue;
-      }
-      lanes = heavyLanes[row];
-      heavyLanes[row] = 0;
-      int relaxedCount = relaxArcs(outbox, row, lanes, true);
-      scannedCount += relaxedCount;
-      repeatedCount += scanEpochs[row] == epoch ? relaxedCount : 0;
-      reachedCount += scanEpochs[row] == 0 ? relaxedCount : 0;
-      scanEpochs[row] = epoch;
+      scanRow(outbox, row, threshold, schedule.getEpoch());
     }
-    report.addVisit(0, largestKey, scannedCount, repeatedCount, reachedCount);
+    report.addVisit(0, largestKey, scannedCount, repeatedCount, scannedCount - repeatedCount);
     exchange.recordWork(scannedCount, repeatedCount);
     ByteWriter broadcast = sendHubs(outbox);
     if (!queue.isEmpty()) {
@@ -150,9 +144,38 @@ final class LaneSearch {
     return HubBroadcast.createOperand(report.encode(new Long2LongOpenHashMap(0)), broadcast);
   }
 
-  /** Relaxes {@code lanes} over the arcs that can carry a saving, and returns their number. */
-  private int relaxArcs(Exchange.Outbox outbox, int row, long lanes, boolean includeHeavy) {
+  /** Relaxes all arcs of a row if its final key is below {@code threshold}, else its light ones. */
+  private void scanRow(Exchange.Outbox outbox, int row, long threshold, int epoch) {
+    int state = row * STATE_LENGTH;
+    long key = keys[row];
+    long finalKey = originKey + graph.potentials[row];
+    boolean includeHeavy = finalKey < threshold;
+    long lanes = rowStates[state + (includeHeavy ? HEAVY_LANES : LIGHT_LANES)];
+    rowStates[state + LIGHT_LANES] = 0;
+    long scanMark = rowStates[state + SCAN_MARK];
+    if (scanMark >>> 1 != epoch) {
+      scanMark = 2L * epoch;
+      rowStates[state + SCANNED_LANES] = 0;
+    }
+    rowStates[state + SCAN_MARK] = scanMark | (includeHeavy ? 1 : 0);
+    boolean isRepeated;
+    if (includeHeavy) {
+      rowStates[state + HEAVY_LANES] = 0;
+      isRepeated = (scanMark & 1) != 0;
+    } else {
+      isRepeated = (lanes & ~rowStates[state + SCANNED_LANES]) == 0;
+      rowStates[state + SCANNED_LANES] |= lanes;
+      scheduleRow(row, finalKey);
+    }
     table.copyLanes(row, lanes, outgoing);
+    int relaxedCount = relaxArcs(outbox, row, key, includeHeavy);
+    scannedCount += relaxedCount;
+    repeatedCount += isRepeated ? relaxedCount : 0;
+    relaxationCount += (long) relaxedCount * Long.bitCount(lanes);
+  }
+
+  /** Relaxes {@link #outgoing} over the arcs that can carry a saving, and returns their number. */
+  private int relaxArcs(Exchange.Outbox outbox, int row, long key, boolean includeHeavy) {
     long saving = outgoing.maximum;
     long weightLimit = includeHeavy ? Long.MAX_VALUE : saving;
     int relaxedCount = 0;
@@ -171,11 +194,11 @@ final class LaneSearch {
         ByteWriter output = outbox.beginRecord(rankOfCell[cellIndex]);
         output.putVarLong(cellIndex).putVarLong(VertexAddress.getLocalIndex(address));
         outgoing.writeSavings(output, reducedWeight);
-        report.addPendingDistance(
-            0, originKey + graph.potentials[row] - saving + graph.weights[arc]);
+        // A lane that was relaxed before the row's key cannot improve the target again.
+        long targetKey = originKey + graph.potentials[row] - saving + graph.weights[arc];
+        report.addPendingDistance(0, Math.max(key, targetKey));
       }
     }
-    relaxationCount += (long) relaxedCount * Long.bitCount(lanes);
     return relaxedCount;
   }
 
@@ -196,9 +219,9 @@ final class LaneSearch {
     long saving = table.largestImprovedSaving;
     if (saving > minReducedWeight) {
       boolean hasLightArc = saving > graph.minLightSavings[row];
-      heavyLanes[row] |= improvedLanes;
+      rowStates[row * STATE_LENGTH + HEAVY_LANES] |= improvedLanes;
       if (hasLightArc) {
-        lightLanes[row] |= improvedLanes;
+        rowStates[row * STATE_LENGTH + LIGHT_LANES] |= improvedLanes;
       }
       scheduleRow(row, originKey + graph.potentials[row] - (hasLightArc ? saving : 0));
     }

@@ -61,6 +61,15 @@ class LaneSearchTest {
   }
 
   @Test
+  void needsFewSuperstepsWhenAllWeightsTie() {
+    TestGraph graph = createSmallWorld(1, 1, 20_000, false);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, 200, 1);
+    long[] sourceIds = Arrays.copyOf(graph.listVertexIds(), 8);
+    WorkCounters counters = TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 2, 0, 0);
+    assertThat(counters.superstepCount()).isLessThan(120);
+  }
+
+  @Test
   void searchesFromTheLandmarkOncePerAssignment() {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(createSmallWorld(1, 255, false), 7, 60, 1);
     assertThat(loadGraphs(snapshot, 3, 1).getFirst().graph()).isNull();
@@ -83,6 +92,22 @@ class LaneSearchTest {
     }
   }
 
+  @Test
+  void leavesLongPathsToSeparateSearches() {
+    LongArrayList triples = new LongArrayList();
+    for (int vertex = 1; vertex < 200; vertex++) {
+      triples.addAll(LongArrayList.of(vertex, vertex + 1, 1, vertex, 0, vertex == 1 ? 1 : 1000));
+      triples.addAll(LongArrayList.of(vertex, 1000, vertex == 1 ? 1 : 1000));
+    }
+    TestGraph graph = TestGraph.fromTriples(false, triples.toLongArray());
+    // Two thirds of the edges touch a hub, but those are pruned.
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 25, 60, 2);
+    LandmarkPruning.Result result = loadGraphs(snapshot, 3, 8).getFirst();
+    assertThat(result.work().relaxationCount()).isPositive();
+    assertThat(result.graph()).isNull();
+    assertThat(loadGraphs(snapshot, 3, 8).getFirst().work()).isEqualTo(WorkCounters.ZERO);
+  }
+
   private static List<LandmarkPruning.Result> loadGraphs(
       TestSnapshot snapshot, int workerCount, int sourceCount) {
     return TestWorkers.runWorkers(
@@ -95,17 +120,22 @@ class LaneSearchTest {
 
   /** Returns a graph with skewed degrees, zero weights, pendant paths and detached components. */
   private static TestGraph createSmallWorld(long seed, long maxWeight, boolean directed) {
+    return createSmallWorld(seed, maxWeight, VERTEX_COUNT, directed);
+  }
+
+  private static TestGraph createSmallWorld(
+      long seed, long maxWeight, int vertexCount, boolean directed) {
     SplittableRandom random = new SplittableRandom(seed);
     LongArrayList triples = new LongArrayList();
-    for (int edge = 0; edge < 12 * VERTEX_COUNT; edge++) {
-      triples.add(random.nextInt(1 + random.nextInt(1 + random.nextInt(VERTEX_COUNT))));
-      triples.add(random.nextInt(VERTEX_COUNT));
+    for (int edge = 0; edge < 12 * vertexCount; edge++) {
+      triples.add(random.nextInt(1 + random.nextInt(1 + random.nextInt(vertexCount))));
+      triples.add(random.nextInt(vertexCount));
       triples.add(random.nextInt(400) == 0 ? 0 : 1 + random.nextLong(maxWeight));
     }
-    for (int vertex = VERTEX_COUNT; vertex < VERTEX_COUNT + 80; vertex++) {
+    for (int vertex = vertexCount; vertex < vertexCount + 80; vertex++) {
       boolean startsPath = vertex % 4 == 0;
-      if (!startsPath || vertex < VERTEX_COUNT + 60) {
-        triples.add(startsPath ? random.nextInt(VERTEX_COUNT) : vertex - 1);
+      if (!startsPath || vertex < vertexCount + 60) {
+        triples.add(startsPath ? random.nextInt(vertexCount) : vertex - 1);
         triples.add(vertex);
         triples.add(random.nextLong(maxWeight + 1));
       }
