@@ -28,6 +28,7 @@ record ScaleFailureCase(
             "transport",
             NO_INDEX,
             Remedy.HUB_DELEGATION,
+            Remedy.INTERLEAVED_CELLS,
             Remedy.WORK_BUDGET,
             Remedy.LOOKAHEAD),
         create("F1", "large-hubs", DEPOTS),

@@ -17,6 +17,9 @@ public enum Remedy {
   /** Stores a hub's edges with their other ends. Without it one worker scans all of them. */
   HUB_DELEGATION,
 
+  /** Gives a worker cells from all over the graph. Without it few workers share a wavefront. */
+  INTERLEAVED_CELLS,
+
   /** Bounds a worker's arcs per superstep. Without it all wait for the most crowded cells. */
   WORK_BUDGET,
 

@@ -6,13 +6,22 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Assigns cells to workers, balanced by size. A cell stays on its first live holder where the
- * balance allows, which keeps the caches warm across steps; otherwise it goes to another holder,
- * and last to a node that must fetch it. All participants compute the same assignment.
+ * Assigns cells to workers, balanced by size. A cell goes to a node that stores it where the
+ * balance allows, and otherwise to one that must fetch it. All participants compute the same
+ * assignment, and the same in every step, which keeps the caches warm.
  */
 final class CellAssigner {
   /** How far above its share a node may be loaded before a cell goes elsewhere. */
   private static final double TOLERANCE = 1.06;
+
+  /** Consecutive cells are neighbors, and a load writes them first on the same node. */
+  enum Order {
+    /** Prefers each cell's first holder, so a node has one region and few edges leave it. */
+    CONTIGUOUS,
+
+    /** Deals consecutive cells to different workers, so every wavefront is shared by many. */
+    INTERLEAVED
+  }
 
   private CellAssigner() {}
 
@@ -22,10 +31,13 @@ final class CellAssigner {
    * @param holdersOfCell indexes into {@code threadCounts} of the nodes that store a cell
    * @param threadCounts workers of each node; ranks are consecutive in this order
    */
-  static int[] assignCells(long[] cellSizes, IntFunction<int[]> holdersOfCell, int[] threadCounts) {
+  static int[] assignCells(
+      long[] cellSizes, IntFunction<int[]> holdersOfCell, int[] threadCounts, Order cellOrder) {
     int[] order = IntStream.range(0, cellSizes.length).toArray();
-    IntArrays.mergeSort(order, (left, right) -> Long.compare(cellSizes[right], cellSizes[left]));
-    int[] nodeOfCell = assignNodes(order, cellSizes, holdersOfCell, threadCounts);
+    if (cellOrder == Order.CONTIGUOUS) {
+      IntArrays.mergeSort(order, (left, right) -> Long.compare(cellSizes[right], cellSizes[left]));
+    }
+    int[] nodeOfCell = assignNodes(order, cellSizes, holdersOfCell, threadCounts, cellOrder);
     int[] endRanks = threadCounts.clone();
     Arrays.parallelPrefix(endRanks, Integer::sum);
     long[] workerLoads = new long[endRanks[endRanks.length - 1]];
@@ -40,13 +52,18 @@ final class CellAssigner {
   }
 
   private static int[] assignNodes(
-      int[] order, long[] cellSizes, IntFunction<int[]> holdersOfCell, int[] threadCounts) {
+      int[] order,
+      long[] cellSizes,
+      IntFunction<int[]> holdersOfCell,
+      int[] threadCounts,
+      Order cellOrder) {
     double share = (double) Arrays.stream(cellSizes).sum() / Arrays.stream(threadCounts).sum();
-    double limit = TOLERANCE * Math.max(share, (double) cellSizes[order[0]]);
+    double limit = TOLERANCE * Math.max(share, (double) Arrays.stream(cellSizes).max().orElse(0));
     double[] loadsPerThread = new double[threadCounts.length];
     int[] nodeOfCell = new int[cellSizes.length];
     Arrays.fill(nodeOfCell, -1);
-    for (int pass = 0; pass < 3; pass++) {
+    // The passes try the first holder, the least loaded holder, and the least loaded node.
+    for (int pass = cellOrder == Order.CONTIGUOUS ? 0 : 1; pass < 3; pass++) {
       for (int cell : order) {
         if (nodeOfCell[cell] >= 0) {
           continue;

@@ -2,6 +2,7 @@ package io.deltaspan.server.step;
 
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.index.IndexedWaveRunner;
 import io.deltaspan.engine.sssp.WaveOutput;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 /** Computes the next wave of a job's sources, with the index as soon as there is one. */
 final class SsspProgram implements StepProgram {
   private final AssignedSnapshot snapshot;
+  private final AssignedSnapshot interleavedSnapshot;
   private final ArtifactReader artifacts;
   private final long indexArtifactId;
   private final WaveRequest request;
@@ -27,6 +29,8 @@ final class SsspProgram implements StepProgram {
     snapshot = context.assignSnapshot();
     artifacts = context.getReader();
     indexArtifactId = spec.noIndex() ? 0 : IndexState.findUsableIndex(context.getSnapshot());
+    interleavedSnapshot =
+        indexArtifactId == 0 ? context.assignSnapshot(CellAssigner.Order.INTERLEAVED) : snapshot;
     int doneCount = SsspDetail.listSourceTotals(job).size();
     long[] remaining =
         Arrays.copyOfRange(spec.sourceAddresses(), doneCount, spec.sourceAddresses().length);
@@ -43,10 +47,16 @@ final class SsspProgram implements StepProgram {
   public Outcome runWorker(Worker worker) {
     WaveOutput wave =
         indexArtifactId == 0
-            ? WaveRunner.runWave(worker, snapshot, request)
+            ? runPlainWave(worker)
             : IndexedWaveRunner.runWave(
                 worker, snapshot, artifacts.openArtifact(indexArtifactId), request);
     boolean lastStep = wave.sources().size() == request.sourceAddresses().length;
     return new Outcome(new SsspDetail(wave, indexArtifactId), wave.counters(), lastStep);
+  }
+
+  private WaveOutput runPlainWave(Worker worker) {
+    boolean interleaved =
+        Remedy.collectEnabled(worker.getExchange()).contains(Remedy.INTERLEAVED_CELLS);
+    return WaveRunner.runWave(worker, interleaved ? interleavedSnapshot : snapshot, request);
   }
 }

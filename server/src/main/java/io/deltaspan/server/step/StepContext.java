@@ -79,6 +79,10 @@ final class StepContext {
 
   /** Assigns the snapshot's cells to the participants' workers. */
   AssignedSnapshot assignSnapshot() {
+    return assignSnapshot(CellAssigner.Order.CONTIGUOUS);
+  }
+
+  AssignedSnapshot assignSnapshot(CellAssigner.Order order) {
     SnapshotLayout layout = LoadDetail.decodeLayout(getSnapshot());
     long artifactId = getSnapshot().load().artifactId();
     Map<Integer, Integer> indexOfNode = new HashMap<>();
@@ -91,7 +95,8 @@ final class StepContext {
                     .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
                     .filter(index -> index >= 0)
                     .toArray(),
-            assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray());
+            assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray(),
+            order);
     return new AssignedSnapshot(layout, reader.openArtifact(artifactId), rankOfCell);
   }
 
