@@ -1,4 +1,5 @@
 # Functions shared by the scripts in this directory. The caller sets `root` to its parent.
+# shellcheck disable=SC2034,SC2154 # The caller sets root and reads java.
 
 # Sets JAVA_HOME and `java` to a JDK 25. Returns 1 if there is none.
 find_jdk() {

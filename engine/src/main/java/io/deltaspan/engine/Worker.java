@@ -12,6 +12,9 @@ public interface Worker {
   /** Reports how much of the current step is done, from 0 to 1. */
   void reportProgress(String phase, double fraction);
 
+  /** Reports how much of the job's remaining work the current step does; 1 unless reported. */
+  default void reportStepShare(double share) {}
+
   /** Writes one part of the step's output. The step completes only when its parts are durable. */
   void writePart(int partIndex, byte[] content);
 }

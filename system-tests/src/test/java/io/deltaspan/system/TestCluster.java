@@ -41,10 +41,10 @@ final class TestCluster implements AutoCloseable {
     startNodes(Stream.concat(defaults, Stream.of(options)).toArray());
   }
 
-  /** Returns the cluster of the tests that do not disturb nodes. */
+  /** Returns the cluster of this JVM's tests that do not disturb nodes. */
   static synchronized TestCluster getShared() {
     if (sharedCluster == null) {
-      sharedCluster = new TestCluster("shared");
+      sharedCluster = new TestCluster("shared-" + System.getProperty("deltaspan.testFork"));
     }
     return sharedCluster;
   }

@@ -35,6 +35,6 @@ public record JobRecord(
     }
   }
 
-  /** How much of a step is done, from 0 to 1. */
+  /** How much the running step has done of what the committed steps left, from 0 to 1. */
   public record Progress(String phase, double fraction) {}
 }

@@ -136,7 +136,7 @@ final class CoreSearch implements WaveSearch {
         worker.writePart(level.groups().getWavePartIndex(group), part.toByteArray());
       }
     }
-    return work.toOperand();
+    return work.toOperand(exchange);
   }
 
   /** Sends one record per member, since a sender waits for a round trip after a large record. */

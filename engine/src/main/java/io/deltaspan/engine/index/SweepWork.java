@@ -14,7 +14,9 @@ final class SweepWork {
     arcCount += (long) program.inArcs().getArcCount() * sourceCount;
   }
 
-  long[] toOperand() {
+  /** Also records the work in the trace, so call it once. */
+  long[] toOperand(Exchange exchange) {
+    exchange.recordWork(arcCount, 0);
     return new long[] {arcCount, arcCount};
   }
 

@@ -57,7 +57,7 @@ record WaveSweep(
     SweepWork cellWork = new SweepWork();
     programsByCell.values().forEach(program -> cellWork.addSweep(program, width));
     Exchange exchange = worker.getExchange();
-    long[] reducedWork = exchange.allReduce(cellWork.toOperand(), SweepWork.REDUCER);
+    long[] reducedWork = exchange.allReduce(cellWork.toOperand(exchange), SweepWork.REDUCER);
     return new Result(
         totals, work.add(SweepWork.toCounters(reducedWork, exchange.getWorkerCount())));
   }

@@ -163,6 +163,7 @@ public final class ReplicatedSearch implements WaveSearch {
     }
     CellSearch search = new CellSearch(format, merged.graph.getSlotCount());
     search.visitCell(merged.graph, state, WeightFormat.UNREACHABLE, Long.MAX_VALUE);
+    exchange.recordWork(search.scannedArcCount, search.scannedArcCount - search.reachedArcCount);
     ByteWriter column = new ByteWriter();
     for (int cell = 0; cell < merged.cellStarts.length - 1; cell++) {
       column.clear();

@@ -61,7 +61,9 @@ public record WaveWidth(
     int remainingCount = request.sourceAddresses().length;
     int waveCount = Math.max(1, Math.ceilDiv(remainingCount, (int) narrowest[0]));
     int equalWidth = roundUpToStep(Math.ceilDiv(remainingCount, waveCount));
-    return Math.min(equalWidth, Math.min(remainingCount, (int) narrowest[0]));
+    int chosenWidth = Math.min(equalWidth, Math.min(remainingCount, (int) narrowest[0]));
+    worker.reportStepShare((double) chosenWidth / remainingCount);
+    return chosenWidth;
   }
 
   private int roundUpToStep(int width) {

@@ -61,15 +61,10 @@ public final class JobViews {
     }
     int sourceCount = SsspSpec.decode(job).sourceIds().length;
     int doneCount = SsspDetail.listSourceTotals(job).size();
-    // Only the workers know the running wave's width; the mean of the earlier waves stands in.
-    double waveWidth =
-        doneCount == 0
-            ? 1
-            : Math.min(sourceCount - doneCount, (double) doneCount / job.steps().size());
     return estimateProgress(
         job,
-        doneCount + " of " + sourceCount + " sources",
-        (doneCount + step.fraction() * waveWidth) / sourceCount);
+        doneCount + " of " + sourceCount + " sources stored",
+        (doneCount + step.fraction() * (sourceCount - doneCount)) / sourceCount);
   }
 
   private static Job.Progress estimateProgress(JobRecord job, String phase, double fraction) {

@@ -135,6 +135,7 @@ final class StepExecution implements StepDriver.RunningStep {
     private final TracingExchange exchange;
     private final boolean reportsProgress;
     private long writtenBytes;
+    private double stepShare = 1;
 
     NodeWorker(TracingExchange exchange, boolean reportsProgress) {
       this.exchange = exchange;
@@ -154,8 +155,13 @@ final class StepExecution implements StepDriver.RunningStep {
     @Override
     public void reportProgress(String phase, double fraction) {
       if (reportsProgress) {
-        progress = new JobRecord.Progress(phase, fraction);
+        progress = new JobRecord.Progress(phase, fraction * stepShare);
       }
+    }
+
+    @Override
+    public void reportStepShare(double share) {
+      stepShare = share;
     }
 
     @Override

@@ -1,0 +1,123 @@
+// One job: its progress, counters and plots.
+
+import { fetchJson } from "./api.js";
+import { createBadge, createElement, createNote, createRegion, createTile } from "./dom.js";
+import {
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatQuantity,
+  formatRatio,
+  formatShare,
+  formatTime,
+  sumValues,
+} from "./format.js";
+import { hasWorkCounters, isUnfinished, renderProgress } from "./jobs.js";
+import { renderPlots } from "./plots.js";
+
+/** Above these ratios, a counter is shown as a warning. */
+const MAX_WORK_IMBALANCE = 1.5;
+const MAX_RELAXATIONS_PER_ARC = 1.3;
+const MAX_RECEIVE_IMBALANCE = 2;
+
+function describeSummary(summary) {
+  if (summary?.sources) {
+    return formatQuantity(summary.sources.length, "source");
+  }
+  if (summary?.total_weight !== undefined) {
+    const components = formatQuantity(summary.component_count, "component");
+    return `total weight ${summary.total_weight} in ${components}`;
+  }
+  if (summary?.valid !== undefined) {
+    return summary.valid ? "the result is valid" : "the result is not valid";
+  }
+  return null;
+}
+
+function renderHeading(job) {
+  const facts = [
+    `${job.kind} on ${job.snapshot}`,
+    describeSummary(job.summary),
+    `submitted by ${job.user}`,
+    formatTime(job.submitted_at),
+  ];
+  return [
+    createElement("a", { href: "#/" }, "← Cluster"),
+    createElement("h1", {}, job.job_id, createBadge(job.state), renderProgress(job)),
+    createNote(facts.filter((fact) => fact !== null).join(" · ")),
+  ];
+}
+
+function createRatioTile(label, ratio, limit, detail) {
+  return createTile(label, formatRatio(ratio), detail, ratio <= limit ? "up" : "degraded");
+}
+
+function createWorkTiles({ kind, metrics }) {
+  const tiles = [
+    createRatioTile(
+      "Work imbalance",
+      metrics.work_imbalance,
+      MAX_WORK_IMBALANCE,
+      "busiest worker over the mean",
+    ),
+  ];
+  if (kind === "sssp") {
+    const ratio = metrics.relaxations_per_arc;
+    tiles.push(
+      createRatioTile("Relaxations per arc", ratio, MAX_RELAXATIONS_PER_ARC, "1 is no repetition"),
+    );
+  } else if (metrics.receive_imbalance > 0) {
+    const ratio = metrics.receive_imbalance;
+    tiles.push(
+      createRatioTile("Receive imbalance", ratio, MAX_RECEIVE_IMBALANCE, "in the worst round"),
+    );
+  }
+  return tiles;
+}
+
+function renderCounters(job, intervals) {
+  const { metrics } = job;
+  const waitSeconds = sumValues(intervals, (interval) => interval.wait_seconds);
+  const busySeconds = sumValues(intervals, (interval) => interval.busy_seconds);
+  const restartCount = Math.max(0, metrics.attempt_count - 1);
+  const frameBytes = metrics.bytes_sent / Math.max(1, metrics.frame_count);
+  return [
+    createTile(
+      "Elapsed",
+      formatDuration(metrics.elapsed_seconds),
+      `${formatQuantity(metrics.step_count, "step")}, ${formatQuantity(restartCount, "restart")}`,
+    ),
+    ...(hasWorkCounters(job) ? createWorkTiles(job) : []),
+    createTile(
+      "Barrier wait",
+      formatShare(waitSeconds, waitSeconds + busySeconds),
+      `of the time in ${formatCount(metrics.superstep_count)} supersteps`,
+    ),
+    createTile("Sent", formatBytes(metrics.bytes_sent), `${formatBytes(frameBytes)} per frame`),
+    createTile("Stored", formatBytes(metrics.result_bytes), "per replica"),
+  ];
+}
+
+export function createJobPage(jobId) {
+  const heading = createRegion("heading", renderHeading);
+  const counters = createRegion("tiles", renderCounters);
+  const plots = createRegion("plots", renderPlots);
+  let job = null;
+  let trace = null;
+
+  async function refresh() {
+    if (job && !isUnfinished(job)) {
+      return;
+    }
+    const latest = await fetchJson(`jobs/${jobId}`);
+    if (latest.metrics.step_count !== job?.metrics.step_count) {
+      trace = await fetchJson(`jobs/${jobId}/trace`);
+    }
+    job = latest;
+    heading.update(job);
+    counters.update(job, trace.intervals);
+    plots.update(trace, job.kind);
+  }
+
+  return { elements: [heading.element, counters.element, plots.element], refresh };
+}

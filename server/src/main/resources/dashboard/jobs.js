@@ -1,0 +1,76 @@
+// The table of jobs, and a job's progress.
+
+import { createBadge, createElement, createNote, createTable } from "./dom.js";
+import { formatCount, formatDuration, formatRatio, formatTime } from "./format.js";
+
+const MAX_LISTED_JOBS = 100;
+
+export function isUnfinished(job) {
+  return job.state === "queued" || job.state === "running";
+}
+
+export function hasWorkCounters(job) {
+  return (job.kind === "sssp" || job.kind === "mst") && job.metrics.step_count > 0;
+}
+
+export function renderProgress(job) {
+  if (!job.progress) {
+    return job.error ? createElement("span", { class: "note" }, job.error.message) : null;
+  }
+  const { phase, fraction, remaining_seconds: remainingSeconds } = job.progress;
+  const timeLeft =
+    remainingSeconds === undefined
+      ? ""
+      : `, about ${formatDuration(Math.max(1, Math.round(remainingSeconds)))} left`;
+  return [
+    createElement("progress", { value: fraction }),
+    createElement("span", { class: "note" }, phase + timeLeft),
+  ];
+}
+
+const COLUMNS = [
+  {
+    title: "Job",
+    render: (job) => createElement("a", { href: `#/jobs/${job.job_id}` }, job.job_id),
+  },
+  { title: "Kind", render: (job) => job.kind },
+  { title: "Snapshot", render: (job) => job.snapshot },
+  { title: "User", render: (job) => job.user },
+  { title: "State", render: (job) => [createBadge(job.state), renderProgress(job)].flat() },
+  { title: "Submitted", render: (job) => formatTime(job.submitted_at) },
+  {
+    title: "Elapsed",
+    isNumeric: true,
+    render: (job) => formatDuration(job.metrics.elapsed_seconds),
+  },
+  {
+    title: "Supersteps",
+    isNumeric: true,
+    render: (job) => formatCount(job.metrics.superstep_count),
+  },
+  {
+    title: "Imbalance",
+    isNumeric: true,
+    render: (job) => (hasWorkCounters(job) ? formatRatio(job.metrics.work_imbalance) : null),
+  },
+];
+
+/** Lists the jobs that contain every word of `filter`: unfinished ones first, then the newest. */
+export function renderJobs(jobs, filter) {
+  const words = filter.toLowerCase().split(/\s+/);
+  const matching = jobs
+    .filter((job) => {
+      const text = [job.job_id, job.kind, job.snapshot, job.user, job.state].join(" ");
+      return words.every((word) => text.toLowerCase().includes(word));
+    })
+    .reverse()
+    .sort((left, right) => isUnfinished(right) - isUnfinished(left));
+  if (matching.length === 0) {
+    return createNote(jobs.length === 0 ? "No jobs yet." : "No job matches the filter.");
+  }
+  const omittedCount = matching.length - MAX_LISTED_JOBS;
+  return [
+    createTable(COLUMNS, matching.slice(0, MAX_LISTED_JOBS)),
+    omittedCount > 0 ? createNote(`and ${formatCount(omittedCount)} older; use the filter`) : null,
+  ];
+}

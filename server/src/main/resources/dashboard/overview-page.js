@@ -1,0 +1,120 @@
+// The cluster at a glance: health, machines, jobs and snapshots.
+
+import { fetchJson } from "./api.js";
+import {
+  createBadge,
+  createElement,
+  createNote,
+  createPanel,
+  createRegion,
+  createTable,
+  createTile,
+} from "./dom.js";
+import { formatBytes, formatCount, formatQuantity, formatShare, sumValues } from "./format.js";
+import { renderJobs } from "./jobs.js";
+import { groupMachines, renderMachines } from "./machines.js";
+
+function createNumericColumn(title, render) {
+  return { title, render, isNumeric: true };
+}
+
+const SNAPSHOT_COLUMNS = [
+  { title: "Name", render: (snapshot) => snapshot.snapshot },
+  { title: "User", render: (snapshot) => snapshot.user },
+  {
+    title: "Type",
+    render: (snapshot) => `${snapshot.directed ? "" : "un"}directed, ${snapshot.weight_type}`,
+  },
+  { title: "Index", render: (snapshot) => createBadge(snapshot.index_state) },
+  createNumericColumn("Vertices", (snapshot) => formatCount(snapshot.vertex_count)),
+  createNumericColumn("Edges", (snapshot) => formatCount(snapshot.edge_count)),
+  createNumericColumn("Cells", (snapshot) => formatCount(snapshot.cell_count)),
+  createNumericColumn("Cut edges", (snapshot) =>
+    formatShare(snapshot.cut_edge_count, snapshot.edge_count),
+  ),
+  createNumericColumn("Boundary", (snapshot) =>
+    formatShare(snapshot.boundary_vertex_count, snapshot.vertex_count),
+  ),
+  createNumericColumn("Hubs", (snapshot) => formatCount(snapshot.hub_count)),
+  createNumericColumn("Size", (snapshot) =>
+    formatBytes(snapshot.size_bytes + snapshot.index_size_bytes),
+  ),
+];
+
+function renderSnapshots(snapshots) {
+  return snapshots.length === 0
+    ? createNote("No snapshots yet. Create one with deltaspan load.")
+    : createTable(SNAPSHOT_COLUMNS, snapshots);
+}
+
+function renderHealth(cluster, runningCount, queuedCount) {
+  const machines = groupMachines(cluster.nodes.filter((node) => node.state !== "drained"));
+  const upMachineCount = machines.filter((machine) => machine.state === "up").length;
+  const upNodes = cluster.nodes.filter((node) => node.state === "up");
+  const voterCount = cluster.nodes.filter((node) => node.voter && node.state !== "down").length;
+  const expectedVoterCount = 2 * cluster.replica_count - 1;
+  const missingCount = cluster.under_replicated_count;
+  const getState = (isHealthy) => (isHealthy ? "up" : "degraded");
+  return [
+    createTile(
+      "Machines up",
+      `${formatCount(upMachineCount)} of ${formatCount(machines.length)}`,
+      cluster.write_refusal ?? "accepting jobs",
+      cluster.write_refusal ? "down" : getState(upMachineCount === machines.length),
+    ),
+    createTile(
+      "Under-replicated parts",
+      formatCount(missingCount),
+      `each part belongs on ${formatQuantity(cluster.replica_count, "machine")}`,
+      getState(missingCount === 0),
+    ),
+    createTile(
+      "Voters up",
+      `${voterCount} of ${expectedVoterCount}`,
+      `${cluster.nodes.find((node) => node.leader)?.machine ?? "no node"} leads`,
+      getState(voterCount >= expectedVoterCount),
+    ),
+    createTile(
+      "Workers",
+      formatCount(sumValues(upNodes, (node) => node.thread_count)),
+      `${formatBytes(sumValues(upNodes, (node) => node.memory_bytes))} of memory for jobs`,
+    ),
+    createTile("Jobs running", formatCount(runningCount), `${formatCount(queuedCount)} queued`),
+  ];
+}
+
+export function createOverviewPage() {
+  const health = createRegion("tiles", renderHealth);
+  const machines = createRegion("content", renderMachines);
+  const jobTable = createRegion("content scrolling", renderJobs);
+  const snapshotTable = createRegion("content scrolling", renderSnapshots);
+  const filter = createElement("input", {
+    type: "search",
+    placeholder: "Filter by user, snapshot or state",
+    "aria-label": "Filter jobs",
+  });
+  let jobs = [];
+  filter.addEventListener("input", () => jobTable.update(jobs, filter.value));
+
+  async function refresh() {
+    const [cluster, latestJobs, snapshots] = await Promise.all(
+      ["cluster", "jobs", "snapshots"].map(fetchJson),
+    );
+    jobs = latestJobs;
+    const countJobs = (state) => jobs.filter((job) => job.state === state).length;
+    health.update(cluster, countJobs("running"), countJobs("queued"));
+    machines.update(cluster.nodes);
+    jobTable.update(jobs, filter.value);
+    snapshotTable.update(snapshots);
+  }
+
+  return {
+    elements: [
+      health.element,
+      createPanel("Machines", machines.element),
+      createPanel("Jobs", jobTable.element, filter),
+      createPanel("Snapshots", snapshotTable.element),
+    ],
+    refresh,
+  };
+}

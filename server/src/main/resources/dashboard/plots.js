@@ -1,0 +1,101 @@
+// The plots of a job's trace.
+
+import { createChart } from "./chart.js";
+import { createNote } from "./dom.js";
+import { formatBytes, formatCompact, formatCount, formatDuration } from "./format.js";
+
+function formatRange(noun, first, last) {
+  return first === last
+    ? `${noun} ${formatCount(first)}`
+    : `${noun}s ${formatCount(first)}–${formatCount(last)}`;
+}
+
+/** Returns a function that plots, for each named total of an interval, its mean per superstep. */
+function createSuperstepPlotter(intervals) {
+  let end = 0;
+  const bins = intervals.map((interval, index) => {
+    const start = end;
+    end += interval.superstep_count;
+    const hasDivider = index > 0 && interval.step_index !== intervals[index - 1].step_index;
+    return { start, end, hasDivider, label: formatRange("superstep", start, end - 1) };
+  });
+  return (title, caption, formatValue, totalsByName) =>
+    createChart({
+      title,
+      caption,
+      formatValue,
+      axisLabel: "superstep",
+      bins,
+      series: Object.entries(totalsByName).map(([name, getTotal]) => ({
+        name,
+        values: intervals.map((interval) => getTotal(interval) / interval.superstep_count),
+      })),
+    });
+}
+
+function plotWorkers(groups, hasWork) {
+  const isGrouped = groups.some((group) => group.last_rank > group.first_rank);
+  return createChart({
+    title: hasWork ? "Work per worker" : "Compute time per worker",
+    caption: `Totals over the job${isGrouped ? "; a bar is the busiest of its workers" : ""}.`,
+    formatValue: hasWork ? formatCompact : formatDuration,
+    axisLabel: "worker",
+    hasGaps: true,
+    bins: groups.map((group) => ({
+      start: group.first_rank,
+      end: group.last_rank + 1,
+      label: formatRange("worker", group.first_rank, group.last_rank),
+    })),
+    series: [
+      { name: "total", values: groups.map((group) => (hasWork ? group.work : group.busy_seconds)) },
+    ],
+  });
+}
+
+function getMean(field) {
+  return (interval) => interval[field] / interval.worker_count;
+}
+
+export function renderPlots({ intervals, worker_groups: groups }, kind) {
+  if (intervals.length === 0) {
+    return createNote("Plots appear when the job has committed its first step.");
+  }
+  const plotSupersteps = createSuperstepPlotter(intervals);
+  const hasWork = intervals.some((interval) => interval.work > 0);
+  const workPlot = plotSupersteps(
+    "Work per superstep",
+    `${kind === "mst" ? "Edges and labels" : "Arcs"} handled. A gap means uneven work.`,
+    formatCompact,
+    { "mean worker": getMean("work"), "busiest worker": (interval) => interval.busiest_work },
+  );
+  const relaxationPlot = plotSupersteps(
+    "Re-relaxation",
+    "Arcs of all workers. Many repeats mean that Δ is too large.",
+    formatCompact,
+    { scanned: (interval) => interval.work, repeated: (interval) => interval.repeated_work },
+  );
+  return [
+    plotWorkers(groups, hasWork),
+    hasWork ? workPlot : null,
+    plotSupersteps("Barrier wait", "The mean worker's time in a superstep.", formatDuration, {
+      computing: getMean("busy_seconds"),
+      waiting: getMean("wait_seconds"),
+    }),
+    hasWork && kind === "sssp" ? relaxationPlot : null,
+    plotSupersteps(
+      "Bytes per superstep",
+      kind === "sssp" ? "Many tiny supersteps mean that Δ is too small." : "Sent by all workers.",
+      formatBytes,
+      { sent: (interval) => interval.bytes_sent },
+    ),
+    plotSupersteps(
+      "Bytes received",
+      "A gap means that traffic converges on one worker.",
+      formatBytes,
+      {
+        "mean worker": getMean("bytes_sent"),
+        "busiest worker": (interval) => interval.busiest_bytes_received,
+      },
+    ),
+  ];
+}

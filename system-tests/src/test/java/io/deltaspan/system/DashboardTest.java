@@ -1,0 +1,143 @@
+package io.deltaspan.system;
+
+import java.util.stream.Collectors;
+import io.deltaspan.client.DeltaspanClient;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import io.deltaspan.api.Job;
+import java.util.List;
+import java.util.Locale;
+import io.deltaspan.api.MstRequest;
+import io.deltaspan.testing.RandomGraphs;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+
+/** The dashboard in a real browser. */
+@Timeout(400)
+class DashboardTest {
+  private static final String MARKUP = "<img/src=x><b/id='markup'>&amp;</b>";
+
+  @AutoClose private static Browser browser;
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private final String url = cluster.run("dashboard").listLines().getFirst();
+  private final String origin = url.substring(0, url.indexOf("/#"));
+
+  @BeforeAll
+  static void startBrowser() {
+    browser = new Browser();
+  }
+
+  @BeforeEach
+  void resetTab() {
+    browser.driver.get(origin + "/v1/health");
+    browser.driver.executeScript("sessionStorage.clear()");
+  }
+
+  @Test
+  void showsDataOnlyWhileTheTokenIsValid() {
+    String token = cluster.run("token", "create", "viewer").listLines().getFirst();
+    browser.driver.get(origin);
+    browser.waitForText("Sign in");
+    browser.typeText("#token", "wrong\n");
+    browser.waitForText("lacks a token");
+    assertThat(browser.countElements(".panel:not([hidden])")).isEqualTo(1);
+
+    browser.typeText("#token", token + "\n");
+    browser.waitForText("viewer");
+    browser.waitForText("5 of 5");
+    assertThat(browser.countElements(".machine")).isEqualTo(5);
+
+    cluster.run("token", "revoke", "viewer").requireSuccess();
+    browser.waitForText("revoked");
+    assertThat(browser.countElements(".machine")).isZero();
+  }
+
+  @Test
+  void plotsJobAndShowsUsersTextAsText() throws IOException {
+    String name = cluster.loadGraph(RandomGraphs.createGraph(3, 40_000));
+    DeltaspanClient client =
+        new DeltaspanClient(
+            cluster.getClientConfig(), DeltaspanClient.DEFAULT_RETRY_TIMEOUT, MARKUP);
+    Job job = client.awaitCompletion(client.submitMst(new MstRequest(name)), (_, _) -> {});
+    browser.driver.get(url);
+    browser.waitForText(MARKUP);
+    assertThat(browser.driver.getCurrentUrl()).doesNotContain("token");
+    assertThat(browser.readText())
+        .contains(String.format(Locale.ROOT, "%,d", client.getSnapshot(name).edgeCount()));
+    assertThat(browser.countElements("main img, #markup")).isZero();
+
+    browser.typeText("input[type=search]", "MST markup");
+    assertThat(browser.countElements("td a")).isEqualTo(1);
+    browser.clickElement("td a");
+    browser.waitForText("total weight " + job.summary().totalWeight());
+    assertThat(browser.readText())
+        .contains(MARKUP, "Work per worker", "Work per superstep", "Barrier wait", "Bytes received")
+        .doesNotContain("NaN", "undefined");
+    assertThat(browser.countElements("main img, #markup, path[d*=NaN]")).isZero();
+    assertThat(
+            (List<?>)
+                browser.driver.executeScript(
+                    "return performance.getEntriesByType('resource').map(entry => entry.name)"))
+        .isNotEmpty()
+        .allMatch(resource -> resource.toString().startsWith(origin + "/"));
+  }
+
+  @Test
+  void plotsTheSameWorkAsTheJobsMetrics() {
+    String rows =
+        IntStream.range(0, 3000)
+            .mapToObj(vertex -> vertex + "," + (vertex + 1) + ",1\n")
+            .collect(Collectors.joining());
+    Job job =
+        cluster.runJob("sssp", cluster.loadText(rows, "--directed"), "--source", 0, "--no-index");
+    browser.driver.get(url);
+    browser.driver.get(origin + "/#/jobs/" + job.jobId());
+    browser.waitForText("Re-relaxation");
+    assertThat(browser.countElements(".chart")).isEqualTo(6);
+    Number imbalance =
+        (Number)
+            browser.driver.executeScript(
+                """
+                const { fetchJson } = await import("/dashboard/api.js");
+                const { sumValues } = await import("/dashboard/format.js");
+                const { intervals } = await fetchJson(`jobs/${arguments[0]}/trace`);
+                return sumValues(intervals, (each) => each.busiest_work)
+                  / sumValues(intervals, (each) => each.work / each.worker_count);
+                """,
+                job.jobId());
+    assertThat(imbalance.doubleValue())
+        .isCloseTo(job.metrics().workImbalance(), org.assertj.core.data.Offset.offset(1e-6));
+
+    browser.driver.get(origin + "/#/jobs/job-999999");
+    browser.waitForText("job job-999999 does not exist");
+  }
+
+  @Test
+  void fitsFourHundredMachinesOnOneScreenAndListsTheImpairedOnes() {
+    browser.driver.get(origin);
+    Number height =
+        (Number)
+            browser.driver.executeScript(
+                """
+                const { renderMachines } = await import("/dashboard/machines.js");
+                const nodes = Array.from({ length: 1000 }, (_, id) => ({
+                  id, machine: id % 400 === 7 ? arguments[0] : `host-${id % 400}`, address: "a:1",
+                  state: id === 407 ? "down" : "up", thread_count: 1, memory_bytes: 1,
+                }));
+                const page = document.getElementById("page");
+                page.append(...renderMachines(nodes).filter(Boolean));
+                return page.offsetHeight;
+                """,
+                MARKUP);
+    assertThat(height.intValue()).isBetween(100, 500);
+    assertThat(browser.countElements(".machine")).isEqualTo(400);
+    assertThat(browser.countElements(".machine[data-state=down]")).isEqualTo(1);
+    assertThat(browser.readText()).contains(MARKUP + "\t407\tdown");
+  }
+}
