@@ -1,20 +1,20 @@
 package io.deltaspan.system;
 
-import java.util.stream.Collectors;
-import io.deltaspan.client.DeltaspanClient;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.deltaspan.api.Job;
-import java.util.List;
-import java.util.Locale;
-import io.deltaspan.api.MstRequest;
-import io.deltaspan.testing.RandomGraphs;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.Job;
+import io.deltaspan.api.MstRequest;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.testing.RandomGraphs;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The dashboard in a real browser. */
