@@ -58,7 +58,7 @@ Edges never move. A worker sends one candidate and one pointer query per compone
 most one record per worker for it: 31 KB at 1,000 workers. A reduction tree for popular components was
 therefore not built. The workload has 2.1 M vertices and 6.3 M edges; half of the vertices merge in the
 first round and keep a quarter of the edges. There are 64 workers and 229 cells. "Off" is
-`ForestOptions.combinesCandidates = false`, which also keeps the edges that close cycles on a worker.
+one candidate per edge, with the edges that close cycles on a worker kept.
 
 | Weights | Remedy | Receive imbalance | Work imbalance | Bytes sent |
 |---|---|---|---|---|
@@ -79,7 +79,69 @@ cost, `-XX:-TieredCompilation` to 9.9 s. Synchronous compilation, more compiler 
 not help. With the lower thresholds the first transport-26 run on 32 threads takes 3.0 s instead of 5.1 s,
 which is still five times the warm run. A single-threaded warm-up at node start was not tried.
 
-## Limits
+## F3 on 64 node processes
 
-The undecided edges are not held under the memory budget. A graph with neither locality nor hubs keeps
-nearly all its edges, at an estimated 250 bytes each at the peak of the first round.
+`bin/benchmark scale-failures`, seed 5, one thread per node, with the real partitioner. The workload now makes the
+giant's edges lighter than those between pairs, so that in round 2 nearly every pair chooses the giant. Before that
+change, undeduplicated queries raised the small test's imbalance only from 1.50 to 1.83; now it exceeds 2.
+
+| Remedy off | Scale | Receive imbalance, distinct weights | Tied weights | Work imbalance |
+|---|---|---|---|---|
+| None | 22 | 1.04 | 1.04 | 1.01 |
+| Combined candidates | 22 | 23.4 | 23.1 | 3.7 |
+| None | 20 | 1.02 | 1.02 | 1.01 |
+| Combined candidates | 20 | 23.4 | 1.02 | 3.8 |
+| Deduplicated queries | 20 | 1.41 | 1.33 | 1.01 |
+| Cycle filter | 20 | 1.02 | 1.02 | 1.01 |
+
+The 1.02 for tied weights at scale 20 is probably a round just below 1 MiB per worker, which the counter ignores; the
+work imbalance still shows the failure. The cycle filter does nothing for this workload. A wrong guess: a long chain
+was expected to overload its root without deduplication, and measured 1.14. An answer says whether the label is a
+root, so only a root's children ever query it.
+
+## Packed cells
+
+Decoding a cell allocated 24 bytes per edge for a single scan that needs the ends of all edges, the weights of a
+quarter and the ids of under 1%. The scan now unpacks the ends 4,096 at a time, and a branch-free filter (three parent
+steps per end) drops the edges inside one set. CPU times are the best of 6 to 16 runs at a load average of 40 to 100,
+and repeat only to about 25%.
+
+| Change | Graph | Before | After |
+|---|---|---|---|
+| Packed scan, allocation | transport-24 | 1,910 MB | 307 MB |
+| | kronecker-22 | 1,310 MB | 430 MB |
+| Packed scan, CPU on one thread | transport-22 | 0.47 s; 0.36 s with decoded cells cached | 0.21 to 0.32 s |
+| Runs of 4,096 instead of 256 edges | transport-22 | 0.27 to 0.35 s | 0.21 to 0.32 s: within the noise |
+| Bounded search for hub-to-hub edges, with longer runs | kronecker-22 | 1.03 s | 0.71 s |
+| Owners by cell, bytes sent | transport-24, 8 workers | 8.8 MB | 5.9 MB |
+| | transport-26, 32 workers | 40.9 MB | 23.5 MB |
+
+The transport profile is now 31% parent steps, 23% finds and links, and 20% unpacking: about 17 ns per edge against
+the estimate of 14. On kronecker-26 the parent steps take 19%, and hash tables of the cut-edge join and the rounds
+about as much.
+
+None of this shortens a repeated job. On an otherwise idle 32-core host, 8 nodes of 4 threads, transport-26 (seed 7),
+submit to complete, one cluster per version:
+
+| Version | First run | Next four |
+|---|---|---|
+| Decoded cells | 1.77 s | 0.52 to 0.68 s |
+| Packed cells | 1.45 s | 0.56 to 0.63 s |
+
+The older version had its decoded cells cached, at 2.7 times the memory. The scan's 4.5 s of CPU are only 0.14 s on 32
+cores; the remainder (rounds, commits, 864 fsynced copies) was not broken down, and is the next thing to profile.
+
+## Owners by cell
+
+With owners by hash every round is dense: transport-26 on 400 workers sent 1.07 M frames of 46 bytes. A label is a
+vertex address, so its cell's worker can own it. Each round's all-reduce now carries the number of candidates that each
+worker would receive that way, and hash owners remain the fallback. The root of a two-cycle must then not be the
+smaller label, which would favor low cells. The first replacement compared the owners' own hash, which moved all roots
+to low ranks; `ForestBalanceTest` caught it with an imbalance of 3.0.
+
+## Passes under a memory budget
+
+Two designs were considered. Sparsification (the forest of the previous forest plus a batch) needs no new state, but
+keeps up to one 256-byte edge per vertex. Passes of ascending weight keep only each cell's union-find and a
+hash-partitioned map of merged labels, and were built. Kronecker-22 on 8 workers with 60 MB each takes 332 supersteps
+instead of 46, and 3.4 s of CPU instead of 1.1 to 1.4 s.
