@@ -145,3 +145,23 @@ Two designs were considered. Sparsification (the forest of the previous forest p
 keeps up to one 256-byte edge per vertex. Passes of ascending weight keep only each cell's union-find and a
 hash-partitioned map of merged labels, and were built. Kronecker-22 on 8 workers with 60 MB each takes 332 supersteps
 instead of 46, and 3.4 s of CPU instead of 1.1 to 1.4 s.
+
+Kronecker-26 on 32 workers completes in an 8 GB heap (32 bytes per edge, the packed cells included) with 576 supersteps
+instead of 63. Its time was taken at a load average above 200 and says nothing.
+
+## Whole jobs
+
+Submit to complete, five runs in order on one cluster of an otherwise idle 32-core host, seed 1, with the forest's
+weight checked in each.
+
+| Graph | Nodes | Seconds |
+|---|---|---|
+| kronecker-26 | 8 of 4 threads | 3.43, 1.57, 1.41, 1.03, 1.01 |
+| transport-22 | 12 of 1 thread, on 12 cores | 0.86, 0.43, 0.29, 0.25, 0.24 |
+| kronecker-22 | the same | 1.48, 0.87, 0.66, 0.48, 0.43 |
+
+The times fall for four runs, which points to the JIT compiler in each node; a warm-up was not tried. Two kronecker-26
+benchmarks that also verified every run did not end within 170 s, against 100 s without verification.
+
+kamsta was built with a small driver that reads the same edge lists, and returned the same forest weights at scale 22.
+Its 12 MPI ranks took 25 to 45 s on a host with a load average above 130, which is no basis for a ratio.
