@@ -81,7 +81,9 @@ class SchedulingTest {
     StepGate gate = holdSteps(assignment -> !assignment.job().request().user().equals("bo"));
     List<JobRecord> jobs =
         new ArrayList<>(List.of(control.submitJob(createQuery("ana", snapshot, 1))));
-    for (int index = 0; index < 9; index++) {
+    jobs.add(control.submitJob(createQuery("script", snapshot, 1, true, 0, 0)));
+    gate.waitUntilHeld(3 * (1 + 1));
+    for (int index = 0; index < 8; index++) {
       jobs.add(control.submitJob(createQuery("script", snapshot, 1, true, 0, 0)));
     }
     gate.waitUntilHeld(3 * (1 + 4));
@@ -90,8 +92,8 @@ class SchedulingTest {
     assertThat(gate.getAssignments()).hasSize(1 + 4 + 1);
     gate.openGate();
     assertThat(jobs)
-        .extracting(job -> cluster.awaitJob(job).state())
-        .containsOnly(JobState.COMPLETE);
+        .extracting(cluster::awaitJob)
+        .allMatch(job -> job.state() == JobState.COMPLETE && job.attemptCount() == 1);
   }
 
   @Test

@@ -37,6 +37,9 @@ record ExchangeTuning(
   /** Up to this many nodes all are roots: one network hop per barrier instead of two. */
   private static final int MAX_ROOT_COUNT = 8;
 
+  /** Where one level of this many children is too few, two levels of equal width share the load. */
+  private static final int MAX_FAN_OUT = 32;
+
   /** Up to this many nodes every pair connects directly. */
   private static final int MAX_MESH_NODE_COUNT = 64;
 
@@ -55,7 +58,9 @@ record ExchangeTuning(
         Math.min(Integer.highestOneBit(windowBytes / 2), MAX_FRAME_BYTES),
         windowBytes,
         members.size() <= MAX_ROOT_COUNT ? MAX_ROOT_COUNT : 1,
-        32,
+        members.size() <= MAX_FAN_OUT + 1
+            ? MAX_FAN_OUT
+            : Math.min(MAX_FAN_OUT, (int) Math.ceil(Math.sqrt(members.size()))),
         members.size() <= MAX_MESH_NODE_COUNT ? 0 : DIRECT_WEIGHT,
         timeoutScale);
   }

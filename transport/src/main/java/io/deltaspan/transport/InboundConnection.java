@@ -4,12 +4,17 @@ import io.netty.channel.EventLoop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The side of a connection that accepted it. It acknowledges input once per tick. */
+/**
+ * The side of a connection that accepted it. It acknowledges input once per tick, and at once after
+ * a gap, which the peer may have been counting as silence.
+ */
 final class InboundConnection extends Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
   private static final int TIMEOUT_TICK_COUNT = 20;
 
   private long receivedCount;
+  private long acknowledgedCount;
+  private long acknowledgedAtNanos = System.nanoTime();
 
   InboundConnection(Network network, EventLoop loop) {
     super(network, loop, "", TIMEOUT_TICK_COUNT);
@@ -27,16 +32,28 @@ final class InboundConnection extends Connection {
     } else if (message.type() != Message.Type.PING) {
       network.getReceiver().receiveMessage(this, message);
     }
+    if (isAuthenticated
+        && System.nanoTime() - acknowledgedAtNanos > 2 * network.getTickInterval().toNanos()) {
+      sendAcknowledgment();
+    }
   }
 
   @Override
   boolean handleTick(boolean hasRead) {
     boolean isIncomplete =
         !isAuthenticated || decoder.hasPartialMessage() || sendQueue.getQueuedBytes() > 0;
-    if (hasRead && isAuthenticated) {
-      sendLinkMessage(new Message(Message.Type.ACKNOWLEDGMENT, receivedCount, Message.EMPTY));
+    if (hasRead
+        && isAuthenticated
+        && (receivedCount > acknowledgedCount || decoder.hasPartialMessage())) {
+      sendAcknowledgment();
     }
     return isIncomplete;
+  }
+
+  private void sendAcknowledgment() {
+    acknowledgedCount = receivedCount;
+    acknowledgedAtNanos = System.nanoTime();
+    sendLinkMessage(new Message(Message.Type.ACKNOWLEDGMENT, receivedCount, Message.EMPTY));
   }
 
   @Override

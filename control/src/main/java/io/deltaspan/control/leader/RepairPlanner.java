@@ -44,7 +44,7 @@ final class RepairPlanner {
   }
 
   private static final int MAX_COPIES_PER_TARGET = 256;
-  private static final long MAX_BYTES_PER_TARGET = 256L << 20;
+  static final long MAX_BYTES_PER_TARGET = 256L << 20;
 
   private final ReplicaView view;
   private final Set<Integer> avoidedTargetIds;

@@ -3,6 +3,7 @@ package io.deltaspan.control.leader;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.leader.RepairPlanner.Copy;
@@ -30,8 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores the copies of committed parts, empties draining nodes and deletes surplus copies. One
- * thread does all three, so a deletion never races with a placement change of the same leader.
+ * Restores the copies of committed parts, empties draining nodes, fills new ones and deletes
+ * surplus copies. One thread does all this, so a deletion never races with a placement change of
+ * the same leader.
  */
 final class Repairer {
   private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
@@ -43,6 +45,7 @@ final class Repairer {
   private final Inventories inventories;
   private final IntPredicate isParticipant;
   private final Map<Integer, Long> failedAtNanosByTarget = new HashMap<>();
+  private final Rebalancer rebalancer = new Rebalancer();
   private long sequence;
   private boolean moveInDoubt;
   private List<?> idleInputs = List.of();
@@ -86,9 +89,11 @@ final class Repairer {
     failedAtNanosByTarget
         .values()
         .removeIf(failedAtNanos -> System.nanoTime() - failedAtNanos > avoidanceNanos);
-    List<Copy> copies =
-        RepairPlanner.planCopies(
-            view, context.catalog().listArtifacts(), failedAtNanosByTarget.keySet());
+    List<ArtifactEntry> artifacts = context.catalog().listArtifacts();
+    List<Copy> copies = RepairPlanner.planCopies(view, artifacts, failedAtNanosByTarget.keySet());
+    if (copies.isEmpty() && view.isComplete()) {
+      copies = rebalancer.planCopies(view, artifacts, failedAtNanosByTarget.keySet());
+    }
     if (copies.isEmpty()) {
       idleInputs = inputs;
       deleteSurplus(view);

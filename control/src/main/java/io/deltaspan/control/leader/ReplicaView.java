@@ -38,7 +38,14 @@ record ReplicaView(Map<Integer, Member> members, Map<Integer, Inventories.Invent
   }
 
   boolean isReplicated(long artifactId, PartPlacement part, int replicaCount) {
-    return Member.countMachines(getVerifiedHolders(artifactId, part)) >= replicaCount;
+    // A status request runs this for every part, so it avoids streams.
+    List<String> machines = new ArrayList<>(replicaCount);
+    for (Member holder : getVerifiedHolders(artifactId, part)) {
+      if (!machines.contains(holder.entry().getMachine())) {
+        machines.add(holder.entry().getMachine());
+      }
+    }
+    return machines.size() >= replicaCount;
   }
 
   long countUnderReplicated(List<ArtifactEntry> artifacts, int replicaCount) {

@@ -145,7 +145,8 @@ final class Scheduler {
             && !request.kind().isBuild()
             && job.steps().isEmpty()
             && context.catalog().hasPendingIndex(request.snapshotName());
-    return task.failure == null
+    return task.attempt == null
+        && task.failure == null
         && task.retryPolicy.isDue()
         && !waitsForIndex
         && hasFreeSlot(request);

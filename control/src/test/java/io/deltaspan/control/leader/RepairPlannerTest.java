@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PartPlacement;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RepairPlannerTest {
@@ -67,6 +70,47 @@ class RepairPlannerTest {
     assertThat(RepairPlanner.planCopies(createView(members), artifacts, Set.of()))
         .extracting(RepairPlanner.Copy::slot)
         .containsExactly(2, 2);
+  }
+
+  @Test
+  void givesANewNodeItsShareWithTheResultsBesideIt() {
+    List<PartPlacement> parts =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    new PartPlacement(
+                        index,
+                        10,
+                        new int[] {1 + index % 4, 1 + (index + 1) % 4, 1 + (index + 2) % 4}))
+            .toList();
+    List<ArtifactEntry> family =
+        List.of(new ArtifactEntry(1, 0, 0, parts), new ArtifactEntry(2, 1, 0, parts));
+    Rebalancer rebalancer = new Rebalancer();
+    assertThat(
+            rebalancer.planCopies(createView(TestMembers.createUp(1, 2, 3, 4)), family, Set.of()))
+        .isEmpty();
+
+    // Node 11 shares the machine of node 1.
+    for (int newId : new int[] {5, 11}) {
+      List<RepairPlanner.Copy> copies =
+          rebalancer.planCopies(
+              createView(TestMembers.createUp(1, 2, 3, 4, newId)), family, Set.of());
+      Map<Long, List<Integer>> movedParts =
+          copies.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      copy -> copy.artifact().id(),
+                      Collectors.mapping(copy -> copy.part().partIndex(), Collectors.toList())));
+      assertThat(movedParts.get(1L))
+          .hasSizeBetween(newId == 5 ? 12 : 4, 12)
+          .doesNotHaveDuplicates()
+          .isEqualTo(movedParts.get(2L));
+      for (RepairPlanner.Copy copy : copies) {
+        int[] holderIds = copy.part().nodeIds().clone();
+        holderIds[copy.slot()] = copy.target().getId();
+        assertThat(Arrays.stream(holderIds).map(id -> id % 10)).doesNotHaveDuplicates();
+      }
+    }
   }
 
   private List<Integer> planTargets(List<Member> members) {
