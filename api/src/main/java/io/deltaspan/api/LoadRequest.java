@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the {@code --columns} option
  * @param weightType auto (the default) or float64
  * @param weightDecimals rounds weights to this many decimals
+ * @param idType auto (the default), integer or text
  */
 public record LoadRequest(
     String name,
@@ -17,13 +18,14 @@ public record LoadRequest(
     List<InputFile> files,
     @Nullable List<String> columns,
     @Nullable String weightType,
-    @Nullable Integer weightDecimals) {
+    @Nullable Integer weightDecimals,
+    @Nullable String idType) {
 
   /**
    * One input file.
    *
    * @param name the name for error messages or, without {@code chunks}, the path to import
-   * @param chunks the file's uploaded pieces in order, each but the last ending with a line feed
+   * @param chunks the file's uploaded pieces in order, cut at any offsets
    */
   public record InputFile(String name, @Nullable List<UploadedChunk> chunks) {}
 }

@@ -93,7 +93,7 @@ final class Workload {
 
   Job loadSnapshot(DeltaspanClient client) throws IOException {
     if (edgesFile != null) {
-      LoadOptions options = new LoadOptions(SNAPSHOT, directed, null, weightType, null);
+      LoadOptions options = new LoadOptions(SNAPSHOT, directed, null, weightType, null, null);
       return client.loadFiles(List.of(edgesFile), options, ProgressListener.NONE);
     }
     if (findSkewedWorkload().isPresent()) {
@@ -101,7 +101,8 @@ final class Workload {
       Path file = Files.createTempFile("deltaspan-", ".csv");
       try {
         graph.writeCsv(file);
-        LoadOptions options = new LoadOptions(SNAPSHOT, graph.directed(), null, weightType, null);
+        LoadOptions options =
+            new LoadOptions(SNAPSHOT, graph.directed(), null, weightType, null, null);
         return client.loadFiles(List.of(file), options, ProgressListener.NONE);
       } finally {
         Files.delete(file);

@@ -17,13 +17,15 @@ import picocli.CommandLine.Parameters;
       "%nExamples:",
       "  deltaspan load roads.csv --name roads --undirected",
       "  deltaspan load parts/ --name lanes --directed --columns from,to,minutes",
-      "  zstdcat edges.zst | deltaspan load - --name rail --directed"
+      "  deltaspan load edges.parquet --name rail --directed --columns weight=km",
+      "  xzcat edges.csv.xz | deltaspan load - --name ports --directed"
     })
 final class LoadCommand extends BaseCommand implements Runnable {
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
-      description = "An edge list, plain or gzip; a directory of parts; or - for standard input.")
+      description =
+          "CSV, TSV, DIMACS or Matrix Market, plain, gzip or zstd; Parquet; a directory of parts; or - for standard input.")
   List<Path> files;
 
   @Option(
@@ -56,6 +58,12 @@ final class LoadCommand extends BaseCommand implements Runnable {
   @Nullable Integer weightDecimals;
 
   @Option(
+      names = "--id-type",
+      paramLabel = "TYPE",
+      description = "auto (default), integer or text.")
+  @Nullable String idType;
+
+  @Option(
       names = "--server-side",
       description = "The nodes read FILE from their import directories; nothing is uploaded.")
   boolean serverSide;
@@ -67,7 +75,8 @@ final class LoadCommand extends BaseCommand implements Runnable {
   public void run() {
     requireUsage(!(directed && undirected), "pass only one of --directed and --undirected");
     Boolean direction = (directed || undirected) ? directed : null;
-    LoadOptions options = new LoadOptions(name, direction, columns, weightType, weightDecimals);
+    LoadOptions options =
+        new LoadOptions(name, direction, columns, weightType, weightDecimals, idType);
     DeltaspanClient client = createClient();
     if (serverSide) {
       List<LoadRequest.InputFile> inputs =

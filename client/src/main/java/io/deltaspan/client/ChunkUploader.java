@@ -9,14 +9,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Cuts input files into chunks of whole lines, and spreads them evenly over the nodes. */
+/** Cuts input files into chunks, and spreads them evenly over the nodes. */
 final class ChunkUploader {
-  private static final int MIN_CHUNK_BYTES = 128 << 10;
+  private static final int MIN_CHUNK_BYTES = 1 << 20;
   private static final int MAX_CHUNK_BYTES = 16 << 20;
 
-  /** Enough chunks for every worker of a node to parse several. */
-  private static final int CHUNKS_PER_NODE = 32;
-
+  private static final int CHUNKS_PER_NODE = 8;
   private static final int CONNECTION_COUNT = 16;
 
   private final FailoverTransport transport;
@@ -25,23 +23,28 @@ final class ChunkUploader {
     this.transport = transport;
   }
 
+  /** Uploads {@code inputs}; unless {@code replicated}, the nodes keep one copy of each chunk. */
   List<LoadRequest.InputFile> uploadFiles(
-      List<InputText> inputs, List<String> nodeAddresses, ProgressListener listener) {
+      List<InputSource> inputs,
+      List<String> nodeAddresses,
+      boolean replicated,
+      ProgressListener listener) {
     // Otherwise earlier failures could divert every chunk to a node that the load leaves out.
     transport.forgetFailures(nodeAddresses);
-    long totalBytes = inputs.stream().mapToLong(InputText::getSizeBytes).sum();
+    long totalBytes = inputs.stream().mapToLong(InputSource::getSizeBytes).sum();
     long chunkCount = (long) CHUNKS_PER_NODE * Math.max(1, nodeAddresses.size());
-    int chunkBytes = Math.clamp(totalBytes / chunkCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    int chunkBytes =
+        Math.clamp(Math.ceilDiv(totalBytes, chunkCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     ExecutorService executor =
         Executors.newFixedThreadPool(CONNECTION_COUNT, Thread.ofPlatform().daemon().factory());
     try {
       List<List<Future<UploadedChunk>>> uploadsByFile = new ArrayList<>();
       int chunkIndex = 0;
-      for (InputText input : inputs) {
+      for (InputSource input : inputs) {
         List<Future<UploadedChunk>> uploads = new ArrayList<>();
         for (long start = 0; start < input.getSizeBytes(); ) {
-          long end = input.findChunkEnd(start, chunkBytes);
-          HttpCall<UploadedChunk> call = createUploadCall(input, start, end);
+          long end = Math.min(input.getSizeBytes(), start + chunkBytes);
+          HttpCall<UploadedChunk> call = createUploadCall(input, start, end, replicated);
           int rotation = chunkIndex++;
           uploads.add(executor.submit(() -> transport.send(call, nodeAddresses, rotation)));
           start = end;
@@ -65,7 +68,8 @@ final class ChunkUploader {
     }
   }
 
-  private static HttpCall<UploadedChunk> createUploadCall(InputText input, long start, long end) {
+  private static HttpCall<UploadedChunk> createUploadCall(
+      InputSource input, long start, long end, boolean replicated) {
     HttpCall.Body body =
         new HttpCall.Body(
             "application/octet-stream",
@@ -74,7 +78,7 @@ final class ChunkUploader {
             output -> input.copyRange(start, end, output));
     return new HttpCall<>(
         "POST",
-        "/v1/uploads",
+        replicated ? "/v1/uploads" : "/v1/uploads?copies=1",
         body,
         null,
         HttpCall.DATA_TIMEOUT,

@@ -75,20 +75,22 @@ public final class DeltaspanClient {
 
   /**
    * Uploads local files and waits until their snapshot is durable. Input that is lost with a node
-   * is uploaded again.
+   * is uploaded again, and only then replicated, since copies slow a load down.
    *
-   * @param paths edge lists, plain or gzip; directories of parts; or {@code -} for standard input
+   * @param paths files in any format of docs/input.md; directories of parts; or {@code -} for
+   *     standard input
    * @return the complete load job
    */
   public Job loadFiles(List<Path> paths, LoadOptions options, ProgressListener listener) {
     requireUnboundName(options.name());
-    List<InputText> inputs = new ArrayList<>();
+    List<InputSource> inputs = new ArrayList<>();
     try {
-      InputText.expandDirectories(paths).forEach(path -> inputs.add(InputText.open(path)));
+      InputSource.expandDirectories(paths).forEach(path -> inputs.add(InputSource.open(path)));
       for (int attempt = 1; ; attempt++) {
         try {
           List<LoadRequest.InputFile> files =
-              new ChunkUploader(transport).uploadFiles(inputs, listServingAddresses(), listener);
+              new ChunkUploader(transport)
+                  .uploadFiles(inputs, listServingAddresses(), attempt > 1, listener);
           return awaitCompletion(submitLoad(options.createRequest(files)), listener);
         } catch (DeltaspanException failure) {
           if (failure.getCode() != ErrorCode.INPUT_LOST || attempt == MAX_LOAD_ATTEMPTS) {
@@ -97,7 +99,7 @@ public final class DeltaspanClient {
         }
       }
     } finally {
-      inputs.forEach(InputText::close);
+      inputs.forEach(InputSource::close);
     }
   }
 

@@ -10,14 +10,15 @@ public record LoadOptions(
     @Nullable Boolean directed,
     @Nullable List<String> columns,
     @Nullable String weightType,
-    @Nullable Integer weightDecimals) {
+    @Nullable Integer weightDecimals,
+    @Nullable String idType) {
 
-  /** Detects the columns and the weight type. */
+  /** Detects the columns and the types of weights and ids. */
   public LoadOptions(String name, boolean directed) {
-    this(name, directed, null, null, null);
+    this(name, directed, null, null, null, null);
   }
 
   public LoadRequest createRequest(List<LoadRequest.InputFile> files) {
-    return new LoadRequest(name, directed, files, columns, weightType, weightDecimals);
+    return new LoadRequest(name, directed, files, columns, weightType, weightDecimals, idType);
   }
 }

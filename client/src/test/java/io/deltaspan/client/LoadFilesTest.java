@@ -6,16 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
-import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -25,7 +22,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +33,7 @@ class LoadFilesTest {
   private final Map<String, byte[]> chunksById = new ConcurrentHashMap<>();
   private final List<LoadRequest> submissions = new CopyOnWriteArrayList<>();
   private final List<StubNode> nodes = new ArrayList<>();
+  private final List<String> uploadQueries = new CopyOnWriteArrayList<>();
   private volatile int lostLoadCount;
 
   @BeforeEach
@@ -67,7 +64,8 @@ class LoadFilesTest {
       case "/v1/uploads" -> {
         String chunkId = UUID.randomUUID().toString();
         chunksById.put(chunkId, body);
-        yield new UploadedChunk(chunkId, nodeId, body.length);
+        uploadQueries.add(String.valueOf(exchange.getRequestURI().getQuery()));
+        yield new UploadedChunk(chunkId, List.of(nodeId), body.length);
       }
       case "/v1/jobs/load" -> {
         submissions.add(Json.decode(body, LoadRequest.class));
@@ -91,7 +89,7 @@ class LoadFilesTest {
         file.chunks().stream()
             .map(chunk -> new String(chunksById.get(chunk.chunkId()), StandardCharsets.UTF_8))
             .toList();
-    assertThat(chunks.subList(0, chunks.size() - 1)).allMatch(chunk -> chunk.endsWith("\n"));
+
     return String.join("", chunks);
   }
 
@@ -103,27 +101,21 @@ class LoadFilesTest {
         .collect(Collectors.joining("\n"));
   }
 
-  private Path writeGzip(String text) throws IOException {
-    Path file = directory.resolve("edges.gz");
-    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
-      output.write(text.getBytes(StandardCharsets.UTF_8));
-    }
-    return file;
-  }
-
   @Test
-  void spreadsWholeLinesOverAllNodes() throws IOException {
+  void spreadsChunksOverAllNodes() throws IOException {
     LoadRequest.InputFile file =
         loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
     assertThat(joinChunks(file)).isEqualTo(createRows());
-    assertThat(file.chunks()).extracting(UploadedChunk::nodeId).contains(0, 1, 2);
+    assertThat(file.chunks()).extracting(chunk -> chunk.nodeIds().getFirst()).contains(0, 1, 2);
   }
 
   @Test
   void uploadsAgainAfterInputIsLost() throws IOException {
     lostLoadCount = 12;
-    LoadRequest.InputFile file = loadFiles(writeGzip(createRows())).getFirst();
+    LoadRequest.InputFile file =
+        loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
     assertThat(submissions).hasSize(13);
+    assertThat(uploadQueries).startsWith("copies=1").endsWith("null");
     assertThat(file.chunks())
         .doesNotContainAnyElementsOf(submissions.getFirst().files().getFirst().chunks());
     assertThat(joinChunks(file)).isEqualTo(createRows());
@@ -161,7 +153,7 @@ class LoadFilesTest {
           .loadFiles(List.of(file), new LoadOptions("graph", true), ProgressListener.NONE);
     }
     assertThat(submissions.getLast().files().getFirst().chunks())
-        .extracting(UploadedChunk::nodeId)
+        .extracting(chunk -> chunk.nodeIds().getFirst())
         .containsExactly(0);
   }
 
@@ -175,21 +167,20 @@ class LoadFilesTest {
 
   @Test
   void ordersPartsByNameAndSkipsMarkers() throws IOException {
-    for (String name : List.of("part-1", "_SUCCESS", "part-0", ".part-0.crc")) {
+    Files.createDirectory(directory.resolve("year=1"));
+    for (String name : List.of("part-1", "_SUCCESS", "year=1/part-0", "part-0", ".part-0.crc")) {
       Files.writeString(directory.resolve(name), name);
     }
     assertThat(loadFiles(directory))
         .extracting(this::joinChunks)
-        .containsExactly("part-0", "part-1");
+        .containsExactly("part-0", "part-1", "year=1/part-0");
   }
 
   @Test
-  void refusesTruncatedGzip() throws IOException {
-    Path file = writeGzip(createRows());
-    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 3));
-    assertThatThrownBy(() -> loadFiles(file))
-        .isInstanceOf(DeltaspanException.class)
-        .hasMessageContaining("edges.gz");
+  void refusesDeltaLakeTable() throws IOException {
+    Files.createDirectory(directory.resolve("_delta_log"));
+    Files.writeString(directory.resolve("part-0"), "1,2,3");
+    assertThatThrownBy(() -> loadFiles(directory)).hasMessageContaining("deleted rows");
     assertThat(submissions).isEmpty();
   }
 }

@@ -15,6 +15,7 @@ import io.deltaspan.server.http.OperationRoutes;
 import io.deltaspan.server.http.ResultRoutes;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.load.ImportDirectories;
+import io.deltaspan.server.load.UploadService;
 import io.deltaspan.server.load.UploadStore;
 import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.server.query.DistanceQuery;
@@ -112,7 +113,7 @@ public final class NodeServer implements AutoCloseable {
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
     LoadInputs inputs =
         new LoadInputs(
-            new UploadStore(directory.resolve("uploads")),
+            new UploadService(new UploadStore(directory.resolve("uploads")), endpoint),
             new ImportDirectories(config.importDirectories()),
             this::runWhenJobEnds);
     ScheduledExecutorService timer =
@@ -120,7 +121,8 @@ public final class NodeServer implements AutoCloseable {
             Thread.ofPlatform().name("timer").daemon().factory());
     resources.push(timer::shutdownNow);
     var _ =
-        timer.scheduleWithFixedDelay(inputs.uploads()::deleteExpiredChunks, 1, 1, TimeUnit.HOURS);
+        timer.scheduleWithFixedDelay(
+            inputs.uploads().getStore()::deleteExpiredChunks, 1, 1, TimeUnit.HOURS);
     ControlNode.Settings settings =
         new ControlNode.Settings(
             directory,

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -115,8 +116,12 @@ class ClusterLifecycleTest {
   }
 
   @Test
-  void completesLoadThatLosesNodeAfterUpload() {
-    LocalNode victim = cluster.getLauncher().findNode(findServingNode(false));
+  void completesLoadThatLosesANodeAfterEachUpload() {
+    Iterator<LocalNode> victims =
+        client.getClusterStatus().nodes().stream()
+            .filter(node -> node.state().equals("up") && !node.leader())
+            .map(cluster.getLauncher()::findNode)
+            .iterator();
     AtomicInteger uploadCount = new AtomicInteger();
     String name = TestCluster.createName();
     client.loadFiles(
@@ -124,11 +129,13 @@ class ClusterLifecycleTest {
         new LoadOptions(name, false),
         (phase, fraction) -> {
           if (phase.equals("upload") && fraction == 1) {
-            uploadCount.incrementAndGet();
-            victim.kill();
+            assertThat(uploadCount.incrementAndGet())
+                .as("the second upload is replicated")
+                .isLessThan(3);
+            victims.next().kill();
           }
         });
-    assertThat(uploadCount).hasValueGreaterThan(1);
+    assertThat(uploadCount).hasValue(2);
     OracleAssertions.assertForest(cluster, cluster.runJob("mst", name), graph);
   }
 

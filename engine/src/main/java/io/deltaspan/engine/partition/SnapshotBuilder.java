@@ -9,6 +9,7 @@ import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The distributed load: from each worker's share of the input edges to stored cells.
@@ -41,6 +42,17 @@ public final class SnapshotBuilder {
       boolean directed,
       WeightFormat weightFormat,
       PartitionOptions options) {
+    return buildSnapshot(worker, batches, directed, weightFormat, options, _ -> {});
+  }
+
+  /** Also passes each cell that this worker writes to {@code cellListener}. */
+  public static SnapshotLayout buildSnapshot(
+      Worker worker,
+      List<EdgeBatch> batches,
+      boolean directed,
+      WeightFormat weightFormat,
+      PartitionOptions options,
+      Consumer<Cell> cellListener) {
     Exchange exchange = worker.getExchange();
     RoutedGraph graph = routeGraph(worker, batches, weightFormat, options);
     int cellCount = graph.cellCount();
@@ -57,6 +69,7 @@ public final class SnapshotBuilder {
       CellLayout layout = cell.layout();
       worker.writePart(layout.cellIndex(), cell.encode());
       directory.addCell(cell);
+      cellListener.accept(cell);
       vertexCounts[layout.cellIndex()] = layout.ownedCount();
       edgeCounts[layout.cellIndex()] = cell.getEdgeCount();
       boundaryCount += layout.boundaryCount();

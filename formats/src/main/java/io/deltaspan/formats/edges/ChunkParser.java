@@ -76,7 +76,11 @@ public final class ChunkParser {
       output.setRemainder(Arrays.copyOfRange(bytes, start, bytes.length));
       return bytes.length;
     }
-    if (comment || !recordParser.parseRecord(Lines.decodeText(bytes, start, end))) {
+    String record = Lines.decodeText(bytes, start, end);
+    if (comment && recordParser.isCommentedRow(record)) {
+      output.markCommentedRow();
+    }
+    if (comment || !recordParser.parseRecord(record)) {
       output.skipLine();
     }
     for (;

@@ -69,6 +69,18 @@ public final class ColumnResolver {
     return byName ? resolveByName(header) : resolveInOrder(header, fieldCount);
   }
 
+  /** Returns a note on the named columns without a role, unless the user selected the columns. */
+  Optional<String> describeIgnored(String fileName, List<String> header, List<ColumnRole> roles) {
+    String ignored =
+        IntStream.range(0, header.size())
+            .filter(i -> roles.get(i) == IGNORED && !header.get(i).isEmpty())
+            .mapToObj(header::get)
+            .collect(Collectors.joining(","));
+    return ignored.isEmpty() || isOptionGiven()
+        ? Optional.empty()
+        : Optional.of(fileName + ": ignored the column(s) " + quoteText(ignored));
+  }
+
   private void addAssignment(String entry) {
     String[] parts = entry.split("=", 2);
     ColumnRole role = ColumnRole.findBySynonym(parts[0]);

@@ -5,6 +5,7 @@ import static io.deltaspan.formats.edges.WeightColumn.POWERS_OF_TEN;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Reads plain rows straight from bytes, eight digits at a time. It accepts a subset of what {@link
@@ -29,6 +30,7 @@ final class FastRowScanner {
   private final boolean whitespace;
   private final boolean dimacs;
   private final boolean plainLayout;
+  private final boolean allowsNames;
   private final byte decimalMark;
   private final ParsedChunk output;
 
@@ -48,6 +50,7 @@ final class FastRowScanner {
     separator = (byte) layout.separator().getCharacter();
     whitespace = layout.separator() == Separator.WHITESPACE;
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
+    allowsNames = !layout.isGraphFormat();
     plainLayout = !dimacs && layout.roles().equals(ColumnResolver.DEFAULT_ROLES);
     decimalMark = (byte) (layout.decimalComma() ? ',' : '.');
   }
@@ -154,7 +157,7 @@ final class FastRowScanner {
     } else if (role == ColumnRole.IGNORED) {
       offset = skipText(offset, quoted);
     } else {
-      offset = scanId(offset, role);
+      offset = scanId(offset, role, quoted);
     }
     if (quoted && offset != DECLINED) {
       boolean closed = getByte(offset) == '"' && getByte(offset + 1) != ' ';
@@ -163,12 +166,14 @@ final class FastRowScanner {
     return offset;
   }
 
-  private int scanId(int start, ColumnRole role) {
+  private int scanId(int start, ColumnRole role, boolean quoted) {
     value = 0;
     int end = scanDigits(start);
     int digitCount = end - start;
-    if (!isValidId(start, digitCount) || digitCount > MAX_DIGIT_COUNT || value < 0) {
-      return DECLINED;
+    int next = getByte(end);
+    boolean endsField = next == '"' || (next >= 0 && next < ' ') || (next == separator && !quoted);
+    if (!endsField || !isValidId(start, digitCount) || digitCount > MAX_DIGIT_COUNT || value < 0) {
+      end = allowsNames && role != ColumnRole.EDGE_ID ? scanName(start, role, quoted) : DECLINED;
     }
     if (role == ColumnRole.SOURCE) {
       source = value;
@@ -178,6 +183,30 @@ final class FastRowScanner {
       edgeId = value;
     }
     return end;
+  }
+
+  /** Sets {@link #value} to the encoding of a vertex id that need not be an integer. */
+  private int scanName(int start, ColumnRole role, boolean quoted) {
+    int end = skipText(start, quoted);
+    int last = end - 1;
+    while (last >= start && bytes[last] == ' ') {
+      last--;
+    }
+    if (last < start || bytes[start] == ' ') {
+      return DECLINED;
+    }
+    if (bytes[start] < 0 || bytes[last] < 0) {
+      String name = new String(bytes, start, last + 1 - start, StandardCharsets.UTF_8);
+      if (Separator.trimField(name).length() < name.length()) {
+        return DECLINED;
+      }
+    }
+    try {
+      value = output.getEndpoints().encodeId(bytes, start, last + 1, role);
+      return end;
+    } catch (InvalidRowException _) {
+      return DECLINED;
+    }
   }
 
   private int scanWeight(int start, boolean markAllowed) {
@@ -253,10 +282,10 @@ final class FastRowScanner {
     return (quads * 10_000 + (quads >>> 32)) & 0xffffffffL;
   }
 
-  /** Skips an ignored field. One that could start a comment is left to the record parser. */
+  /** Skips a field of text. One that could start a comment is left to the record parser. */
   private int skipText(int start, boolean quoted) {
     int first = getByte(start);
-    if (first == '#' || first == '%' || first == '/') {
+    if (first == '#' || first == '%' || (first == '/' && getByte(start + 1) == '/')) {
       return DECLINED;
     }
     int offset = start;

@@ -32,10 +32,17 @@ public record FileLayout(
     /** Matrix Market; directed. */
     GENERAL_MATRIX,
     /** Matrix Market; undirected. */
-    SYMMETRIC_MATRIX
+    SYMMETRIC_MATRIX,
+    /** Its rows take the role of lines; the separator and the decimal mark do not apply. */
+    PARQUET
   }
 
   public boolean hasEdgeIds() {
     return roles.contains(ColumnRole.EDGE_ID);
+  }
+
+  /** Returns whether the format has integer ids, and says whether its edges are directed. */
+  public boolean isGraphFormat() {
+    return dialect != Dialect.EDGE_LIST && dialect != Dialect.PARQUET;
   }
 }

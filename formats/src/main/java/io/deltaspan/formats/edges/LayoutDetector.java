@@ -16,12 +16,16 @@ public final class LayoutDetector {
 
   private static final Map<String, String> UNSUPPORTED_SIGNATURES =
       Map.of(
-          "\u001f\u008b", "gzip; decompress it first",
-          "(\u00b5/\u00fd", "zstd; decompress it first",
-          "PAR1", "Parquet; convert it to CSV",
-          "PK\u0003\u0004", "ZIP or XLSX; extract it, or save it as CSV",
-          "\u00ff\u00fe", "UTF-16; save it as UTF-8",
-          "\u00fe\u00ff", "UTF-16; save it as UTF-8");
+          "\u001f\u008b",
+          "gzip inside a compressed file; decompress it once",
+          "PAR1\u0015",
+          "Parquet inside a compressed file; decompress it first",
+          "PK\u0003\u0004",
+          "ZIP or XLSX; extract it, or save it as CSV",
+          "BZh91AY&SY",
+          "bzip2; decompress it, or use gzip or zstd",
+          "\u00fd7zXZ",
+          "xz; decompress it, or use gzip or zstd");
   private static final Pattern DIMACS_COMMENT = Pattern.compile("(?s)\\s*[cC](\\s.*)?");
   private static final Pattern DIMACS_PROBLEM =
       Pattern.compile("(?i)\\s*p\\s+\\w+\\s+[0-9]+\\s+([0-9]{1,18})\\s*");

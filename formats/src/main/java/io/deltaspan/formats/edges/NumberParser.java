@@ -3,6 +3,7 @@ package io.deltaspan.formats.edges;
 import static io.deltaspan.formats.edges.InvalidRowException.quoteText;
 
 import java.math.BigDecimal;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /** Converts fields to ids and weights, and explains why a field is neither. */
@@ -23,7 +24,33 @@ final class NumberParser {
   private static final Pattern GROUPED =
       Pattern.compile("[1-9][0-9]{0,2}([, '\u00a0\u202f][0-9]{3}){1,9}(\\.[0-9]*)?");
 
+  /** How programs print a missing value or a failed lookup. */
+  private static final Pattern MISSING_VALUE =
+      Pattern.compile("(?i)n/?a|<na>|nan|null|none|nil|\\\\N|[-?]|#[A-Z/0]+[!?]?");
+
+  private static final Pattern PLAIN_INTEGER = Pattern.compile("-?[0-9]+");
+
   private NumberParser() {}
+
+  /**
+   * Returns whether the vertex id {@code name} could be a missing value or a reformatted integer.
+   */
+  static boolean isAmbiguousId(String name) {
+    return MISSING_VALUE.matcher(name).matches()
+        || (!PLAIN_INTEGER.matcher(name).matches()
+            && (DECIMAL.matcher(name).matches() || GROUPED.matcher(name).matches()));
+  }
+
+  /** Returns the id that {@code name}, such as 12.0, stands for. From 2^53 on it may be rounded. */
+  static OptionalLong findIntegralId(String name) {
+    if (PLAIN_INTEGER.matcher(name).matches() || !DECIMAL.matcher(name).matches()) {
+      return OptionalLong.empty();
+    }
+    BigDecimal value = new BigDecimal(name).stripTrailingZeros();
+    return value.signum() >= 0 && value.scale() <= 0 && value.doubleValue() < 0x1p53
+        ? OptionalLong.of(value.longValueExact())
+        : OptionalLong.empty();
+  }
 
   /** Returns whether {@code field} looks like a number, valid or not, rather than like a name. */
   static boolean isNumeric(String field) {
@@ -39,6 +66,7 @@ final class NumberParser {
     return AMBIGUOUS.matcher(field).matches();
   }
 
+  /** Parses an id that must be an integer in plain digits. */
   static long parseId(String field, ColumnRole role) {
     if (field.isEmpty()) {
       throw new InvalidRowException(role.getName() + " is empty");
@@ -46,8 +74,8 @@ final class NumberParser {
     String subject = role.getName() + " " + quoteText(field);
     String limitation =
         role == ColumnRole.EDGE_ID
-            ? "; to number the edges by row, leave the column out of --columns"
-            : "; text vertex ids are not supported";
+            ? "; to number the edges by row, name the other columns with --columns source=NAME,target=NAME,weight=NAME"
+            : "";
     if (!DIGITS.matcher(field).matches()) {
       throw new InvalidRowException(
           subject

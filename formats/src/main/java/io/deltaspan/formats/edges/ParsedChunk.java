@@ -5,10 +5,12 @@ import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one chunk. Row and line indexes are zero-based and relative to the chunk. */
 public final class ParsedChunk {
+  private final EndpointColumns endpoints;
   private final LongArrayList sources;
   private final LongArrayList targets;
   private final LongArrayList edgeIds;
@@ -20,13 +22,15 @@ public final class ParsedChunk {
 
   private final IntArrayList gapTotals = IntArrayList.of(0);
   private int lineCount;
+  private OptionalInt firstCommentedRow = OptionalInt.empty();
   private byte[] remainder = new byte[0];
   private @Nullable String error;
 
   ParsedChunk(FileLayout layout, WeightOptions options, int capacity) {
     hasEdgeIds = layout.hasEdgeIds();
-    sources = new LongArrayList(capacity);
-    targets = new LongArrayList(capacity);
+    endpoints = new EndpointColumns(capacity);
+    sources = endpoints.getColumn(ColumnRole.SOURCE);
+    targets = endpoints.getColumn(ColumnRole.TARGET);
     edgeIds = new LongArrayList(hasEdgeIds ? capacity : 0);
     weights = new WeightColumn(options, capacity);
   }
@@ -54,6 +58,15 @@ public final class ParsedChunk {
   /** Returns the cause for which parsing stopped at a bad line. */
   public @Nullable String getError() {
     return error;
+  }
+
+  /** Returns the index of the first line that was skipped as a comment but has a row's form. */
+  public OptionalInt getFirstCommentedRow() {
+    return firstCommentedRow;
+  }
+
+  public EndpointColumns getEndpoints() {
+    return endpoints;
   }
 
   public WeightColumn getWeights() {
@@ -94,6 +107,15 @@ public final class ParsedChunk {
       gapRows.add(getRowCount());
     }
     gapTotals.add(lineCount - getRowCount());
+  }
+
+  /** Notes that the next line is a comment in the form of a row. */
+  void markCommentedRow() {
+    firstCommentedRow = OptionalInt.of(firstCommentedRow.orElse(lineCount));
+  }
+
+  void setLineCount(int lineCount) {
+    this.lineCount = lineCount;
   }
 
   void setRemainder(byte[] remainder) {

@@ -2,9 +2,12 @@ package io.deltaspan.formats.edges;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Interprets one record as text. It defines what a valid row is, and explains invalid ones. */
 final class RecordParser {
+  private static final Pattern SPACED_COMMENT = Pattern.compile("\\s*[#%/]+\\s");
+
   private final FileLayout layout;
   private final ParsedChunk output;
   private final boolean dimacs;
@@ -29,6 +32,15 @@ final class RecordParser {
     return ColumnResolver.DEFAULT_ROLES.stream()
         .map(layout.roles()::indexOf)
         .anyMatch(index -> index >= fields.size() || !NumberParser.isNumeric(fields.get(index)));
+  }
+
+  /** Returns whether {@code comment} would be a row if its first field were a text id. */
+  boolean isCommentedRow(String comment) {
+    List<String> fields = layout.separator().splitLeniently(comment);
+    return !layout.isGraphFormat()
+        && fields.size() == layout.roles().size()
+        && !SPACED_COMMENT.matcher(comment).lookingAt()
+        && NumberParser.isNumeric(fields.get(layout.roles().indexOf(ColumnRole.WEIGHT)));
   }
 
   /** Adds the edge in {@code record}. Returns false for an empty row or a repeated header. */
@@ -82,6 +94,9 @@ final class RecordParser {
   }
 
   private long parseId(List<String> fields, ColumnRole role) {
-    return NumberParser.parseId(fields.get(layout.roles().indexOf(role)), role);
+    String field = fields.get(layout.roles().indexOf(role));
+    return role == ColumnRole.EDGE_ID || layout.isGraphFormat()
+        ? NumberParser.parseId(field, role)
+        : output.getEndpoints().encodeId(field, role);
   }
 }

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -14,9 +13,10 @@ import java.util.stream.Stream;
  * Finds the separator, the header and the first row of an edge list.
  *
  * <p>A line of recognized column names is the header, and whatever precedes it is a title. Without
- * such a line, the first row of numbers gives the separator, and each line above it is classified:
- * one that resembles a row is data, so that a damaged first row is reported and never skipped; one
- * with a name for every column is a header; any other is a title. Titles are reported in a note.
+ * such a line, the first row of numbers, or else of text ids, gives the separator, and each line
+ * above it is classified: one that resembles a row is data, so that a damaged first row is reported
+ * and never skipped; one with a name for every column is a header; any other is a title. Titles are
+ * reported in a note.
  */
 final class TableDetector {
   private static final int MAX_PREAMBLE_LINE_COUNT = 100;
@@ -28,12 +28,16 @@ final class TableDetector {
     }
 
     /**
-     * Splits {@code line} with the separator that yields the most numbers, then the most fields.
+     * Splits {@code line} with the separator that yields a row, then the most numbers and fields.
      */
     static Row splitBest(HeadLine line) {
       return Arrays.stream(Separator.values())
           .map(separator -> split(line, separator))
-          .max(Comparator.comparingLong(Row::countNumbers).thenComparingLong(Row::countValues))
+          .max(
+              Comparator.comparing(Row::isData)
+                  .thenComparing(Row::isDelimitedTextRow)
+                  .thenComparingLong(Row::countNumbers)
+                  .thenComparingLong(Row::countValues))
           .orElseThrow();
     }
 
@@ -43,6 +47,11 @@ final class TableDetector {
 
     long countValues() {
       return fields.stream().filter(field -> !field.isEmpty()).count();
+    }
+
+    /** Text ids may contain spaces and numbers, so any other separator takes precedence. */
+    boolean isDelimitedTextRow() {
+      return separator != Separator.WHITESPACE && countValues() >= 3 && countNumbers() > 0;
     }
 
     boolean isData() {
@@ -86,7 +95,21 @@ final class TableDetector {
         return detectFromRow(row);
       }
     }
-    return detectFromRow(Row.splitBest(content.getLast()));
+    return detectFromRow(
+        IntStream.range(0, content.size())
+            .filter(this::isTextRow)
+            .mapToObj(i -> Row.splitBest(content.get(i)))
+            .findFirst()
+            .orElseGet(() -> Row.splitBest(content.getLast())));
+  }
+
+  /** Returns whether a line has two ids and a number, and the next line the same field count. */
+  private boolean isTextRow(int contentIndex) {
+    Row row = Row.splitBest(content.get(contentIndex));
+    HeadLine next = content.get(Math.min(contentIndex + 1, content.size() - 1));
+    return row.countValues() >= 3
+        && row.countNumbers() > 0
+        && Row.split(next, row.separator()).fields().size() == row.fields().size();
   }
 
   private Optional<Row> recognizeHeader(int contentIndex) {
@@ -225,14 +248,7 @@ final class TableDetector {
           fileName
               + ": read the point in weights such as 1.234 as a decimal point; if it separates thousands, remove it and load again");
     }
-    String ignored =
-        IntStream.range(0, header.size())
-            .filter(i -> roles.get(i) == ColumnRole.IGNORED && !header.get(i).isEmpty())
-            .mapToObj(header::get)
-            .collect(Collectors.joining(","));
-    if (!ignored.isEmpty() && !columns.isOptionGiven()) {
-      notes.add(fileName + ": ignored the column(s) " + InvalidRowException.quoteText(ignored));
-    }
+    columns.describeIgnored(fileName, header, roles).ifPresent(notes::add);
     return notes;
   }
 }

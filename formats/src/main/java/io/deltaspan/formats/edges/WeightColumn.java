@@ -24,8 +24,20 @@ public final class WeightColumn {
   static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(MAX_DECIMAL_COUNT + 1).toArray();
 
+  /** No two decimals of this many digits round to the same float, or to the same double. */
+  private static final int FLOAT_DIGIT_COUNT = 6;
+
+  private static final int DOUBLE_DIGIT_COUNT = 15;
+
   private final int decimalLimit;
   private final boolean rounding;
+
+  /** Whether the snapshot is known to store doubles, so that decimal forms are not needed. */
+  private boolean storesDoubles;
+
+  /** The decimal count at which the last double was found to have a short decimal form. */
+  private int recentDecimalCount;
+
   private final LongArrayList mantissas;
   private final ByteWriter decimalCounts;
   private final long[] maxMantissas = new long[INEXACT + 1];
@@ -33,6 +45,7 @@ public final class WeightColumn {
   private int roundedCount;
 
   WeightColumn(WeightOptions options, int capacity) {
+    storesDoubles = options.float64();
     rounding = options.roundedDecimalCount() != null;
     decimalLimit = Objects.requireNonNullElse(options.roundedDecimalCount(), MAX_DECIMAL_COUNT);
     mantissas = new LongArrayList(capacity);
@@ -70,6 +83,39 @@ public final class WeightColumn {
     } else {
       append(Double.doubleToRawLongBits(value.doubleValue()), INEXACT);
     }
+  }
+
+  /** Adds the shortest decimal that rounds to {@code value}, a finite, non-negative number. */
+  void addShortestDecimal(double value, boolean isFloat) {
+    if (storesDoubles && !isFloat) {
+      append(Double.doubleToRawLongBits(Math.abs(value)), INEXACT);
+      return;
+    }
+    long limit = POWERS_OF_TEN[isFloat ? FLOAT_DIGIT_COUNT : DOUBLE_DIGIT_COUNT];
+    for (int attempt = -1; attempt <= MAX_DECIMAL_COUNT; attempt++) {
+      int decimalCount = attempt < 0 ? recentDecimalCount : attempt;
+      double power = (double) POWERS_OF_TEN[decimalCount];
+      double mantissa = Math.rint(value * power);
+      double nearest = isFloat ? (float) (mantissa / power) : mantissa / power;
+      if (mantissa < limit && nearest == value) {
+        recentDecimalCount = decimalCount;
+        addWeight((long) mantissa, decimalCount);
+        return;
+      }
+      if (mantissa >= limit && attempt >= 0) {
+        break;
+      }
+    }
+    BigDecimal decimal =
+        isFloat ? new BigDecimal(Float.toString((float) value)) : BigDecimal.valueOf(value);
+    addWeight(decimal);
+    int decimalCount = decimalCounts.getArray()[getCount() - 1];
+    storesDoubles |=
+        !rounding && decimalCount > 0 && mantissas.topLong() > WeightRange.MAX_SCALED_DECIMAL;
+  }
+
+  int getCount() {
+    return mantissas.size();
   }
 
   /** Returns the largest mantissa of each decimal count, from 0 to {@link #INEXACT}. */

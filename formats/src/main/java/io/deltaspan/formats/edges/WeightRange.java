@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 public record WeightRange(long[] maxMantissas) {
   /** Scaled decimals of 17 digits are taken for printed doubles, however small the graph is. */
-  private static final long MAX_SCALED_DECIMAL = 10_000_000_000_000_000L - 1;
+  static final long MAX_SCALED_DECIMAL = 10_000_000_000_000_000L - 1;
 
   /** A path of this many edges of the largest decimal weight must not overflow. */
   private static final long HEADROOM_EDGE_COUNT = 1 << 17;

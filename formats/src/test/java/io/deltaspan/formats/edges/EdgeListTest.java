@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.WeightFormat;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -99,23 +98,22 @@ class EdgeListTest {
         "0 1~1 2 3 | 1 | weight column is missing",
         "src,dst~0,1 | 1 | has no weight column",
         "0,1~1,2 | 1 | weight column is missing",
-        "x,1,3~1,2,3 | 1 | source 'x'",
-        "x y 3~1 2 3 | 1 | source 'x'",
+        "x,1,~1,2,3 | 1 | weight is empty",
+        "x y 3~y z 4~End | 3 | weight column is missing",
         "a,b,c~1,2,3 | 1 | --columns",
         "1,2,3,4 | 1 | 4 columns and no header",
         "1,2,3~1,2,3,5 | 2 | expected 3 fields",
-        "7,1,3~007,1,3 | 2 | leading zero",
-        "from,to,km~NLRTM,DEHAM,3 | 2 | text vertex ids",
-        "NLRTM,DEHAM,3~DEHAM,BEANR,4 | 1 | text vertex ids",
-        "1,2,3~#N/A,2,3 | 2 | source '#N/A'",
-        "1,9223372036854775808,3 | 1 | exceeds the largest id",
+        "a 7 1 3~a 007 1 3 | 2 | leading zero",
+        "from,to,km~NLRTM,,3 | 2 | target is empty",
+        "from,to,km~M\ufffdnchen,Wien,3 | 2 | save the file as UTF-8",
+        "id,u,v,w~9223372036854775808,1,2,3 | 2 | exceeds the largest id",
         "1;2;1,234 | 1 | ambiguous",
         "1;2;1,5~1;2;1.234 | 2 | ambiguous",
         "1;2;1,5~1;2;1.5 | 2 | decimal point",
         "src,dst,cost,time~1,2,3,4 | 1 | could be the weight",
         "src,dst,cost,note~1,2,3,\"a~b\"~1,2,3,\"open~1,2,3,x | 4 | not closed",
         "a 1 2 3~v 1 2 3 | 2 | DIMACS",
-        "PAR1 | 1 | Parquet",
+        "BZh91AY&SY | 1 | bzip2",
       })
   void namesTheLineAndTheCause(String text, int lineNumber, String cause) {
     assertThatThrownBy(() -> readEdges(text.replace('~', '\n'), null))
@@ -131,6 +129,27 @@ class EdgeListTest {
             note -> assertThat(note).contains("title", "'Title'"),
             note -> assertThat(note).contains("decimal point"),
             note -> assertThat(note).contains("ignored", "'mode'"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PAR1,Gate 7 B,0.5\nGate 7 B,K\u00f6ln,1200\n",
+        "PAR1, Gate 7 B, 0.5\r\nGate 7 B , K\u00f6ln\u00a0, 1200",
+        "Ports\nfrom;to;km\nPAR1;Gate 7 B;0,5\n\"Gate 7 B\";\"K\u00f6ln\";1200\n",
+        "PAR1 \"Gate 7 B\" 0.5\n# a comment\n\"Gate 7 B\" K\u00f6ln 1200\n",
+        "# u\tv\tw\nPAR1\tGate 7 B\t0.5\nGate 7 B\tK\u00f6ln\t1200\n",
+      })
+  void readsTextIds(String text) {
+    assertThat(readEdges(text, null)).isEqualTo("PAR1>Gate 7 B:0.5 Gate 7 B>K\u00f6ln:1200");
+  }
+
+  @Test
+  void limitsTheLengthOfTextIds() {
+    String name = "x".repeat(EndpointColumns.MAX_NAME_BYTES);
+    assertThat(readEdges(name + ",b,1\n", null)).isEqualTo(name + ">b:1");
+    assertThatThrownBy(() -> readEdges(name + "x,b,1\n", null))
+        .hasMessageContaining("longer than 1024 bytes");
   }
 
   @Test
@@ -157,6 +176,11 @@ class EdgeListTest {
       "e",
       "x",
       "\u00e9",
+      "\u00a0",
+      "\ufeff",
+      "\ufffd",
+      "\0",
+      "|",
       "\r",
       "99999999",
       ":",
@@ -279,17 +303,32 @@ class EdgeListTest {
   }
 
   private static String describeChunk(ParsedChunk chunk) {
-    EdgeBatch batch = chunk.takeBatch(WeightFormat.FLOAT64, 0);
     return (chunk.getError() != null)
         + " "
         + chunk.getWeights().getRoundedCount()
-        + Arrays.deepToString(
-            new long[][] {
-              batch.sources(),
-              batch.targets(),
-              batch.edgeIds(),
-              chunk.getWeights().getMaxMantissas()
-            });
+        + chunk.getEdgeIds()
+        + chunk.getEndpoints().findName()
+        + Arrays.toString(chunk.getWeights().getMaxMantissas())
+        + formatEdges(chunk);
+  }
+
+  /** Prints the rows of {@code chunk} as {@code source>target:weight}, and consumes them. */
+  static String formatEdges(ParsedChunk chunk) {
+    List<String> ids = new ArrayList<>();
+    chunk.getEndpoints().convertToNames();
+    chunk
+        .getEndpoints()
+        .forEachName((bytes, start, end) -> ids.add(new String(bytes, start, end - start, UTF_8)));
+    long[] weights = chunk.getWeights().encodeWeights(WeightFormat.FLOAT64);
+    return IntStream.range(0, weights.length)
+        .mapToObj(
+            row ->
+                ids.get(row)
+                    + ">"
+                    + ids.get(weights.length + row)
+                    + ":"
+                    + WeightFormat.FLOAT64.format(weights[row]))
+        .collect(Collectors.joining(" "));
   }
 
   private static String readEdges(String text, List<String> columns) {
@@ -304,15 +343,6 @@ class EdgeListTest {
       throw InvalidRowException.createError(
           "edges.csv", layout.preambleLineCount() + chunk.getLineCount() + 1L, chunk.getError());
     }
-    EdgeBatch batch = chunk.takeBatch(WeightFormat.FLOAT64, 0);
-    return IntStream.range(0, batch.getEdgeCount())
-        .mapToObj(
-            i ->
-                batch.sources()[i]
-                    + ">"
-                    + batch.targets()[i]
-                    + ":"
-                    + WeightFormat.FLOAT64.format(batch.weights()[i]))
-        .collect(Collectors.joining(" "));
+    return formatEdges(chunk);
   }
 }

@@ -45,7 +45,10 @@ final class ApiOperations {
               "POST /v1/nodes/{node_id}/drain",
               "drainNode",
               "Starts to move a node's data and duties to the others."),
-          describe("POST /v1/uploads", "uploadChunk", "Stores a piece of an input file for a load.")
+          describe(
+                  "POST /v1/uploads?[copies]",
+                  "uploadChunk",
+                  "Stores a piece of an input file for a load, on as many machines as a snapshot unless copies is lower.")
               .withBody(byte[].class)
               .withResponse(UploadedChunk.class),
           describeSubmission("Load", LoadRequest.class, "Loads files as a snapshot."),

@@ -19,7 +19,7 @@ import io.deltaspan.server.job.Caller;
 import io.deltaspan.server.job.CatalogViews;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
-import io.deltaspan.server.load.UploadStore;
+import io.deltaspan.server.load.UploadService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /** The requests for snapshots, jobs and results; see docs/http-api.md. */
 public record ApiRoutes(
-    ControlNode node, JobSubmitter submitter, ResultRoutes results, UploadStore uploads) {
+    ControlNode node, JobSubmitter submitter, ResultRoutes results, UploadService uploads) {
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   private interface Submission<T> {
@@ -108,8 +108,16 @@ public record ApiRoutes(
   }
 
   private UploadedChunk storeUpload(ApiRequest request) throws IOException {
-    int nodeId = node.getNodeId();
-    return uploads.storeChunk(request.exchange().getRequestBody(), nodeId);
+    int maxCopyCount =
+        request
+            .findQueryParameter("copies")
+            .map(text -> parseCount("copies", text))
+            .orElse(Integer.MAX_VALUE);
+    return uploads.acceptUpload(
+        request.exchange().getRequestBody(),
+        maxCopyCount,
+        node.getNodeId(),
+        node.getControlPlane()::getClusterView);
   }
 
   static Duration parseWaitTimeout(ApiRequest request) {

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** Collectives by which all workers reach the same value or the same failure. */
 final class Agreement {
@@ -59,11 +60,35 @@ final class Agreement {
     return first.length == 0 ? Optional.empty() : Optional.of(decodeProposal(first));
   }
 
+  /** Returns the {@code values} of all workers, in no particular order. */
+  List<byte[]> gatherAll(List<byte[]> values) {
+    long[] operand =
+        values.stream()
+            .flatMapToLong(value -> Arrays.stream(encodeProposal(new Proposal(0, value))))
+            .toArray();
+    long[] words =
+        exchange.allReduce(
+            operand,
+            (left, right) ->
+                LongStream.concat(Arrays.stream(left), Arrays.stream(right)).toArray());
+    List<byte[]> all = new ArrayList<>();
+    for (int start = 0; start < words.length; ) {
+      int end = start + 2 + Math.ceilDiv((int) words[start + 1], Long.BYTES);
+      all.add(decodeProposal(Arrays.copyOfRange(words, start, end)).content());
+      start = end;
+    }
+    return all;
+  }
+
   /** Runs a local {@code action}, and keeps its failure for {@link #throwFirstFailure}. */
   void runDeferringFailure(long order, Runnable action) {
     try {
       action.run();
     } catch (DeltaspanException failure) {
+      // The control plane finds the unreachable node by the worker that reports it.
+      if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+        throw failure;
+      }
       addFailure(order, failure);
     }
   }

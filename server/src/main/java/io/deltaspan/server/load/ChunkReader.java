@@ -1,70 +1,86 @@
 package io.deltaspan.server.load;
 
-import io.deltaspan.api.UploadedChunk;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import io.deltaspan.formats.edges.ChunkParser;
+import io.deltaspan.formats.edges.FileContent;
+import io.deltaspan.formats.edges.FileLayout;
+import io.deltaspan.formats.edges.ParquetReader;
+import io.deltaspan.formats.edges.ParsedChunk;
+import io.deltaspan.formats.edges.WeightOptions;
 import io.deltaspan.server.load.InputPlan.Chunk;
-import io.deltaspan.server.load.InputPlan.SourceFile;
-import java.io.EOFException;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.LinkOption;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the bytes of a chunk from the upload store or an import directory. */
-record ChunkReader(InputPlan plan, InputReader.NodeContext context) {
+/** Reads and parses one worker's chunks, whatever their format. */
+final class ChunkReader implements AutoCloseable {
   private static final int LINE_SEARCH_BYTES = 4096;
-  private static final int MAX_READ_BYTES = 256 << 10;
 
-  /** Bytes of a file from {@code offset}, which may lie a little after the chunk's own offset. */
-  record Content(long offset, byte[] bytes) {}
+  private final InputPlan plan;
+  private final FileInspector inspector;
+  private final WeightOptions options;
 
-  Content readChunk(Chunk chunk) {
-    UploadedChunk upload = chunk.upload();
-    if (upload != null) {
-      return new Content(chunk.offset(), context.uploadStore().readChunk(upload));
-    }
-    SourceFile file = plan.getFile(chunk);
-    if (file.sizeBytes() == 0) {
-      return new Content(0, new byte[0]);
-    }
-    Path path = context.importDirectories().resolveFile(file.name());
-    try (FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)) {
-      if (channel.size() != file.sizeBytes()) {
-        throw new DeltaspanException(
-            ErrorCode.INVALID_INPUT,
-            "cannot import "
-                + file.name()
-                + ": its size changed from "
-                + file.sizeBytes()
-                + " to "
-                + channel.size()
-                + " bytes, or differs between nodes");
-      }
-      long start = alignToLine(channel, chunk.offset());
-      long end = alignToLine(channel, chunk.offset() + chunk.sizeBytes());
-      return new Content(start, readRange(channel, start, (int) (end - start)));
-    } catch (IOException e) {
-      throw createImportError(file.name(), e);
-    }
+  /** The Parquet file that was read last, whose footer the next row group probably needs. */
+  private @Nullable ParquetReader parquet;
+
+  private int parquetFileIndex;
+
+  ChunkReader(InputPlan plan, FileInspector inspector, WeightOptions options) {
+    this.plan = plan;
+    this.inspector = inspector;
+    this.options = options;
   }
 
-  static DeltaspanException createImportError(String name, IOException cause) {
-    return new DeltaspanException(
-        ErrorCode.INVALID_INPUT, "cannot import " + name + ": " + cause, cause);
+  /** Returns the rows of {@code chunk} if they are known before it is read, or else 0. */
+  int getDeclaredRowCount(Chunk chunk) {
+    List<ParquetReader.Group> groups = plan.getInspection(chunk.fileIndex()).groups();
+    return groups.isEmpty() ? 0 : groups.get(chunk.indexInFile()).rowCount();
+  }
+
+  /** Parses {@code chunk}, with {@code prefix}, the remainder of the chunk before it, in front. */
+  ParsedChunk parseChunk(Chunk chunk, byte[] prefix) {
+    FileInspector.Inspection inspection = plan.getInspection(chunk.fileIndex());
+    FileLayout layout = inspection.layout();
+    if (layout.dialect() == FileLayout.Dialect.PARQUET) {
+      return openParquet(chunk.fileIndex())
+          .readGroup(inspection.groups().get(chunk.indexInFile()), layout, options);
+    }
+    long offset = chunk.offset();
+    byte[] bytes;
+    if (inspection.blockSizes() != null) {
+      bytes = inspector.readBlock(chunk.fileIndex(), chunk.indexInFile());
+    } else {
+      FileContent file = plan.getFile(chunk.fileIndex());
+      offset = alignToLine(file, chunk.offset());
+      bytes =
+          file.readRange(
+              offset, (int) (alignToLine(file, chunk.offset() + chunk.sizeBytes()) - offset));
+    }
+    int start = Math.clamp(layout.dataOffset() - offset, 0, bytes.length);
+    if (start > 0 || prefix.length > 0) {
+      bytes =
+          ByteBuffer.allocate(prefix.length + bytes.length - start)
+              .put(prefix)
+              .put(bytes, start, bytes.length - start)
+              .array();
+    }
+    return new ChunkParser(bytes, plan.isLastOfFile(chunk), layout, options).parseChunk();
+  }
+
+  private ParquetReader openParquet(int fileIndex) {
+    if (parquet == null || parquetFileIndex != fileIndex) {
+      close();
+      parquet = new ParquetReader(plan.getFile(fileIndex));
+      parquetFileIndex = fileIndex;
+    }
+    return parquet;
   }
 
   /** Moves a cut to the next start of a line, if one is near, so that the chunk is parsed once. */
-  private static long alignToLine(FileChannel channel, long offset) throws IOException {
+  private static long alignToLine(FileContent file, long offset) {
     if (offset == 0) {
       return 0;
     }
-    byte[] window =
-        readRange(
-            channel, offset - 1, (int) Math.min(LINE_SEARCH_BYTES, channel.size() - offset + 1));
+    byte[] window = file.readRange(offset - 1, LINE_SEARCH_BYTES);
     for (int i = 0; i < window.length; i++) {
       if (window[i] == '\n'
           || (window[i] == '\r' && i + 1 < window.length && window[i + 1] != '\n')) {
@@ -74,19 +90,11 @@ record ChunkReader(InputPlan plan, InputReader.NodeContext context) {
     return offset;
   }
 
-  private static byte[] readRange(FileChannel channel, long offset, int length) throws IOException {
-    byte[] bytes = new byte[length];
-    // The channel copies through a cached direct buffer as large as the read, so reads are small.
-    for (int position = 0; position < length; ) {
-      int count =
-          channel.read(
-              ByteBuffer.wrap(bytes, position, Math.min(MAX_READ_BYTES, length - position)),
-              offset + position);
-      if (count < 0) {
-        throw new EOFException("the file ends before byte " + (offset + length));
-      }
-      position += count;
+  @Override
+  public void close() {
+    if (parquet != null) {
+      parquet.close();
+      parquet = null;
     }
-    return bytes;
   }
 }

@@ -2,13 +2,13 @@ package io.deltaspan.server.load;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PartFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Confines the files that a load may read on the nodes to the configured directories. */
 public final class ImportDirectories {
@@ -41,23 +41,15 @@ public final class ImportDirectories {
                 + directories);
   }
 
-  /**
-   * Returns {@code name} if it is a file, or else the names of its parts in order. Hidden files and
-   * markers such as {@code _SUCCESS} are not parts.
-   */
+  /** Returns {@code name} if it is a file, or else the names of its parts in order. */
   List<String> listParts(String name) throws IOException {
     Path path = resolvePath(name);
     if (!Files.isDirectory(path)) {
       return List.of(name);
     }
-    try (Stream<Path> files = Files.list(path)) {
-      return files
-          .map(file -> String.valueOf(file.getFileName()))
-          .filter(part -> !part.startsWith(".") && !part.startsWith("_"))
-          .sorted()
-          .map(part -> Path.of(name, part).toString())
-          .toList();
-    }
+    return PartFiles.listParts(path).stream()
+        .map(part -> Path.of(name).resolve(part).toString())
+        .toList();
   }
 
   /** Like {@link #resolvePath}, but accepts only a regular file. */

@@ -1,100 +1,82 @@
 package io.deltaspan.server.load;
 
-import io.deltaspan.api.LoadRequest;
-import io.deltaspan.api.UploadedChunk;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.ArrayDeque;
+import io.deltaspan.formats.edges.FileContent;
+import io.deltaspan.formats.edges.FileLayout;
+import io.deltaspan.formats.edges.ParquetReader.Group;
+import io.deltaspan.server.load.FileInspector.Inspection;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.PriorityQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** The files of a load, cut into chunks that each have one worker. Equal on all workers. */
+/**
+ * The files of a load, cut into chunks that each have one worker. Equal on all workers. A chunk
+ * goes to a node that stores it, unless the workers of those nodes already have their share.
+ */
 final class InputPlan {
-  private static final int MIN_IMPORT_CHUNK_BYTES = 256 << 10;
-  private static final int MAX_IMPORT_CHUNK_BYTES = 16 << 20;
-  private static final int IMPORT_CHUNKS_PER_WORKER = 8;
+  private static final int MIN_CHUNK_BYTES = 256 << 10;
+  private static final int MAX_CHUNK_BYTES = 16 << 20;
+  private static final int CHUNKS_PER_WORKER = 8;
+  private static final int UNASSIGNED = -1;
 
-  /** A file with its size; {@code uploads} is null if the nodes import it. */
-  record SourceFile(String name, long sizeBytes, @Nullable List<UploadedChunk> uploads) {}
+  /**
+   * A byte range of a file's text, or a row group. Chunk indexes follow the order of the input.
+   *
+   * @param indexInFile the index of the row group or of the decoded block, where there are any
+   */
+  record Chunk(int index, int fileIndex, int indexInFile, long offset, long sizeBytes) {}
 
-  /** A byte range of a file. Chunk indexes follow the order of the input. */
-  record Chunk(
-      int index,
-      int fileIndex,
-      long offset,
-      int sizeBytes,
-      int rank,
-      @Nullable UploadedChunk upload) {}
-
-  private final List<SourceFile> files;
+  private final List<FileContent> files;
+  private final List<Inspection> inspections;
   private final List<Chunk> chunks = new ArrayList<>();
+  private final int[] rankOfChunk;
 
-  /** The index of each file's first chunk, then the chunk count. Every file has a chunk. */
+  /** The index of each file's first chunk, then the chunk count. */
   private final int[] firstChunkIndexes;
 
-  InputPlan(List<SourceFile> files, int[] nodeIdOfRank) {
+  InputPlan(List<FileContent> files, List<Inspection> inspections, int[] nodeIdOfRank) {
     this.files = files;
+    this.inspections = inspections;
     firstChunkIndexes = new int[files.size() + 1];
-    Map<Integer, Deque<Integer>> ranksByNode = new HashMap<>();
-    for (int rank = 0; rank < nodeIdOfRank.length; rank++) {
-      ranksByNode.computeIfAbsent(nodeIdOfRank[rank], _ -> new ArrayDeque<>()).add(rank);
+    long totalBytes = files.stream().mapToLong(FileContent::getSizeBytes).sum();
+    long chunkBytes = chooseChunkSize(Math.ceilDiv(totalBytes, nodeIdOfRank.length));
+    for (Inspection inspection : inspections) {
+      cutFile(inspection, chunkBytes);
+      firstChunkIndexes[inspection.fileIndex() + 1] = chunks.size();
     }
-    int importChunkBytes = chooseImportChunkSize(sumSizes(files), nodeIdOfRank.length);
-    for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
-      List<UploadedChunk> uploads = files.get(fileIndex).uploads();
-      if (uploads == null || uploads.isEmpty()) {
-        addImportChunks(fileIndex, importChunkBytes, nodeIdOfRank.length);
-      } else {
-        addUploadedChunks(fileIndex, uploads, ranksByNode);
-      }
-      firstChunkIndexes[fileIndex + 1] = chunks.size();
-    }
+    rankOfChunk = assignRanks(nodeIdOfRank);
   }
 
-  /** Lists the files of {@code request}, replacing each imported directory by its parts. */
-  static List<SourceFile> listFiles(LoadRequest request, ImportDirectories importDirectories) {
-    List<SourceFile> files = new ArrayList<>();
-    for (LoadRequest.InputFile file : request.files()) {
-      List<UploadedChunk> uploads = file.chunks();
-      if (uploads != null) {
-        files.add(
-            new SourceFile(
-                file.name(), uploads.stream().mapToLong(UploadedChunk::sizeBytes).sum(), uploads));
-        continue;
-      }
-      try {
-        for (String part : importDirectories.listParts(file.name())) {
-          files.add(new SourceFile(part, Files.size(importDirectories.resolveFile(part)), null));
-        }
-      } catch (IOException e) {
-        throw ChunkReader.createImportError(file.name(), e);
-      }
-    }
-    return files;
+  int getFileCount() {
+    return files.size();
   }
 
-  static long sumSizes(List<SourceFile> files) {
-    return files.stream().mapToLong(SourceFile::sizeBytes).sum();
+  FileContent getFile(int fileIndex) {
+    return files.get(fileIndex);
   }
 
-  List<SourceFile> getFiles() {
-    return files;
+  Inspection getInspection(int fileIndex) {
+    return inspections.get(fileIndex);
   }
 
-  SourceFile getFile(Chunk chunk) {
-    return files.get(chunk.fileIndex());
+  FileLayout getLayout(int fileIndex) {
+    return inspections.get(fileIndex).layout();
   }
 
   List<Chunk> getChunks() {
     return chunks;
   }
 
-  List<Chunk> getChunksOfFile(int fileIndex) {
-    return chunks.subList(firstChunkIndexes[fileIndex], firstChunkIndexes[fileIndex + 1]);
+  int getRank(Chunk chunk) {
+    return rankOfChunk[chunk.index()];
+  }
+
+  /** Returns the index of the file's first chunk; the chunk count for the index after the last. */
+  int getFirstChunkIndex(int fileIndex) {
+    return firstChunkIndexes[fileIndex];
   }
 
   boolean isLastOfFile(Chunk chunk) {
@@ -102,36 +84,91 @@ final class InputPlan {
   }
 
   /** Returns a size at which each worker gets the same number of chunks. */
-  private static int chooseImportChunkSize(long totalBytes, int workerCount) {
-    long shareBytes = Math.ceilDiv(totalBytes, workerCount);
-    long chunkCount =
-        Math.max(IMPORT_CHUNKS_PER_WORKER, Math.ceilDiv(shareBytes, MAX_IMPORT_CHUNK_BYTES));
-    return (int) Math.max(MIN_IMPORT_CHUNK_BYTES, Math.ceilDiv(shareBytes, chunkCount));
+  private static long chooseChunkSize(long shareBytes) {
+    long chunkCount = Math.max(CHUNKS_PER_WORKER, Math.ceilDiv(shareBytes, MAX_CHUNK_BYTES));
+    return Math.max(MIN_CHUNK_BYTES, Math.ceilDiv(shareBytes, chunkCount));
   }
 
-  private void addImportChunks(int fileIndex, int chunkBytes, int workerCount) {
-    long fileBytes = files.get(fileIndex).sizeBytes();
-    for (long offset = 0; offset == 0 || offset < fileBytes; offset += chunkBytes) {
-      int sizeBytes = (int) Math.min(chunkBytes, fileBytes - offset);
-      chunks.add(
-          new Chunk(
-              chunks.size(), fileIndex, offset, sizeBytes, chunks.size() % workerCount, null));
-    }
-  }
-
-  private void addUploadedChunks(
-      int fileIndex, List<UploadedChunk> uploads, Map<Integer, Deque<Integer>> ranksByNode) {
-    long offset = 0;
-    for (UploadedChunk upload : uploads) {
-      Deque<Integer> ranks = ranksByNode.get(upload.nodeId());
-      if (ranks == null) {
-        throw UploadStore.createLostError(
-            upload, "is out of reach, since the node does not take part in the load");
+  private void cutFile(Inspection inspection, long chunkBytes) {
+    int fileIndex = inspection.fileIndex();
+    int[] blockSizes = inspection.blockSizes();
+    if (inspection.layout().dialect() == FileLayout.Dialect.PARQUET) {
+      for (Group group : inspection.groups()) {
+        addChunk(fileIndex, group.offset(), group.sizeBytes());
       }
-      int rank = ranks.remove();
-      ranks.add(rank);
-      chunks.add(new Chunk(chunks.size(), fileIndex, offset, upload.sizeBytes(), rank, upload));
-      offset += upload.sizeBytes();
+    } else if (blockSizes != null) {
+      long offset = 0;
+      for (int sizeBytes : blockSizes) {
+        addChunk(fileIndex, offset, sizeBytes);
+        offset += sizeBytes;
+      }
+    } else if (files.get(fileIndex) instanceof UploadedFile file) {
+      file.getChunksByOffset()
+          .forEach((offset, upload) -> cutRange(fileIndex, offset, upload.sizeBytes(), chunkBytes));
+    } else {
+      cutRange(fileIndex, 0, files.get(fileIndex).getSizeBytes(), chunkBytes);
     }
+  }
+
+  private void cutRange(int fileIndex, long offset, long sizeBytes, long chunkBytes) {
+    long count = Math.max(1, Math.round((double) sizeBytes / chunkBytes));
+    long stepBytes = Math.ceilDiv(sizeBytes, count);
+    for (long start = 0; start < sizeBytes; start += stepBytes) {
+      addChunk(fileIndex, offset + start, Math.min(stepBytes, sizeBytes - start));
+    }
+  }
+
+  private void addChunk(int fileIndex, long offset, long sizeBytes) {
+    int indexInFile = chunks.size() - firstChunkIndexes[fileIndex];
+    chunks.add(new Chunk(chunks.size(), fileIndex, indexInFile, offset, sizeBytes));
+  }
+
+  private int[] assignRanks(int[] nodeIdOfRank) {
+    int workerCount = nodeIdOfRank.length;
+    long[] assignedBytes = new long[workerCount];
+    Comparator<Integer> leastLoaded =
+        Comparator.<Integer>comparingLong(rank -> assignedBytes[rank]).thenComparing(rank -> rank);
+    Map<Integer, List<Integer>> ranksByNode =
+        IntStream.range(0, workerCount)
+            .boxed()
+            .collect(Collectors.groupingBy(rank -> nodeIdOfRank[rank]));
+    long shareBytes = chunks.stream().mapToLong(Chunk::sizeBytes).sum() / workerCount;
+    int[] ranks = new int[chunks.size()];
+    for (Chunk chunk : chunks) {
+      int rank =
+          getInspection(chunk.fileIndex()).blockSizes() != null
+              ? FileInspector.getRankOfBlock(chunk.fileIndex(), chunk.indexInFile(), workerCount)
+              : findHolderIds(chunk).stream()
+                  .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
+                  .min(leastLoaded)
+                  .filter(
+                      local ->
+                          assignedBytes[local] <= Math.max(0, shareBytes - chunk.sizeBytes() / 2))
+                  .orElse(UNASSIGNED);
+      ranks[chunk.index()] = rank;
+      if (rank != UNASSIGNED) {
+        assignedBytes[rank] += chunk.sizeBytes();
+      }
+    }
+    PriorityQueue<Integer> queue = new PriorityQueue<>(leastLoaded);
+    IntStream.range(0, workerCount).forEach(queue::add);
+    for (Chunk chunk : chunks) {
+      if (ranks[chunk.index()] == UNASSIGNED) {
+        int rank = queue.remove();
+        ranks[chunk.index()] = rank;
+        assignedBytes[rank] += chunk.sizeBytes();
+        queue.add(rank);
+      }
+    }
+    return ranks;
+  }
+
+  private List<Integer> findHolderIds(Chunk chunk) {
+    return files.get(chunk.fileIndex()) instanceof UploadedFile file
+        ? file.getChunksByOffset()
+            .floorEntry(chunk.offset() + chunk.sizeBytes() / 2)
+            .getValue()
+            .nodeIds()
+        : List.of();
   }
 }

@@ -8,12 +8,14 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.formats.edges.ColumnResolver;
+import io.deltaspan.formats.edges.FileContent;
+import io.deltaspan.formats.edges.IdType;
+import io.deltaspan.formats.edges.ParsedChunk;
 import io.deltaspan.formats.edges.WeightOptions;
 import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.server.load.Agreement.Proposal;
-import io.deltaspan.server.load.InputPlan.SourceFile;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,12 +27,15 @@ import java.util.Objects;
  * workers. Bad or lost input makes all workers throw the same exception.
  */
 public final class InputReader {
-  private static final int BYTES_PER_EDGE = 4 * Long.BYTES;
+  static final long BYTES_PER_EDGE = 4L * Long.BYTES;
   private static final int MAX_NOTED_FILE_COUNT = 5;
 
   /** What a worker needs from its node, and the node of every worker of the step. */
   public record NodeContext(
-      UploadStore uploadStore, ImportDirectories importDirectories, int[] nodeIdOfRank) {}
+      UploadStore uploadStore,
+      UploadedFile.UploadReader uploadReader,
+      ImportDirectories importDirectories,
+      int[] nodeIdOfRank) {}
 
   private InputReader() {}
 
@@ -47,9 +52,11 @@ public final class InputReader {
           Objects.requireNonNullElse(file.chunks(), List.<UploadedChunk>of())) {
         requireInput(
             chunk != null
+                && chunk.nodeIds() != null
+                && chunk.nodeIds().stream().allMatch(Objects::nonNull)
                 && chunk.sizeBytes() >= 0
                 && chunk.sizeBytes() <= UploadedChunk.MAX_SIZE_BYTES,
-            "each chunk needs size_bytes from 0 to " + UploadedChunk.MAX_SIZE_BYTES);
+            "each chunk needs node_ids, and size_bytes from 0 to " + UploadedChunk.MAX_SIZE_BYTES);
         UploadStore.validateChunkId(chunk.chunkId());
       }
     }
@@ -58,24 +65,30 @@ public final class InputReader {
         "columns must not contain null");
     var _ = new ColumnResolver(request.columns());
     var _ = WeightOptions.parse(request.weightType(), request.weightDecimals());
-    return InputPlan.sumSizes(InputPlan.listFiles(request, importDirectories));
+    var _ = IdType.parse(request.idType());
+    return SourceFile.listFiles(request, importDirectories).stream()
+        .mapToLong(SourceFile::sizeBytes)
+        .sum();
   }
 
   /** Parses the files of a validated {@code request}. A collective call. */
   public static LoadedEdges readEdges(Worker worker, LoadRequest request, NodeContext context) {
     Exchange exchange = worker.getExchange();
     WeightOptions options = WeightOptions.parse(request.weightType(), request.weightDecimals());
-    InputPlan plan = new InputPlan(listFiles(exchange, request, context), context.nodeIdOfRank());
-    ParsedInput input =
-        new ParallelParser(worker, plan, context)
-            .parseInput(new ColumnResolver(request.columns()), options);
+    ParsedInput input = parseFiles(worker, request, options, context);
     input.validateRows();
     boolean directed = input.resolveDirected(request.directed());
     if (input.resolveHasEdgeIds()) {
-      new EdgeIdValidator(exchange, input, plan.getChunks().size()).validateUniqueness();
+      new EdgeIdValidator(exchange, input, input.getChunkCount()).validateUniqueness();
     }
-    List<String> notes = input.gatherLayoutNotes(MAX_NOTED_FILE_COUNT);
+    List<String> notes = input.listLayoutNotes(MAX_NOTED_FILE_COUNT);
     WeightFormat format = new WeightFormatSelector(exchange, input, options).selectFormat(notes);
+    NameDictionary names =
+        new IdTypeSelector(exchange, input, IdType.parse(request.idType())).selectText(notes)
+            ? NameDictionary.assignKeys(
+                worker,
+                input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList())
+            : null;
     List<EdgeBatch> batches = new ArrayList<>();
     input
         .getOwnChunks()
@@ -86,7 +99,24 @@ public final class InputReader {
                 batches.add(parsed.takeBatch(format, input.getFirstRowIndex(chunk)));
               }
             });
-    return new LoadedEdges(batches, format, directed, List.copyOf(notes));
+    input.getOwnChunks().clear();
+    EdgeBalancer.balanceEdges(exchange, batches);
+    return new LoadedEdges(batches, format, directed, names, List.copyOf(notes));
+  }
+
+  private static ParsedInput parseFiles(
+      Worker worker, LoadRequest request, WeightOptions options, NodeContext context) {
+    List<FileContent> files =
+        listFiles(worker.getExchange(), request, context).stream()
+            .map(file -> file.openContent(context))
+            .toList();
+    try (FileInspector inspector =
+        new FileInspector(worker, context.uploadStore(), new ColumnResolver(request.columns()))) {
+      InputPlan plan = new InputPlan(files, inspector.inspectFiles(files), context.nodeIdOfRank());
+      try (ChunkReader reader = new ChunkReader(plan, inspector, options)) {
+        return new ParallelParser(worker, plan, reader, context.nodeIdOfRank()).parseInput();
+      }
+    }
   }
 
   /**
@@ -99,7 +129,7 @@ public final class InputReader {
     int workerCount = exchange.getWorkerCount();
     long minBudgetBytes =
         exchange.allReduce(new long[] {worker.getMemoryBudgetBytes()}, Exchange.Reducer.MIN)[0];
-    requireMemory(generator.estimateEdgeCount() / workerCount, minBudgetBytes);
+    requireMemory(BYTES_PER_EDGE * (generator.estimateEdgeCount() / workerCount), minBudgetBytes);
     long[] edgeCounts = new long[generator.getBlockCount()];
     List<EdgeBatch> batches = new ArrayList<>();
     for (int block = exchange.getRank(); block < edgeCounts.length; block += workerCount) {
@@ -113,7 +143,7 @@ public final class InputReader {
       long firstRowIndex = rowOffsets[exchange.getRank() + i * workerCount];
       Arrays.setAll(batches.get(i).edgeIds(), row -> firstRowIndex + row);
     }
-    return new LoadedEdges(batches, WeightFormat.INTEGER, false, List.of());
+    return new LoadedEdges(batches, WeightFormat.INTEGER, false, null, List.of());
   }
 
   /** Adds all workers' {@code counts}, and returns the sum before each index, then the total. */
@@ -126,12 +156,12 @@ public final class InputReader {
     return offsets;
   }
 
-  static void requireMemory(long edgeCount, long budgetBytes) {
-    if (edgeCount * BYTES_PER_EDGE > budgetBytes) {
+  static void requireMemory(long neededBytes, long budgetBytes) {
+    if (neededBytes > budgetBytes) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "one worker's share of the input needs at least "
-              + edgeCount * BYTES_PER_EDGE
+              + neededBytes
               + " bytes of memory, but "
               + budgetBytes
               + " are available; add nodes or raise the memory per node");
@@ -142,7 +172,7 @@ public final class InputReader {
   private static List<SourceFile> listFiles(
       Exchange exchange, LoadRequest request, NodeContext context) {
     if (request.files().stream().allMatch(file -> file.chunks() != null)) {
-      return InputPlan.listFiles(request, context.importDirectories());
+      return SourceFile.listFiles(request, context.importDirectories());
     }
     Agreement agreement = new Agreement(exchange);
     List<Proposal> listing = new ArrayList<>();
@@ -152,7 +182,7 @@ public final class InputReader {
           () ->
               listing.add(
                   new Proposal(
-                      0, Json.encode(InputPlan.listFiles(request, context.importDirectories())))));
+                      0, Json.encode(SourceFile.listFiles(request, context.importDirectories())))));
     }
     agreement.throwFirstFailure();
     return List.of(

@@ -1,17 +1,9 @@
 package io.deltaspan.server.load;
 
-import io.deltaspan.common.Json;
 import io.deltaspan.engine.Worker;
-import io.deltaspan.formats.edges.ChunkParser;
-import io.deltaspan.formats.edges.ColumnResolver;
-import io.deltaspan.formats.edges.FileLayout;
-import io.deltaspan.formats.edges.LayoutDetector;
 import io.deltaspan.formats.edges.ParsedChunk;
-import io.deltaspan.formats.edges.WeightOptions;
-import io.deltaspan.server.load.ChunkReader.Content;
 import io.deltaspan.server.load.InputPlan.Chunk;
 import io.deltaspan.transport.Exchange;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,12 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part in parsing all chunks of a load.
  *
- * <p>The owner of a file's first chunk detects the layout and sends it to the owners of the others.
- * Every chunk is then parsed on the speculation that it starts at a record boundary. A chunk that
+ * <p>Every chunk is parsed on the speculation that it starts at a record boundary. A chunk that
  * ends inside a record passes the remainder to the next chunk, which is parsed again. When no
  * remainder changes any more, the result equals that of a sequential parser, by induction from the
  * first chunk. Errors count only then, since a failed speculation produces false ones.
@@ -40,30 +32,30 @@ final class ParallelParser {
   private final ChunkReader reader;
   private final long nodeBudgetBytes;
   private final List<Chunk> ownChunks;
-  private final Map<Integer, FileLayout> layoutsByFile = new HashMap<>();
+
   private final Map<Chunk, ParsedChunk> parsedChunks =
       new TreeMap<>(Comparator.comparingInt(Chunk::index));
   private final Map<Chunk, byte[]> sentRemainders = new HashMap<>();
-  private long rowCount;
+  private long usedBytes;
 
-  ParallelParser(Worker worker, InputPlan plan, InputReader.NodeContext context) {
+  ParallelParser(Worker worker, InputPlan plan, ChunkReader reader, int[] nodeIdOfRank) {
     this.worker = worker;
     this.plan = plan;
     exchange = worker.getExchange();
     agreement = new Agreement(exchange);
-    reader = new ChunkReader(plan, context);
+    this.reader = reader;
     ownChunks =
-        plan.getChunks().stream().filter(chunk -> chunk.rank() == exchange.getRank()).toList();
-    int nodeId = context.nodeIdOfRank()[exchange.getRank()];
-    long localWorkerCount =
-        Arrays.stream(context.nodeIdOfRank()).filter(id -> id == nodeId).count();
+        plan.getChunks().stream()
+            .filter(chunk -> plan.getRank(chunk) == exchange.getRank())
+            .toList();
+    int nodeId = nodeIdOfRank[exchange.getRank()];
+    long localWorkerCount = Arrays.stream(nodeIdOfRank).filter(id -> id == nodeId).count();
     nodeBudgetBytes =
         Math.min(worker.getMemoryBudgetBytes(), Long.MAX_VALUE / localWorkerCount)
             * localWorkerCount;
   }
 
-  ParsedInput parseInput(ColumnResolver columns, WeightOptions options) {
-    distributeLayouts(gatherHeads(), columns);
+  ParsedInput parseInput() {
     Map<Chunk, byte[]> prefixes = new LinkedHashMap<>();
     ownChunks.forEach(chunk -> prefixes.put(chunk, NO_BYTES));
     do {
@@ -71,106 +63,27 @@ final class ParallelParser {
           (chunk, prefix) -> {
             exchange.checkAborted();
             if (!agreement.hasLocalFailure()) {
-              agreement.runDeferringFailure(
-                  chunk.index(), () -> parseChunk(chunk, prefix, options));
+              agreement.runDeferringFailure(chunk.index(), () -> parseChunk(chunk, prefix));
             }
           });
       agreement.throwFirstFailure();
     } while (passRemainders(prefixes));
-    return new ParsedInput(exchange, plan, layoutsByFile, parsedChunks);
+    return new ParsedInput(exchange, plan, parsedChunks);
   }
 
-  /** Returns the heads of the files whose first chunk this worker owns, by file index. */
-  private Map<Integer, byte[]> gatherHeads() {
-    Map<Integer, byte[]> heads = new TreeMap<>();
-    for (Chunk chunk : ownChunks) {
-      if (chunk.equals(plan.getChunksOfFile(chunk.fileIndex()).getFirst())) {
-        heads.put(
-            chunk.fileIndex(),
-            new byte
-                [(int) Math.min(LayoutDetector.HEAD_SIZE_BYTES, plan.getFile(chunk).sizeBytes())]);
-      }
-    }
-    exchange.exchangeRecords(
-        outbox ->
-            ownChunks.stream()
-                .filter(chunk -> chunk.offset() < LayoutDetector.HEAD_SIZE_BYTES)
-                .forEach(
-                    chunk ->
-                        agreement.runDeferringFailure(
-                            chunk.index(), () -> sendHeadPart(chunk, outbox))),
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            byte[] head = Objects.requireNonNull(heads.get(records.getInt()));
-            int offset = records.getInt();
-            byte[] part = records.getByteArray();
-            System.arraycopy(part, 0, head, offset, part.length);
-          }
-        });
-    agreement.throwFirstFailure();
-    return heads;
+  private static long measureBytes(@Nullable ParsedChunk parsed) {
+    return parsed == null
+        ? 0
+        : InputReader.BYTES_PER_EDGE * parsed.getRowCount() + parsed.getEndpoints().getNameBytes();
   }
 
-  private void sendHeadPart(Chunk chunk, Exchange.Outbox outbox) {
-    Content content = reader.readChunk(chunk);
-    int length =
-        (int) Math.min(content.bytes().length, LayoutDetector.HEAD_SIZE_BYTES - content.offset());
-    if (length > 0) {
-      outbox
-          .beginRecord(plan.getChunksOfFile(chunk.fileIndex()).getFirst().rank())
-          .putInt(chunk.fileIndex())
-          .putInt((int) content.offset())
-          .putByteArray(Arrays.copyOf(content.bytes(), length));
-    }
-  }
-
-  private void distributeLayouts(Map<Integer, byte[]> heads, ColumnResolver columns) {
-    Map<Integer, byte[]> encodedLayouts = new TreeMap<>();
-    heads.forEach(
-        (fileIndex, head) ->
-            agreement.runDeferringFailure(
-                fileIndex,
-                () -> {
-                  String fileName = plan.getFiles().get(fileIndex).name();
-                  encodedLayouts.put(
-                      fileIndex, Json.encode(LayoutDetector.detectLayout(fileName, head, columns)));
-                }));
-    agreement.throwFirstFailure();
-    exchange.exchangeRecords(
-        outbox ->
-            encodedLayouts.forEach(
-                (fileIndex, layout) ->
-                    plan.getChunksOfFile(fileIndex).stream()
-                        .mapToInt(Chunk::rank)
-                        .distinct()
-                        .forEach(
-                            rank ->
-                                outbox.beginRecord(rank).putInt(fileIndex).putByteArray(layout))),
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            layoutsByFile.put(
-                records.getInt(), Json.decode(records.getByteArray(), FileLayout.class));
-          }
-        });
-  }
-
-  private void parseChunk(Chunk chunk, byte[] prefix, WeightOptions options) {
-    FileLayout layout = Objects.requireNonNull(layoutsByFile.get(chunk.fileIndex()));
-    Content content = reader.readChunk(chunk);
-    byte[] bytes = content.bytes();
-    int start = Math.clamp(layout.dataOffset() - content.offset(), 0, bytes.length);
-    if (start > 0 || prefix.length > 0) {
-      bytes =
-          ByteBuffer.allocate(prefix.length + bytes.length - start)
-              .put(prefix)
-              .put(bytes, start, bytes.length - start)
-              .array();
-    }
-    ParsedChunk parsed =
-        new ChunkParser(bytes, plan.isLastOfFile(chunk), layout, options).parseChunk();
-    ParsedChunk replaced = parsedChunks.put(chunk, parsed);
-    rowCount += parsed.getRowCount() - (replaced == null ? 0 : replaced.getRowCount());
-    InputReader.requireMemory(rowCount, nodeBudgetBytes);
+  private void parseChunk(Chunk chunk, byte[] prefix) {
+    InputReader.requireMemory(
+        usedBytes + InputReader.BYTES_PER_EDGE * reader.getDeclaredRowCount(chunk),
+        nodeBudgetBytes);
+    ParsedChunk parsed = reader.parseChunk(chunk, prefix);
+    usedBytes += measureBytes(parsed) - measureBytes(parsedChunks.put(chunk, parsed));
+    InputReader.requireMemory(usedBytes, nodeBudgetBytes);
     worker.reportProgress("parse", (double) parsedChunks.size() / ownChunks.size());
   }
 
@@ -193,7 +106,7 @@ final class ParallelParser {
               for (Chunk chunk : changed) {
                 Chunk next = plan.getChunks().get(chunk.index() + 1);
                 outbox
-                    .beginRecord(next.rank())
+                    .beginRecord(plan.getRank(next))
                     .putInt(next.index())
                     .putByteArray(getRemainder(chunk));
                 sentRemainders.put(chunk, getRemainder(chunk));

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's parsed chunks, with their row and line positions in the whole input. */
@@ -23,20 +24,17 @@ final class ParsedInput {
   private final Exchange exchange;
   private final Agreement agreement;
   private final InputPlan plan;
-  private final Map<Integer, FileLayout> layoutsByFile;
+
   private final Map<Chunk, ParsedChunk> ownChunks;
   private final long[] rowOffsets;
   private final long[] lineOffsets;
 
   /** A collective call. {@code ownChunks} iterates in the order of the input. */
-  ParsedInput(
-      Exchange exchange,
-      InputPlan plan,
-      Map<Integer, FileLayout> layoutsByFile,
-      Map<Chunk, ParsedChunk> ownChunks) {
+  ParsedInput(Exchange exchange, InputPlan plan, Map<Chunk, ParsedChunk> ownChunks) {
+
     this.exchange = exchange;
     this.plan = plan;
-    this.layoutsByFile = layoutsByFile;
+
     this.ownChunks = ownChunks;
     agreement = new Agreement(exchange);
     rowOffsets = sumPrefixes(ParsedChunk::getRowCount);
@@ -45,6 +43,10 @@ final class ParsedInput {
 
   Map<Chunk, ParsedChunk> getOwnChunks() {
     return ownChunks;
+  }
+
+  int getChunkCount() {
+    return plan.getChunks().size();
   }
 
   long getRowCount() {
@@ -59,46 +61,61 @@ final class ParsedInput {
   /** Proposes the file and line of a row of an own chunk, ordered by its index in the input. */
   Proposal proposeRow(Chunk chunk, int row) {
     int lineIndex = Objects.requireNonNull(ownChunks.get(chunk)).getLineIndex(row);
-    return Proposal.ofText(
-        getFirstRowIndex(chunk) + row,
-        InvalidRowException.describeLine(
-            plan.getFile(chunk).name(), getLineNumber(chunk, lineIndex)));
+    return Proposal.ofText(getFirstRowIndex(chunk) + row, describeLine(chunk, lineIndex));
+  }
+
+  /** Names the file and the line, or the row of a Parquet file, at {@code lineIndex} of a chunk. */
+  String describeLine(Chunk chunk, int lineIndex) {
+    FileLayout layout = plan.getLayout(chunk.fileIndex());
+    String name = plan.getFile(chunk.fileIndex()).getName();
+    long number =
+        1
+            + layout.preambleLineCount()
+            + lineOffsets[chunk.index()]
+            - lineOffsets[plan.getFirstChunkIndex(chunk.fileIndex())]
+            + lineIndex;
+    return layout.dialect() == Dialect.PARQUET
+        ? name + ", row " + number
+        : InvalidRowException.describeLine(name, number);
   }
 
   /** Throws, on all workers, for the first bad row or truncated file, or if there are no rows. */
   void validateRows() {
     ownChunks.forEach(
         (chunk, parsed) -> {
-          String name = plan.getFile(chunk).name();
-          String error = parsed.getError();
-          long declaredCount = getLayout(chunk).declaredEdgeCount();
-          if (error != null) {
+          if (parsed.getError() != null) {
             agreement.addFailure(
                 chunk.index(),
-                InvalidRowException.createError(
-                    name, getLineNumber(chunk, parsed.getLineCount()), error));
-          } else if (plan.isLastOfFile(chunk)
-              && declaredCount != FileLayout.UNDECLARED
-              && declaredCount != countRowsOfFile(chunk)) {
-            agreement.addFailure(
-                chunk.index(),
-                InvalidRowException.createError(
-                    name,
-                    getLayout(chunk).preambleLineCount(),
-                    "the file declares "
-                        + declaredCount
-                        + " edges, but has "
-                        + countRowsOfFile(chunk)));
+                new DeltaspanException(
+                    ErrorCode.INVALID_INPUT,
+                    describeLine(chunk, parsed.getLineCount()) + ": " + parsed.getError()));
           }
         });
     agreement.throwFirstFailure();
+    for (int fileIndex = 0; fileIndex < plan.getFileCount(); fileIndex++) {
+      FileLayout layout = plan.getLayout(fileIndex);
+      long rowCount = countRowsOfFile(fileIndex);
+      if (layout.declaredEdgeCount() != FileLayout.UNDECLARED
+          && layout.declaredEdgeCount() != rowCount) {
+        String name = plan.getFile(fileIndex).getName();
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT,
+            "%s: the file declares %d edges, but has %d"
+                .formatted(
+                    layout.isGraphFormat()
+                        ? InvalidRowException.describeLine(name, layout.preambleLineCount())
+                        : name,
+                    layout.declaredEdgeCount(),
+                    rowCount));
+      }
+    }
     if (getRowCount() == 0) {
-      String name = plan.getFiles().size() == 1 ? plan.getFiles().getFirst().name() : "the input";
+      String name = plan.getFileCount() == 1 ? plan.getFile(0).getName() : "the input";
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, name + " contains no edges");
     }
   }
 
-  /** Returns whether the files have edge ids; throws if only some do. A collective call. */
+  /** Returns whether the files have edge ids; throws if only some do. */
   boolean resolveHasEdgeIds() {
     Optional<String> withIds = findFile(FileLayout::hasEdgeIds);
     Optional<String> withoutIds = findFile(layout -> !layout.hasEdgeIds());
@@ -110,7 +127,7 @@ final class ParsedInput {
     return withIds.isPresent();
   }
 
-  /** Returns the {@code requested} direction, or else the files' own. A collective call. */
+  /** Returns the {@code requested} direction, or else the files' own. */
   boolean resolveDirected(@Nullable Boolean requested) {
     Optional<String> symmetric = findFile(layout -> layout.dialect() == Dialect.SYMMETRIC_MATRIX);
     if (requested != null) {
@@ -121,7 +138,7 @@ final class ParsedInput {
       }
       return requested;
     }
-    Optional<String> unstated = findFile(layout -> layout.dialect() == Dialect.EDGE_LIST);
+    Optional<String> unstated = findFile(layout -> !layout.isGraphFormat());
     Optional<String> directed =
         findFile(
             layout ->
@@ -140,57 +157,34 @@ final class ParsedInput {
     return directed.isPresent();
   }
 
-  /** Returns the layout notes of the first few files that have any. A collective call. */
-  List<String> gatherLayoutNotes(int maxFileCount) {
-    List<Proposal> proposals = new ArrayList<>();
-    layoutsByFile.forEach(
-        (fileIndex, layout) -> {
-          if (!layout.notes().isEmpty()) {
-            proposals.add(Proposal.ofText(fileIndex, String.join("\n", layout.notes())));
-          }
-        });
+  /** Returns the layout notes of the first few files that have any. */
+  List<String> listLayoutNotes(int maxFileCount) {
+    List<List<String>> notesByFile =
+        IntStream.range(0, plan.getFileCount())
+            .mapToObj(fileIndex -> plan.getLayout(fileIndex).notes())
+            .filter(notes -> !notes.isEmpty())
+            .toList();
     List<String> notes = new ArrayList<>();
-    for (int fileCount = 0; ; fileCount++) {
-      Optional<Proposal> first = agreement.selectFirst(proposals);
-      if (first.isEmpty()) {
-        return notes;
-      }
-      if (fileCount == maxFileCount) {
-        notes.add("further files have skipped titles or ignored columns");
-        return notes;
-      }
-      first.get().getText().lines().forEach(notes::add);
-      proposals.removeIf(proposal -> proposal.order() == first.get().order());
+    notesByFile.stream().limit(maxFileCount).forEach(notes::addAll);
+    if (notesByFile.size() > maxFileCount) {
+      notes.add("further files have skipped titles or ignored columns");
     }
+    return notes;
   }
 
   /** Returns the name of the first file with rows whose layout satisfies {@code condition}. */
   private Optional<String> findFile(Predicate<FileLayout> condition) {
-    return agreement
-        .selectFirst(
-            ownChunks.keySet().stream()
-                .filter(chunk -> countRowsOfFile(chunk) > 0 && condition.test(getLayout(chunk)))
-                .map(chunk -> Proposal.ofText(chunk.index(), plan.getFile(chunk).name()))
-                .toList())
-        .map(Proposal::getText);
+    return IntStream.range(0, plan.getFileCount())
+        .filter(
+            fileIndex ->
+                countRowsOfFile(fileIndex) > 0 && condition.test(plan.getLayout(fileIndex)))
+        .mapToObj(fileIndex -> plan.getFile(fileIndex).getName())
+        .findFirst();
   }
 
-  private FileLayout getLayout(Chunk chunk) {
-    return Objects.requireNonNull(layoutsByFile.get(chunk.fileIndex()));
-  }
-
-  private long countRowsOfFile(Chunk chunk) {
-    List<Chunk> chunks = plan.getChunksOfFile(chunk.fileIndex());
-    return rowOffsets[chunks.getLast().index() + 1] - rowOffsets[chunks.getFirst().index()];
-  }
-
-  private long getLineNumber(Chunk chunk, int lineIndex) {
-    int firstChunkIndex = plan.getChunksOfFile(chunk.fileIndex()).getFirst().index();
-    return 1
-        + getLayout(chunk).preambleLineCount()
-        + lineOffsets[chunk.index()]
-        - lineOffsets[firstChunkIndex]
-        + lineIndex;
+  private long countRowsOfFile(int fileIndex) {
+    return rowOffsets[plan.getFirstChunkIndex(fileIndex + 1)]
+        - rowOffsets[plan.getFirstChunkIndex(fileIndex)];
   }
 
   private long[] sumPrefixes(ToIntFunction<ParsedChunk> count) {

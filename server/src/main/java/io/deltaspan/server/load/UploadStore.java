@@ -6,9 +6,10 @@ import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
@@ -16,24 +17,23 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds uploaded chunks until a load has used them. They are not synced, because the client can
- * upload them again; a chunk's id ends with its CRC-32C, so damage is detected. Thread-safe.
+ * upload them again. A file is a sequence of blocks, each followed by its CRC-32C. Thread-safe.
  */
 public final class UploadStore {
   private static final Duration DEFAULT_EXPIRY = Duration.ofHours(6);
   private static final Duration MAX_EXPIRY_CHECK_INTERVAL = Duration.ofMinutes(1);
-  private static final Pattern CHUNK_ID = Pattern.compile("[0-9a-f]{32}-[0-9a-f]{8}");
+  private static final Pattern CHUNK_ID = Pattern.compile("[0-9a-f]{32}");
+  private static final int BLOCK_BYTES = 64 << 10;
 
   /** What a chunk is charged beyond its size, which also bounds the number of files. */
   static final int FILE_OVERHEAD_BYTES = 4096;
@@ -68,33 +68,36 @@ public final class UploadStore {
     }
   }
 
+  static String createChunkId() {
+    return UUID.randomUUID().toString().replace("-", "");
+  }
+
   /** Stores all of {@code content} on this node, {@code nodeId}. Throws TOO_LARGE or BUSY. */
-  public UploadedChunk storeChunk(InputStream content, int nodeId) {
+  UploadedChunk storeChunk(InputStream content, String chunkId, int nodeId) {
+    validateChunkId(chunkId);
     deleteExpiredChunks();
-    String name = UUID.randomUUID().toString().replace("-", "");
-    Path temporary = directory.resolve(name + ".tmp");
-    CRC32C checksum = new CRC32C();
+    Path temporary = directory.resolve(chunkId + ".tmp");
     long chargedBytes = 0;
+    int sizeBytes = 0;
     try {
-      try (OutputStream output =
-          new CheckedOutputStream(Files.newOutputStream(temporary), checksum)) {
+      try (OutputStream output = Files.newOutputStream(temporary)) {
         chargedBytes += reserveBytes(FILE_OVERHEAD_BYTES);
-        byte[] buffer = new byte[1 << 18];
-        for (int length; (length = content.readNBytes(buffer, 0, buffer.length)) > 0; ) {
-          if (chargedBytes - FILE_OVERHEAD_BYTES + length > UploadedChunk.MAX_SIZE_BYTES) {
+        byte[] block = new byte[BLOCK_BYTES + Integer.BYTES];
+        for (int length; (length = content.readNBytes(block, 0, BLOCK_BYTES)) > 0; ) {
+          if (sizeBytes + length > UploadedChunk.MAX_SIZE_BYTES) {
             throw new DeltaspanException(
                 ErrorCode.TOO_LARGE,
                 "an uploaded chunk may have at most " + UploadedChunk.MAX_SIZE_BYTES + " bytes");
           }
-          chargedBytes += reserveBytes(length);
-          output.write(buffer, 0, length);
+          chargedBytes += reserveBytes(length + Integer.BYTES);
+          ByteBuffer.wrap(block).putInt(length, computeChecksum(chunkId, sizeBytes, block, length));
+          output.write(block, 0, length + Integer.BYTES);
+          sizeBytes += length;
         }
       }
-      String chunkId = name + formatChecksum(checksum);
       Files.move(temporary, directory.resolve(chunkId), StandardCopyOption.ATOMIC_MOVE);
-      int sizeBytes = (int) chargedBytes - FILE_OVERHEAD_BYTES;
       chargedBytes = 0;
-      return new UploadedChunk(chunkId, nodeId, sizeBytes);
+      return new UploadedChunk(chunkId, List.of(nodeId), sizeBytes);
     } catch (IOException e) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE, "cannot store an uploaded chunk: " + e, e);
@@ -104,28 +107,34 @@ public final class UploadStore {
     }
   }
 
-  /** Returns a chunk's verified content and postpones its expiry. Throws INPUT_LOST. */
-  public byte[] readChunk(UploadedChunk chunk) {
+  /**
+   * Fills {@code target} with verified bytes, and postpones the chunk's expiry. Throws INPUT_LOST.
+   */
+  void readFully(UploadedChunk chunk, int offset, ByteBuffer target) {
     validateChunkId(chunk.chunkId());
-    Path file = directory.resolve(chunk.chunkId());
-    byte[] content;
-    try {
-      Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
-      content = Files.readAllBytes(file);
-    } catch (IOException e) {
-      throw createLostError(
-          chunk, e instanceof NoSuchFileException ? "is missing" : "is unreadable");
+    Path path = directory.resolve(chunk.chunkId());
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
+      if (file.length() != getFileOffset(chunk.sizeBytes())) {
+        throw createLostError(chunk, "does not have " + chunk.sizeBytes() + " bytes");
+      }
+      byte[] block = new byte[BLOCK_BYTES + Integer.BYTES];
+      file.seek(getFileOffset(offset - offset % BLOCK_BYTES));
+      for (int position = offset; target.hasRemaining(); ) {
+        int start = position - position % BLOCK_BYTES;
+        int length = Math.min(BLOCK_BYTES, chunk.sizeBytes() - start);
+        file.readFully(block, 0, length + Integer.BYTES);
+        if (ByteBuffer.wrap(block).getInt(length)
+            != computeChecksum(chunk.chunkId(), start, block, length)) {
+          throw createLostError(chunk, "is damaged");
+        }
+        int count = Math.min(target.remaining(), start + length - position);
+        target.put(block, position - start, count);
+        position += count;
+      }
+    } catch (IOException _) {
+      throw createLostError(chunk, Files.exists(path) ? "is unreadable" : "is missing");
     }
-    CRC32C checksum = new CRC32C();
-    checksum.update(content);
-    if (!chunk.chunkId().endsWith(formatChecksum(checksum))) {
-      throw createLostError(chunk, "is damaged");
-    }
-    if (content.length != chunk.sizeBytes()) {
-      throw createLostError(
-          chunk, "has " + content.length + " bytes instead of " + chunk.sizeBytes());
-    }
-    return content;
   }
 
   /** Deletes the chunks that this store holds out of {@code chunkIds}. */
@@ -165,8 +174,8 @@ public final class UploadStore {
         ErrorCode.INPUT_LOST,
         "uploaded chunk "
             + chunk.chunkId()
-            + " on node "
-            + chunk.nodeId()
+            + " of the nodes "
+            + chunk.nodeIds()
             + " "
             + cause
             + "; upload the file again");
@@ -192,8 +201,16 @@ public final class UploadStore {
     return CHUNK_ID.matcher(String.valueOf(file.getFileName())).matches();
   }
 
-  private static String formatChecksum(CRC32C checksum) {
-    return "-" + HexFormat.of().toHexDigits((int) checksum.getValue());
+  /** Returns the bytes that the first {@code contentBytes} take with their checksums. */
+  private static long getFileOffset(int contentBytes) {
+    return contentBytes + (long) Integer.BYTES * Math.ceilDiv(contentBytes, BLOCK_BYTES);
+  }
+
+  /** The chunk id and the offset are included, so that a block of another position is detected. */
+  private static int computeChecksum(String chunkId, int offset, byte[] block, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(block, 0, length);
+    return (int) checksum.getValue() ^ chunkId.hashCode() ^ offset;
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {

@@ -122,13 +122,6 @@ public final class VertexResolver {
     return new Vertices(names, keys, addresses);
   }
 
-  /** Returns the address of each integer id; unknown ids are refused by name, as {@code role}. */
-  public long[] resolveIds(SnapshotRecord snapshot, String role, long[] vertexIds) {
-    return resolveVertices(
-            snapshot, role, Arrays.stream(vertexIds).mapToObj(Long::toString).toList())
-        .addresses();
-  }
-
   /** Returns the text id of each of {@code addresses}, without transferring whole cells' names. */
   public List<String> readNames(SnapshotRecord snapshot, TextIds textIds, long[] addresses) {
     return callHolders(

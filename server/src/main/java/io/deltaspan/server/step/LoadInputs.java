@@ -1,7 +1,7 @@
 package io.deltaspan.server.step;
 
 import io.deltaspan.server.load.ImportDirectories;
-import io.deltaspan.server.load.UploadStore;
+import io.deltaspan.server.load.UploadService;
 import java.util.function.BiConsumer;
 
 /**
@@ -10,4 +10,4 @@ import java.util.function.BiConsumer;
  * @param whenJobEnds runs an action once the job of the given id is terminal
  */
 public record LoadInputs(
-    UploadStore uploads, ImportDirectories imports, BiConsumer<String, Runnable> whenJobEnds) {}
+    UploadService uploads, ImportDirectories imports, BiConsumer<String, Runnable> whenJobEnds) {}

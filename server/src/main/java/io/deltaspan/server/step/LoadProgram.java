@@ -9,8 +9,10 @@ import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.partition.PartitionOptions;
 import io.deltaspan.engine.partition.SnapshotBuilder;
 import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.TextIds;
 import io.deltaspan.server.load.InputReader;
 import io.deltaspan.server.load.LoadedEdges;
+import io.deltaspan.server.load.NameDictionary;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
 import java.util.List;
@@ -25,7 +27,9 @@ final class LoadProgram implements StepProgram {
   LoadProgram(StepContext context, LoadInputs inputs) {
     spec = Json.fromTree(context.getJob().request().spec(), LoadSpec.class);
     nodeContext =
-        new InputReader.NodeContext(inputs.uploads(), inputs.imports(), context.getNodeIdOfRank());
+        inputs
+            .uploads()
+            .createContext(inputs.imports(), context.getNodeIdOfRank(), context.getReadableNodes());
     LoadRequest files = spec.files();
     if (files != null) {
       List<String> chunkIds =
@@ -35,7 +39,8 @@ final class LoadProgram implements StepProgram {
               .toList();
       inputs
           .whenJobEnds()
-          .accept(context.getJob().jobId(), () -> inputs.uploads().deleteChunks(chunkIds));
+          .accept(
+              context.getJob().jobId(), () -> inputs.uploads().getStore().deleteChunks(chunkIds));
     }
   }
 
@@ -46,6 +51,7 @@ final class LoadProgram implements StepProgram {
         files != null
             ? InputReader.readEdges(worker, files, nodeContext)
             : InputReader.generateEdges(worker, Objects.requireNonNull(spec.generator()));
+    NameDictionary names = edges.names();
     SnapshotLayout layout =
         SnapshotBuilder.buildSnapshot(
             worker,
@@ -54,9 +60,14 @@ final class LoadProgram implements StepProgram {
             edges.weightFormat(),
             Remedy.collectEnabled(worker.getExchange()).contains(Remedy.HUB_DELEGATION)
                 ? PartitionOptions.DEFAULT
-                : new PartitionOptions(PartitionOptions.NO_HUBS, PartitionOptions.AUTOMATIC));
+                : new PartitionOptions(PartitionOptions.NO_HUBS, PartitionOptions.AUTOMATIC),
+            names == null ? _ -> {} : names::addCell);
+    TextIds textIds =
+        names == null
+            ? null
+            : names.writeNames(worker, layout.countCells() + layout.directoryShardCount());
     return new Outcome(
-        new LoadDetail(layout, null, edges.notes()),
+        new LoadDetail(layout, textIds, edges.notes()),
         WorkCounters.collectTraffic(worker.getExchange()),
         true);
   }

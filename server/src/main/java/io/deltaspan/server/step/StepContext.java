@@ -70,6 +70,10 @@ final class StepContext {
     return reader;
   }
 
+  Map<Integer, StorageNode> getReadableNodes() {
+    return readableNodes;
+  }
+
   int[] getNodeIdOfRank() {
     return assignment.participants().stream()
         .flatMapToInt(

@@ -7,68 +7,18 @@ import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.LoadRequest.InputFile;
 import io.deltaspan.api.UploadedChunk;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.engine.Worker;
 import io.deltaspan.formats.generate.GraphGenerator;
-import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.WeightFormat;
-import io.deltaspan.transport.Exchange;
-import io.deltaspan.transport.LocalWorkers;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class InputReaderTest {
-  private static final int[] NODE_ID_OF_RANK = {7, 7, 9};
-
-  @TempDir Path directory;
-  private Path importDirectory;
-  private ImportDirectories imports;
-  private Map<Integer, UploadStore> stores;
-  private long budgetBytes = 1 << 30;
-
-  private record TestWorker(Exchange getExchange, long getMemoryBudgetBytes) implements Worker {
-    @Override
-    public void reportProgress(String phase, double fraction) {
-      assertThat(fraction).isBetween(0.0, 1.0);
-    }
-
-    @Override
-    public void writePart(int partIndex, byte[] content) {
-      throw new UnsupportedOperationException();
-    }
-  }
-
-  /** What all workers agreed on, and their edges as {@code id:source>target:weight} by id. */
-  private record Outcome(
-      String error,
-      List<String> edges,
-      WeightFormat format,
-      boolean directed,
-      List<String> notes) {}
-
-  @BeforeEach
-  void createStores() throws IOException {
-    importDirectory = Files.createDirectory(directory.resolve("import"));
-    imports = new ImportDirectories(List.of(importDirectory));
-    stores =
-        Map.of(
-            7, new UploadStore(directory.resolve("7")), 9, new UploadStore(directory.resolve("9")));
-  }
-
+class InputReaderTest extends LoadFixture {
   @Test
   void readsTheSameEdgesWhereverAFileIsCut() {
     String text =
@@ -84,10 +34,14 @@ class InputReaderTest {
 
   @Test
   void repairsChunksCutInsideLinesInParallel() {
+    // The lines are too long for a cut to be moved to their start.
+    String row = "10,20,30," + "x".repeat(9990) + "\n";
     InputFile file =
         upload(
-            "a", "10,20,30\n".repeat(300), IntStream.range(1, 100).map(i -> 27 * i + 4).toArray());
-    LoadRequest request = new LoadRequest("g", true, List.of(file), null, null, null);
+            "a",
+            "u,v,w,note\n" + row.repeat(300),
+            IntStream.range(1, 100).map(i -> 30_000 * i + 100).toArray());
+    LoadRequest request = new LoadRequest("g", true, List.of(file), null, null, null, null);
     Outcome outcome =
         runWorkers(
             worker -> {
@@ -177,7 +131,7 @@ class InputReaderTest {
         .singleElement()
         .asString()
         .contains("a, line 3: weight 0.30000000000000004", "shortcuts", "--weight-decimals");
-    Outcome rounded = load(new LoadRequest("g", true, List.of(file), null, null, 3));
+    Outcome rounded = load(new LoadRequest("g", true, List.of(file), null, null, 3, null));
     assertThat(rounded.edges()).containsExactly("0:0>1:12.5", "1:1>2:0.3");
     assertThat(rounded.notes()).containsExactly("rounded 1 weight(s) to 3 decimal(s)");
   }
@@ -186,10 +140,12 @@ class InputReaderTest {
   void followsTheWeightOptions() {
     InputFile large = upload("a", "0,1,9000000000000000001\n");
     assertThat(load(large).edges()).containsExactly("0:0>1:9000000000000000001");
-    assertThat(load(new LoadRequest("g", true, List.of(large), null, "float64", null)).format())
+    assertThat(
+            load(new LoadRequest("g", true, List.of(large), null, "float64", null, null)).format())
         .isEqualTo(WeightFormat.FLOAT64);
     assertThat(
-            load(new LoadRequest("g", true, List.of(large, upload("b", "1,2,0.25")), null, null, 1))
+            load(new LoadRequest(
+                    "g", true, List.of(large, upload("b", "1,2,0.25")), null, null, 1, null))
                 .error())
         .contains("b, line 1: weight 0.3", "does not fit");
     assertThat(load(upload("a", "0,1,9223372036854775807\n")).format())
@@ -199,7 +155,8 @@ class InputReaderTest {
   @Test
   void takesTheDirectionFromTheFormat() {
     Function<String, Outcome> load =
-        text -> load(new LoadRequest("g", null, List.of(upload("a", text)), null, null, null));
+        text ->
+            load(new LoadRequest("g", null, List.of(upload("a", text)), null, null, null, null));
     assertThat(load.apply("p sp 2 1\na 1 2 3\n").directed()).isTrue();
     assertThat(load.apply("%%MatrixMarket matrix coordinate integer symmetric\n2 2 1\n2 1 3\n"))
         .isEqualTo(new Outcome("", List.of("0:2>1:3"), WeightFormat.INTEGER, false, List.of()));
@@ -213,9 +170,11 @@ class InputReaderTest {
   void reportsLostChunks() {
     InputFile file = upload("a", "1,2,3\n4,5,6\n", 6);
     UploadedChunk second = file.chunks().get(1);
-    assertThat(load(new InputFile("a", List.of(new UploadedChunk(second.chunkId(), 8, 6)))).error())
+    assertThat(
+            load(new InputFile("a", List.of(new UploadedChunk(second.chunkId(), List.of(8), 6))))
+                .error())
         .startsWith("INPUT_LOST");
-    stores.get(second.nodeId()).deleteChunks(List.of(second.chunkId()));
+    stores.get(second.nodeIds().getFirst()).deleteChunks(List.of(second.chunkId()));
     assertThat(load(file).error()).startsWith("INPUT_LOST");
   }
 
@@ -225,74 +184,5 @@ class InputReaderTest {
     assertThat(load(upload("a", "1,2,3\n".repeat(100))).error())
         .startsWith("INSUFFICIENT_CAPACITY")
         .contains("3200 bytes");
-  }
-
-  private InputFile upload(String name, String text, int... cutOffsets) {
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    List<UploadedChunk> chunks = new ArrayList<>();
-    for (int i = 0; i <= cutOffsets.length; i++) {
-      int start = i == 0 ? 0 : cutOffsets[i - 1];
-      int end = i == cutOffsets.length ? bytes.length : cutOffsets[i];
-      int nodeId = i % 2 == 0 ? 7 : 9;
-      chunks.add(
-          stores
-              .get(nodeId)
-              .storeChunk(new ByteArrayInputStream(bytes, start, end - start), nodeId));
-    }
-    return new InputFile(name, chunks);
-  }
-
-  private Outcome load(InputFile... files) {
-    return load(new LoadRequest("g", true, List.of(files), null, null, null));
-  }
-
-  private Outcome load(LoadRequest request) {
-    InputReader.validateRequest(request, imports);
-    return runWorkers(worker -> readEdges(worker, request));
-  }
-
-  private LoadedEdges readEdges(Worker worker, LoadRequest request) {
-    UploadStore store = stores.get(NODE_ID_OF_RANK[worker.getExchange().getRank()]);
-    return InputReader.readEdges(
-        worker, request, new InputReader.NodeContext(store, imports, NODE_ID_OF_RANK));
-  }
-
-  private Outcome runWorkers(Function<Worker, LoadedEdges> task) {
-    Map<Long, String> edges = Collections.synchronizedMap(new TreeMap<>());
-    List<Outcome> outcomes =
-        LocalWorkers.run(
-            NODE_ID_OF_RANK.length,
-            1,
-            exchange -> {
-              try {
-                LoadedEdges loaded = task.apply(new TestWorker(exchange, budgetBytes));
-                for (EdgeBatch batch : loaded.batches()) {
-                  for (int i = 0; i < batch.getEdgeCount(); i++) {
-                    String edge =
-                        batch.edgeIds()[i]
-                            + ":"
-                            + batch.sources()[i]
-                            + ">"
-                            + batch.targets()[i]
-                            + ":"
-                            + loaded.weightFormat().format(batch.weights()[i]);
-                    assertThat(edges.put(batch.edgeIds()[i], edge)).isNull();
-                  }
-                }
-                return new Outcome(
-                    "", List.of(), loaded.weightFormat(), loaded.directed(), loaded.notes());
-              } catch (DeltaspanException e) {
-                return new Outcome(
-                    e.getCode() + " " + e.getMessage(), List.of(), null, false, List.of());
-              }
-            });
-    Outcome first = outcomes.getFirst();
-    assertThat(outcomes).containsOnly(first);
-    return new Outcome(
-        first.error(),
-        List.copyOf(edges.values()),
-        first.format(),
-        first.directed(),
-        first.notes());
   }
 }

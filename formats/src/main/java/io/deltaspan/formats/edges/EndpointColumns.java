@@ -1,0 +1,192 @@
+package io.deltaspan.formats.edges;
+
+import static io.deltaspan.formats.edges.InvalidRowException.quoteText;
+
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.graph.TextIds;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The sources and targets of one chunk, kept as written until all chunks have been seen and an id
+ * type is chosen. An integer in plain digits is stored as itself. Any other id is a name, stored as
+ * the complement of its offset in a buffer of length-prefixed UTF-8.
+ */
+public final class EndpointColumns {
+  public static final int MAX_NAME_BYTES = 1024;
+
+  private static final int MAX_DIGIT_COUNT = 19;
+  private static final int LENGTH_BYTES = 2;
+  private static final long NO_INTEGER = -1;
+
+  /** An id that is no integer, described by its column and text. */
+  public record Name(int row, String description) {}
+
+  /** Receives the name in {@code bytes[start, end)}. */
+  public interface NameConsumer {
+    void acceptName(byte[] bytes, int start, int end);
+  }
+
+  private final LongArrayList sources;
+  private final LongArrayList targets;
+  private ByteWriter names = new ByteWriter();
+
+  EndpointColumns(int capacity) {
+    sources = new LongArrayList(capacity);
+    targets = new LongArrayList(capacity);
+  }
+
+  LongArrayList getColumn(ColumnRole role) {
+    return role == ColumnRole.SOURCE ? sources : targets;
+  }
+
+  public int getNameBytes() {
+    return names.getSize();
+  }
+
+  long encodeId(String id, ColumnRole role) {
+    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    return encodeId(bytes, 0, bytes.length, role);
+  }
+
+  /** Returns the value that stands for the id in {@code bytes[start, end)}. */
+  long encodeId(byte[] bytes, int start, int end, ColumnRole role) {
+    long integer = parseInteger(bytes, start, end);
+    if (integer != NO_INTEGER) {
+      return integer;
+    }
+    validateName(bytes, start, end, role);
+    return appendName(bytes, start, end);
+  }
+
+  /** Returns the first name that could not be a misprinted integer or a missing value. */
+  public Optional<Name> findText() {
+    return findName(name -> !NumberParser.isAmbiguousId(name));
+  }
+
+  public Optional<Name> findName() {
+    return findName(_ -> true);
+  }
+
+  /**
+   * Replaces names such as {@code 12.0} by their integers, if {@link #findName} then finds none.
+   */
+  public void convertToIntegers() {
+    if (names.getSize() > 0) {
+      replaceValues(
+          value -> value >= 0 ? value : NumberParser.findIntegralId(getName(value)).orElse(value));
+    }
+  }
+
+  /** Replaces integers by names of their digits. */
+  public void convertToNames() {
+    replaceValues(
+        value -> {
+          if (value < 0) {
+            return value;
+          }
+          byte[] digits = Long.toString(value).getBytes(StandardCharsets.US_ASCII);
+          return appendName(digits, 0, digits.length);
+        });
+  }
+
+  /** Visits every endpoint, after {@link #convertToNames}. All calls pass the same array. */
+  public void forEachName(NameConsumer consumer) {
+    for (LongArrayList column : List.of(sources, targets)) {
+      for (int row = 0; row < column.size(); row++) {
+        long value = column.getLong(row);
+        consumer.acceptName(names.getArray(), getStart(value), getEnd(value));
+      }
+    }
+  }
+
+  /** Replaces every name by its key under {@code seed}, after {@link #convertToNames}. */
+  public void convertToKeys(int seed) {
+    replaceValues(
+        value -> TextIds.computeKey(seed, names.getArray(), getStart(value), getEnd(value)));
+    names = new ByteWriter();
+  }
+
+  private void replaceValues(java.util.function.LongUnaryOperator operator) {
+    sources.replaceAll(operator);
+    targets.replaceAll(operator);
+  }
+
+  private Optional<Name> findName(Predicate<String> condition) {
+    for (int row = 0; names.getSize() > 0 && row < sources.size(); row++) {
+      long source = sources.getLong(row);
+      long target = targets.getLong(row);
+      if (source < 0 && condition.test(getName(source))) {
+        return Optional.of(new Name(row, "source " + quoteText(getName(source))));
+      }
+      if (target < 0 && condition.test(getName(target))) {
+        return Optional.of(new Name(row, "target " + quoteText(getName(target))));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private long appendName(byte[] bytes, int start, int end) {
+    int offset = names.getSize();
+    int length = end - start;
+    names.putByte(length).putByte(length >>> Byte.SIZE).putBytes(bytes, start, length);
+    return ~offset;
+  }
+
+  private String getName(long value) {
+    int start = getStart(value);
+    return new String(names.getArray(), start, getEnd(value) - start, StandardCharsets.UTF_8);
+  }
+
+  private static int getStart(long value) {
+    return (int) ~value + LENGTH_BYTES;
+  }
+
+  private int getEnd(long value) {
+    byte[] bytes = names.getArray();
+    int offset = (int) ~value;
+    return getStart(value) + ((bytes[offset] & 0xff) | bytes[offset + 1] << Byte.SIZE);
+  }
+
+  private static long parseInteger(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length == 0 || length > MAX_DIGIT_COUNT || (bytes[start] == '0' && length > 1)) {
+      return NO_INTEGER;
+    }
+    long value = 0;
+    for (int offset = start; offset < end; offset++) {
+      int digit = bytes[offset] - '0';
+      if (digit < 0 || digit > 9) {
+        return NO_INTEGER;
+      }
+      value = 10 * value + digit;
+    }
+    return Math.max(value, NO_INTEGER);
+  }
+
+  private static void validateName(byte[] bytes, int start, int end, ColumnRole role) {
+    if (start == end) {
+      throw new InvalidRowException(role.getName() + " is empty");
+    }
+    int offset = start;
+    while (offset < end && bytes[offset] > 0) {
+      offset++;
+    }
+    if (offset == end && end - start <= MAX_NAME_BYTES) {
+      return;
+    }
+    String name = new String(bytes, start, end - start, StandardCharsets.UTF_8);
+    // Different invalid sequences decode to the same character, which would merge two vertices.
+    if (name.indexOf('\ufffd') >= 0 || name.indexOf(0) >= 0) {
+      throw new InvalidRowException(
+          role.getName() + " " + quoteText(name) + " is not UTF-8 text; save the file as UTF-8");
+    }
+    if (end - start > MAX_NAME_BYTES) {
+      throw new InvalidRowException(
+          role.getName() + " " + quoteText(name) + " is longer than " + MAX_NAME_BYTES + " bytes");
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.deltaspan.server.load;
+
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.formats.edges.ColumnResolver;
+import io.deltaspan.formats.edges.FileContent;
+import io.deltaspan.formats.edges.FileLayout;
+import io.deltaspan.formats.edges.LayoutDetector;
+import io.deltaspan.formats.edges.ParquetReader;
+import io.deltaspan.formats.edges.ParquetReader.Group;
+import io.deltaspan.formats.edges.TextDecoder;
+import io.deltaspan.transport.Exchange;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.ByteArrayInputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part in finding out what each file is. The workers take the files in turn. A file
+ * that can only be read from its start is decoded by its worker, which deals the text in blocks to
+ * all workers; they keep their blocks in the upload store until this is closed.
+ */
+final class FileInspector implements AutoCloseable {
+  private static final int BLOCK_BYTES = 2 << 20;
+
+  /**
+   * What all workers know of a file.
+   *
+   * @param groups the row groups of a Parquet file
+   * @param blockSizes the blocks of a decoded file's text, or null if the file is read as it is
+   */
+  record Inspection(
+      int fileIndex, FileLayout layout, List<Group> groups, int @Nullable [] blockSizes) {}
+
+  private record BlockId(int fileIndex, int blockIndex) {}
+
+  private final Worker worker;
+  private final Exchange exchange;
+  private final UploadStore store;
+  private final ColumnResolver columns;
+  private final Map<BlockId, UploadedChunk> ownBlocks = new HashMap<>();
+
+  FileInspector(Worker worker, UploadStore store, ColumnResolver columns) {
+    this.worker = worker;
+    this.store = store;
+    this.columns = columns;
+    exchange = worker.getExchange();
+  }
+
+  static int getRankOfBlock(int fileIndex, int blockIndex, int workerCount) {
+    return (fileIndex + blockIndex) % workerCount;
+  }
+
+  /** Returns the inspection of every file, in order. A collective call. */
+  List<Inspection> inspectFiles(List<FileContent> files) {
+    Agreement agreement = new Agreement(exchange);
+    List<byte[]> inspections = new ArrayList<>();
+    worker.reportProgress("opening files", 0);
+    exchange.exchangeRecords(
+        outbox -> {
+          for (int index = exchange.getRank();
+              index < files.size() && !agreement.hasLocalFailure();
+              index += exchange.getWorkerCount()) {
+            int fileIndex = index;
+            exchange.checkAborted();
+            agreement.runDeferringFailure(
+                fileIndex,
+                () ->
+                    inspections.add(
+                        Json.encode(inspectFile(fileIndex, files.get(fileIndex), outbox))));
+          }
+        },
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            storeBlock(new BlockId(records.getInt(), records.getInt()), records.getByteArray());
+          }
+        });
+    agreement.throwFirstFailure();
+    return agreement.gatherAll(inspections).stream()
+        .map(encoded -> Json.decode(encoded, Inspection.class))
+        .sorted(Comparator.comparingInt(Inspection::fileIndex))
+        .toList();
+  }
+
+  /** Reads a block that was dealt to this worker. */
+  byte[] readBlock(int fileIndex, int blockIndex) {
+    UploadedChunk block = Objects.requireNonNull(ownBlocks.get(new BlockId(fileIndex, blockIndex)));
+    byte[] bytes = new byte[block.sizeBytes()];
+    store.readFully(block, 0, ByteBuffer.wrap(bytes));
+    return bytes;
+  }
+
+  private Inspection inspectFile(int fileIndex, FileContent file, Exchange.Outbox outbox) {
+    byte[] head = file.readRange(0, LayoutDetector.HEAD_SIZE_BYTES);
+    if (ParquetReader.isParquet(head)) {
+      try (ParquetReader reader = new ParquetReader(file)) {
+        return new Inspection(fileIndex, reader.detectLayout(columns), reader.listGroups(), null);
+      }
+    }
+    if (!TextDecoder.isEncoded(head)) {
+      return new Inspection(
+          fileIndex, LayoutDetector.detectLayout(file.getName(), head, columns), List.of(), null);
+    }
+    BlockDealer dealer = new BlockDealer(fileIndex, file.getName(), outbox);
+    TextDecoder.decodeFile(file, dealer);
+    return dealer.finishFile();
+  }
+
+  private void storeBlock(BlockId id, byte[] content) {
+    try {
+      ownBlocks.put(
+          id, store.storeChunk(new ByteArrayInputStream(content), UploadStore.createChunkId(), 0));
+    } catch (DeltaspanException failure) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "the decompressed input does not fit the disk of a node: " + failure.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    store.deleteChunks(ownBlocks.values().stream().map(UploadedChunk::chunkId).toList());
+  }
+
+  /** Cuts a file's text into blocks, after a line feed where there is one, and sends them. */
+  private final class BlockDealer extends OutputStream {
+    private final int fileIndex;
+    private final String fileName;
+    private final Exchange.Outbox outbox;
+    private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+    private final IntArrayList blockSizes = new IntArrayList();
+    private @Nullable FileLayout layout;
+
+    BlockDealer(int fileIndex, String fileName, Exchange.Outbox outbox) {
+      this.fileIndex = fileIndex;
+      this.fileName = fileName;
+      this.outbox = outbox;
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      for (int done = 0; done < length; ) {
+        int count = Math.min(length - done, block.remaining());
+        block.put(bytes, offset + done, count);
+        done += count;
+        if (!block.hasRemaining()) {
+          int end = BLOCK_BYTES;
+          while (end > BLOCK_BYTES / 2 && block.get(end - 1) != '\n') {
+            end--;
+          }
+          sendBlock(end);
+        }
+      }
+    }
+
+    Inspection finishFile() {
+      sendBlock(block.position());
+      return new Inspection(
+          fileIndex, Objects.requireNonNull(layout), List.of(), blockSizes.toIntArray());
+    }
+
+    private void sendBlock(int sizeBytes) {
+      exchange.checkAborted();
+      if (layout == null) {
+        byte[] head =
+            Arrays.copyOf(block.array(), Math.min(sizeBytes, LayoutDetector.HEAD_SIZE_BYTES));
+        layout = LayoutDetector.detectLayout(fileName, head, columns);
+      }
+      outbox
+          .beginRecord(getRankOfBlock(fileIndex, blockSizes.size(), exchange.getWorkerCount()))
+          .putInt(fileIndex)
+          .putInt(blockSizes.size())
+          .putVarLong(sizeBytes)
+          .putBytes(block.array(), 0, sizeBytes);
+      blockSizes.add(sizeBytes);
+      block.flip().position(sizeBytes).compact();
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.deltaspan.server.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.transport.LocalWorkers;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EncodedInputTest extends LoadFixture {
+  private static final String TEXT = "from\tto\tkm\r\nK\u00f6ln\tWien\t0.5\r\n";
+
+  private static byte[] encode(String encoding, String text) throws IOException {
+    byte[] bytes =
+        text.getBytes(encoding.contains("16") ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8);
+    if (!encoding.contains("gzip")) {
+      return encoding.equals("zstd") ? Zstd.compress(bytes) : bytes;
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (OutputStream gzip = new GZIPOutputStream(output)) {
+      gzip.write(bytes);
+    }
+    return output.toByteArray();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd", "utf-16", "utf-16 in gzip"})
+  void readsEncodedText(String encoding) throws IOException {
+    assertThat(load(upload("a", encode(encoding, TEXT), 1, 9)).edges())
+        .containsExactly("0:'K\u00f6ln'>'Wien':0.5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd"})
+  void readsConcatenatedMembersAndCountsLinesAcrossBlocks(String encoding) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    file.write(encode(encoding, "u,v,w,note\n"));
+    int firstMemberEnd = file.size();
+    file.write(encode(encoding, ("1,2,3,\"" + "x\n".repeat(500) + "\"\n").repeat(7000)));
+    assertThat(load(upload("a", file.toByteArray(), firstMemberEnd)).edges()).hasSize(7000);
+    file.write(encode(encoding, "1,2,x,\n"));
+    assertThat(load(upload("a", file.toByteArray())).error())
+        .contains("a, line " + (2 + 501 * 7000) + ": weight 'x'");
+    assertThat(
+            Stream.of("7", "9")
+                .mapToInt(node -> directory.resolve(node).toFile().list().length)
+                .sum())
+        .as("only the uploads remain")
+        .isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd"})
+  void refusesEveryTruncation(String encoding) throws IOException {
+    byte[] bytes = encode(encoding, "0,1,1\n1,2,1\n");
+    for (int length = 4; length < bytes.length; length++) {
+      assertThat(load(upload("a", Arrays.copyOf(bytes, length))).error())
+          .as("%d of %d bytes", length, bytes.length)
+          .startsWith("INVALID_INPUT a: the compressed file is truncated or damaged");
+    }
+  }
+
+  @Test
+  void refusesTextBeyondTheUploadCapacity() throws IOException {
+    stores =
+        Map.of(
+            7,
+            new UploadStore(directory.resolve("7"), 100_000, Duration.ofHours(1)),
+            9,
+            stores.get(9));
+    LoadRequest.InputFile file = upload("a", encode("zstd", "1,2,3\n".repeat(100_000)));
+    assertThatThrownBy(
+            () ->
+                LocalWorkers.run(
+                    3,
+                    1,
+                    exchange ->
+                        readEdges(
+                            new TestWorker(exchange, budgetBytes, List.of()),
+                            new LoadRequest("g", true, List.of(file), null, null, null, null))))
+        .hasMessageContaining("the decompressed input does not fit");
+  }
+}

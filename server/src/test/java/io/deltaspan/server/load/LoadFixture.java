@@ -1,0 +1,188 @@
+package io.deltaspan.server.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.LoadRequest.InputFile;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.graph.Cell;
+import io.deltaspan.graph.CellLayout;
+import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.TextIds;
+import io.deltaspan.graph.VertexNames;
+import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.transport.Exchange;
+import io.deltaspan.transport.LocalWorkers;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the input phase of a load on three workers of two nodes. */
+abstract class LoadFixture {
+  private static final int[] NODE_ID_OF_RANK = {7, 7, 9};
+
+  @TempDir Path directory;
+  Path importDirectory;
+  private ImportDirectories imports;
+  Map<Integer, UploadStore> stores;
+  long budgetBytes = 1 << 30;
+
+  record TestWorker(Exchange getExchange, long getMemoryBudgetBytes, List<byte[]> parts)
+      implements Worker {
+    @Override
+    public void reportProgress(String phase, double fraction) {
+      assertThat(fraction).isBetween(0.0, 1.0);
+    }
+
+    @Override
+    public void writePart(int partIndex, byte[] content) {
+      parts.add(content);
+    }
+  }
+
+  /** What all workers agreed on, and their edges as {@code id:source>target:weight} by id. */
+  record Outcome(
+      String error,
+      List<String> edges,
+      WeightFormat format,
+      boolean directed,
+      List<String> notes) {}
+
+  @BeforeEach
+  void createStores() throws IOException {
+    importDirectory = Files.createDirectory(directory.resolve("import"));
+    imports = new ImportDirectories(List.of(importDirectory));
+    stores =
+        Map.of(
+            7, new UploadStore(directory.resolve("7")), 9, new UploadStore(directory.resolve("9")));
+  }
+
+  InputFile upload(String name, String text, int... cutOffsets) {
+    return upload(name, text.getBytes(StandardCharsets.UTF_8), cutOffsets);
+  }
+
+  InputFile upload(String name, byte[] bytes, int... cutOffsets) {
+    List<UploadedChunk> chunks = new ArrayList<>();
+    for (int i = 0; i <= cutOffsets.length; i++) {
+      int start = i == 0 ? 0 : cutOffsets[i - 1];
+      int end = i == cutOffsets.length ? bytes.length : cutOffsets[i];
+      int nodeId = i % 2 == 0 ? 7 : 9;
+      chunks.add(
+          stores
+              .get(nodeId)
+              .storeChunk(
+                  new ByteArrayInputStream(bytes, start, end - start),
+                  UploadStore.createChunkId(),
+                  nodeId));
+    }
+    return new InputFile(name, chunks);
+  }
+
+  Outcome load(InputFile... files) {
+    return load(new LoadRequest("g", true, List.of(files), null, null, null, null));
+  }
+
+  Outcome load(LoadRequest request) {
+    InputReader.validateRequest(request, imports);
+    return runWorkers(worker -> readEdges(worker, request));
+  }
+
+  LoadedEdges readEdges(Worker worker, LoadRequest request) {
+    UploadStore store = stores.get(NODE_ID_OF_RANK[worker.getExchange().getRank()]);
+    return InputReader.readEdges(
+        worker,
+        request,
+        new InputReader.NodeContext(
+            store,
+            (chunk, offset, target) ->
+                stores
+                    .getOrDefault(chunk.nodeIds().getFirst(), store)
+                    .readFully(chunk, offset, target),
+            imports,
+            NODE_ID_OF_RANK));
+  }
+
+  Outcome runWorkers(Function<Worker, LoadedEdges> task) {
+    Map<Long, String> edges = Collections.synchronizedMap(new TreeMap<>());
+    List<Outcome> outcomes =
+        LocalWorkers.run(
+            NODE_ID_OF_RANK.length,
+            1,
+            exchange -> {
+              try {
+                TestWorker worker = new TestWorker(exchange, budgetBytes, new ArrayList<>());
+                LoadedEdges loaded = task.apply(worker);
+                Map<Long, String> names = fetchNames(worker, loaded);
+                for (EdgeBatch batch : loaded.batches()) {
+                  for (int i = 0; i < batch.getEdgeCount(); i++) {
+                    String edge =
+                        batch.edgeIds()[i]
+                            + ":"
+                            + names.get(batch.sources()[i])
+                            + ">"
+                            + names.get(batch.targets()[i])
+                            + ":"
+                            + loaded.weightFormat().format(batch.weights()[i]);
+                    assertThat(edges.put(batch.edgeIds()[i], edge)).isNull();
+                  }
+                }
+                return new Outcome(
+                    "", List.of(), loaded.weightFormat(), loaded.directed(), loaded.notes());
+              } catch (DeltaspanException e) {
+                return new Outcome(
+                    e.getCode() + " " + e.getMessage(), List.of(), null, false, List.of());
+              }
+            });
+    Outcome first = outcomes.getFirst();
+    assertThat(outcomes).containsOnly(first);
+    return new Outcome(
+        first.error(),
+        List.copyOf(edges.values()),
+        first.format(),
+        first.directed(),
+        first.notes());
+  }
+
+  /**
+   * Returns the ids of the worker's endpoints; text ids as stored for a cell of them, in quotes.
+   */
+  private static Map<Long, String> fetchNames(TestWorker worker, LoadedEdges loaded) {
+    long[] keys =
+        loaded.batches().stream()
+            .flatMap(batch -> Stream.of(batch.sources(), batch.targets()))
+            .flatMapToLong(Arrays::stream)
+            .distinct()
+            .toArray();
+    Map<Long, String> names = new HashMap<>();
+    if (loaded.names() == null) {
+      Arrays.stream(keys).forEach(key -> names.put(key, Long.toString(key)));
+      return names;
+    }
+    CellLayout layout = new CellLayout(0, 0, keys.length, keys.length, new int[0], new long[0]);
+    loaded
+        .names()
+        .addCell(new Cell(layout, keys, new int[0], new int[0], new long[0], new long[0]));
+    TextIds textIds = loaded.names().writeNames(worker, 0);
+    VertexNames stored = VertexNames.decode(worker.parts().getFirst());
+    for (int index = 0; index < keys.length; index++) {
+      assertThat(textIds.computeKey(stored.getName(index))).isEqualTo(keys[index]);
+      names.put(keys[index], "'" + stored.getName(index) + "'");
+    }
+    return names;
+  }
+}
