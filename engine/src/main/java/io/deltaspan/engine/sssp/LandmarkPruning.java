@@ -214,10 +214,11 @@ final class LandmarkPruning {
       }
     }
     long requiredBytes =
-        inputBytes + rowCount * LaneGraph.BYTES_PER_ROW + keptCount * LaneGraph.MAX_BYTES_PER_ARC;
+        inputBytes + rowCount * LaneGraph.BYTES_PER_ROW + keptCount * LaneGraph.BYTES_PER_ARC;
     boolean fits =
         requiredBytes <= worker.getMemoryBudgetBytes()
-            && Math.max(keptCount, rowCount * LaneFormat.MAX_LANE_COUNT) < Integer.MAX_VALUE - 8;
+            && rowCount <= LaneGraph.MAX_ROW_COUNT
+            && keptCount <= LaneGraph.MAX_ARC_COUNT;
     long[] totals =
         worker
             .getExchange()

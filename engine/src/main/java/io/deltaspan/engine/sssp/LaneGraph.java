@@ -3,7 +3,6 @@ package io.deltaspan.engine.sssp;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.VertexAddress;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,10 +27,26 @@ final class LaneGraph {
   /** An owned cell, whose vertices below {@code firstHub} have consecutive rows. */
   record OwnedCell(int cellIndex, int firstHub, int ownedCount) {}
 
-  static final int BYTES_PER_ROW = Integer.BYTES + 3 * Long.BYTES;
+  /** The fields of a row and of an arc are adjacent, so that one cache miss loads them. */
+  private static final int POTENTIAL = 0;
 
-  /** The bytes of an arc, with a remote address. */
-  static final int MAX_BYTES_PER_ARC = Integer.BYTES + 3 * Long.BYTES;
+  private static final int MIN_REDUCED_WEIGHT = 1;
+  private static final int MIN_LIGHT_SAVING = 2;
+  private static final int FIRST_ARC = 3;
+  private static final int ROW_LENGTH = 4;
+
+  private static final int TARGET = 0;
+  private static final int WEIGHT = 1;
+  private static final int REDUCED_WEIGHT = 2;
+  private static final int ARC_LENGTH = 3;
+
+  static final int BYTES_PER_ROW = ROW_LENGTH * Long.BYTES;
+  static final int BYTES_PER_ARC = ARC_LENGTH * Long.BYTES;
+
+  /** The limits that keep the arrays of a graph and of its search below 2^31 elements. */
+  static final int MAX_ROW_COUNT = Integer.MAX_VALUE / LaneFormat.MAX_LANE_COUNT - 8;
+
+  static final int MAX_ARC_COUNT = Integer.MAX_VALUE / ARC_LENGTH - 8;
 
   final int hubCount;
   final List<OwnedCell> cells = new ArrayList<>();
@@ -42,25 +57,10 @@ final class LaneGraph {
   /** The first row of each owned cell, and -1 for the others; then 0, the first row of the hubs. */
   final int[] firstRowOfCell;
 
-  /** Per row; 0 for a hub that is in none of the worker's cells. */
-  final long[] potentials;
+  /** Each has one more element than there are rows or arcs. */
+  private final long[] rows;
 
-  /** Per row: the saving that a lane must exceed to improve any target. */
-  final long[] minReducedWeights;
-
-  /** Per row: the saving that a lane must exceed to improve any target over a light arc. */
-  final long[] minLightSavings;
-
-  final int[] rowStarts;
-
-  /** Per arc: a row or, for another worker's vertex, the complement of its remote index. */
-  final int[] targets;
-
-  final long[] weights;
-  final long[] reducedWeights;
-
-  /** The {@link VertexAddress} of each remote index. */
-  final LongArrayList remoteAddresses = new LongArrayList();
+  private final long[] arcs;
 
   LaneGraph(SnapshotLayout snapshot, List<CellInput> inputs, long detachedPotential) {
     this.detachedPotential = detachedPotential;
@@ -74,29 +74,23 @@ final class LaneGraph {
       firstRowOfCell[layout.cellIndex()] = rowCount;
       rowCount = Math.addExact(rowCount, layout.firstHub());
     }
-    potentials = new long[rowCount];
-    minReducedWeights = new long[rowCount];
-    minLightSavings = new long[rowCount];
-    Arrays.fill(minReducedWeights, Long.MAX_VALUE);
-    Arrays.fill(minLightSavings, Long.MAX_VALUE);
-    rowStarts = new int[rowCount + 1];
+    rows = new long[(rowCount + 1) * ROW_LENGTH];
     inputs.forEach(this::countArcs);
     for (int row = 0; row < rowCount; row++) {
-      rowStarts[row + 1] = Math.addExact(rowStarts[row + 1], rowStarts[row]);
+      rows[row * ROW_LENGTH + MIN_REDUCED_WEIGHT] = Long.MAX_VALUE;
+      rows[row * ROW_LENGTH + MIN_LIGHT_SAVING] = Long.MAX_VALUE;
+      rows[(row + 1) * ROW_LENGTH + FIRST_ARC] += getFirstArc(row);
     }
-    targets = new int[getArcCount()];
-    weights = new long[targets.length];
-    reducedWeights = new long[targets.length];
+    arcs = new long[(getArcCount() + 1) * ARC_LENGTH];
     inputs.forEach(this::insertArcs);
-    remoteAddresses.trim();
   }
 
   int getRowCount() {
-    return potentials.length;
+    return rows.length / ROW_LENGTH - 1;
   }
 
   int getArcCount() {
-    return rowStarts[getRowCount()];
+    return getFirstArc(getRowCount());
   }
 
   int getCellCount() {
@@ -104,9 +98,44 @@ final class LaneGraph {
   }
 
   long getMemoryBytes() {
-    return (long) BYTES_PER_ROW * getRowCount()
-        + (long) (MAX_BYTES_PER_ARC - Long.BYTES) * getArcCount()
-        + (long) Long.BYTES * remoteAddresses.size();
+    return (long) Long.BYTES * rows.length + (long) Long.BYTES * arcs.length;
+  }
+
+  /** Returns 0 for a hub that is in none of the worker's cells. */
+  long getPotential(int row) {
+    return rows[row * ROW_LENGTH + POTENTIAL];
+  }
+
+  /** Returns the saving that a lane must exceed to improve any target. */
+  long getMinReducedWeight(int row) {
+    return rows[row * ROW_LENGTH + MIN_REDUCED_WEIGHT];
+  }
+
+  /** Returns the saving that a lane must exceed to improve any target over a light arc. */
+  long getMinLightSaving(int row) {
+    return rows[row * ROW_LENGTH + MIN_LIGHT_SAVING];
+  }
+
+  int getFirstArc(int row) {
+    return (int) rows[row * ROW_LENGTH + FIRST_ARC];
+  }
+
+  /** Returns a row or, for another worker's vertex, the complement of its {@link VertexAddress}. */
+  long getTarget(int arc) {
+    return arcs[arc * ARC_LENGTH + TARGET];
+  }
+
+  long getWeight(int arc) {
+    return arcs[arc * ARC_LENGTH + WEIGHT];
+  }
+
+  long getReducedWeight(int arc) {
+    return arcs[arc * ARC_LENGTH + REDUCED_WEIGHT];
+  }
+
+  /** Loads the ends of a row's arcs into the cache, and returns a value that uses them. */
+  long prefetchArcs(int row) {
+    return getTarget(getFirstArc(row)) + getTarget(getFirstArc(row + 1));
   }
 
   /** Returns the row of a vertex that {@code cell} owns. */
@@ -126,7 +155,7 @@ final class LaneGraph {
     return -1;
   }
 
-  /** Counts each row's arcs in its own element of {@link #rowStarts}. */
+  /** Counts each row's arcs in its first-arc field. */
   private void countArcs(CellInput input) {
     SearchGraph graph = input.graph();
     for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
@@ -135,12 +164,12 @@ final class LaneGraph {
         arcCount += input.isArcKept(source, arc) ? 1 : 0;
       }
       int row = getLocalRow(graph.layout, source);
-      rowStarts[row] += arcCount;
-      potentials[row] = input.potentials()[source];
+      rows[row * ROW_LENGTH + FIRST_ARC] += arcCount;
+      rows[row * ROW_LENGTH + POTENTIAL] = input.potentials()[source];
     }
   }
 
-  /** Fills each row from its end, which leaves {@link #rowStarts} at the starts. */
+  /** Fills each row from its end, which moves that field from the end to the start. */
   private void insertArcs(CellInput input) {
     SearchGraph graph = input.graph();
     for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
@@ -150,15 +179,20 @@ final class LaneGraph {
           int target = graph.getTarget(arc);
           long weight = graph.getWeight(arc);
           long reducedWeight = weight + input.potentials()[source] - input.potentials()[target];
-          int position = --rowStarts[row];
-          targets[position] = encodeTarget(graph.layout, target);
-          weights[position] = weight;
-          reducedWeights[position] = reducedWeight;
-          minReducedWeights[row] = Math.min(minReducedWeights[row], reducedWeight);
-          minLightSavings[row] = Math.min(minLightSavings[row], Math.max(weight, reducedWeight));
+          insertArc(row, encodeTarget(graph.layout, target), weight, reducedWeight);
         }
       }
     }
+  }
+
+  private void insertArc(int row, long target, long weight, long reducedWeight) {
+    int arc = (int) --rows[row * ROW_LENGTH + FIRST_ARC];
+    arcs[arc * ARC_LENGTH + TARGET] = target;
+    arcs[arc * ARC_LENGTH + WEIGHT] = weight;
+    arcs[arc * ARC_LENGTH + REDUCED_WEIGHT] = reducedWeight;
+    rows[row * ROW_LENGTH + MIN_REDUCED_WEIGHT] = Math.min(getMinReducedWeight(row), reducedWeight);
+    rows[row * ROW_LENGTH + MIN_LIGHT_SAVING] =
+        Math.min(getMinLightSaving(row), Math.max(weight, reducedWeight));
   }
 
   private int getLocalRow(CellLayout layout, int localIndex) {
@@ -167,16 +201,12 @@ final class LaneGraph {
         : layout.hubIndexes()[localIndex - layout.firstHub()];
   }
 
-  private int encodeTarget(CellLayout layout, int localIndex) {
+  private long encodeTarget(CellLayout layout, int localIndex) {
     if (localIndex < layout.getFirstGhost()) {
       return getLocalRow(layout, localIndex);
     }
     long address = layout.ghostAddresses()[localIndex - layout.getFirstGhost()];
     int firstRow = firstRowOfCell[VertexAddress.getCellIndex(address)];
-    if (firstRow >= 0) {
-      return firstRow + VertexAddress.getLocalIndex(address);
-    }
-    remoteAddresses.add(address);
-    return ~(remoteAddresses.size() - 1);
+    return firstRow >= 0 ? (long) firstRow + VertexAddress.getLocalIndex(address) : ~address;
   }
 }

@@ -8,7 +8,6 @@ import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongHeapIndirectPriorityQueue;
 import java.util.List;
 import java.util.function.DoubleConsumer;
 
@@ -32,41 +31,24 @@ import java.util.function.DoubleConsumer;
  * order of messages affect the result.
  */
 final class LaneSearch {
-  /** The fields of a row's state. First, the lanes that changed since its last scan. */
-  private static final int LIGHT_LANES = 0;
-
-  /** The lanes that changed since the last scan of all its arcs. */
-  private static final int HEAVY_LANES = 1;
-
-  /** The lanes that were relaxed over its light arcs in the epoch of its last scan. */
-  private static final int SCANNED_LANES = 2;
-
-  /** Twice that epoch, plus 1 if all its arcs were scanned in it. */
-  private static final int SCAN_MARK = 3;
-
-  private static final int STATE_LENGTH = 4;
-
-  /** The bytes of a row besides its lanes: its state, key and two indexes in the queue. */
-  static final int BYTES_PER_ROW = (STATE_LENGTH + 1) * Long.BYTES + 2 * Integer.BYTES;
+  private static final int SCAN_BATCH_LENGTH = 16;
 
   private final Exchange exchange;
   private final int[] rankOfCell;
   private final LaneGraph graph;
   private final LaneTable table;
-
-  /** The key of the landmark; it keeps all keys non-negative. */
+  private final LaneQueue queue;
   private final long originKey;
-
-  private final long[] rowStates;
-  private final long[] keys;
-  private final LongHeapIndirectPriorityQueue queue;
   private final long[] unsentHubLanes;
   private final IntArrayList unsentHubs = new IntArrayList();
+  private final int[] scannedRows = new int[SCAN_BATCH_LENGTH];
+  private final long[] scannedKeys = new long[SCAN_BATCH_LENGTH];
 
-  /** Separate, because sending under back pressure receives. */
-  private final LaneUpdate outgoing;
+  /** Separate batches, because sending under back pressure receives. */
+  private final LaneBatch localBatch;
 
-  private final LaneUpdate incoming;
+  private final LaneBatch receivedBatch;
+  private final LaneBatch broadcastBatch;
   private StepReport report = new StepReport(1);
   private long relaxationCount;
 
@@ -75,6 +57,11 @@ final class LaneSearch {
 
   private long repeatedCount;
 
+  /** Keeps the compiler from removing the loads that prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
+  /** {@code originKey} is the largest potential of the sources. */
   LaneSearch(
       Exchange exchange, int[] rankOfCell, LaneGraph graph, LaneTable table, long originKey) {
     this.exchange = exchange;
@@ -82,18 +69,18 @@ final class LaneSearch {
     this.graph = graph;
     this.table = table;
     this.originKey = originKey;
-    rowStates = new long[graph.getRowCount() * STATE_LENGTH];
-    keys = new long[graph.getRowCount()];
-    queue = new LongHeapIndirectPriorityQueue(keys);
+    queue = new LaneQueue(graph, originKey);
     unsentHubLanes = new long[graph.hubCount];
-    outgoing = new LaneUpdate(table.format);
-    incoming = new LaneUpdate(table.format);
+    localBatch = new LaneBatch(table.format, this::prefetchRows, this::offerUpdate);
+    receivedBatch = new LaneBatch(table.format, this::prefetchRows, this::offerUpdate);
+    broadcastBatch = new LaneBatch(table.format, this::prefetchRows, this::mergeUpdate);
   }
 
-  /** Starts {@code lane} at a row that this worker owns, with a potential of at most the origin. */
+  /** Starts {@code lane} at a row that this worker owns. */
   void addSource(int lane, int row) {
-    outgoing.setSingleLane(lane, 2 * graph.potentials[row]);
-    offerUpdate(row, outgoing, 0);
+    LaneUpdate update = localBatch.beginUpdate();
+    update.setSingleLane(lane, 2 * graph.getPotential(row));
+    offerUpdate(row, update, 0);
   }
 
   /** Collective: runs the search. Returns the cluster-wide work, without the reached arcs. */
@@ -128,78 +115,73 @@ final class LaneSearch {
     repeatedCount = 0;
     long threshold = Math.min(schedule.getThreshold(), keyLimit);
     long largestKey = 0;
-    while (!queue.isEmpty()
-        && keys[queue.first()] < threshold
-        && scannedCount < schedule.getArcLimit()) {
-      int row = queue.dequeue();
-      largestKey = Math.max(largestKey, keys[row]);
-      scanRow(outbox, row, threshold, schedule.getEpoch());
+    while (queue.entries.getFirstKey() < threshold && scannedCount < schedule.getArcLimit()) {
+      int rowCount = 0;
+      for (; rowCount < SCAN_BATCH_LENGTH && queue.entries.getFirstKey() < threshold; rowCount++) {
+        scannedKeys[rowCount] = queue.entries.getFirstKey();
+        scannedRows[rowCount] = queue.entries.removeFirstRow();
+      }
+      largestKey = Math.max(largestKey, scannedKeys[rowCount - 1]);
+      prefetchRows(scannedRows, rowCount);
+      for (int index = 0; index < rowCount; index++) {
+        prefetchSink +=
+            graph.prefetchArcs(scannedRows[index]) + queue.prefetchRow(scannedRows[index]);
+      }
+      for (int index = 0; index < rowCount; index++) {
+        int row = scannedRows[index];
+        boolean includeHeavy = queue.computeKey(row, 0) < threshold;
+        long lanes = queue.takeLanes(row, includeHeavy, schedule.getEpoch());
+        if (lanes != 0) {
+          relaxArcs(outbox, row, scannedKeys[index], lanes, includeHeavy);
+        }
+      }
+      localBatch.mergeAll();
     }
     report.addVisit(0, largestKey, scannedCount, repeatedCount, scannedCount - repeatedCount);
     exchange.recordWork(scannedCount, repeatedCount);
     ByteWriter broadcast = sendHubs(outbox);
-    if (!queue.isEmpty()) {
-      report.addPendingDistance(0, keys[queue.first()]);
-    }
+    report.addPendingDistance(0, queue.entries.getFirstKey());
     return HubBroadcast.createOperand(report.encode(new Long2LongOpenHashMap(0)), broadcast);
   }
 
-  /** Relaxes all arcs of a row if its final key is below {@code threshold}, else its light ones. */
-  private void scanRow(Exchange.Outbox outbox, int row, long threshold, int epoch) {
-    int state = row * STATE_LENGTH;
-    long key = keys[row];
-    long finalKey = originKey + graph.potentials[row];
-    boolean includeHeavy = finalKey < threshold;
-    long lanes = rowStates[state + (includeHeavy ? HEAVY_LANES : LIGHT_LANES)];
-    rowStates[state + LIGHT_LANES] = 0;
-    long scanMark = rowStates[state + SCAN_MARK];
-    if (scanMark >>> 1 != epoch) {
-      scanMark = 2L * epoch;
-      rowStates[state + SCANNED_LANES] = 0;
+  private void prefetchRows(int[] rows, int rowCount) {
+    long sum = 0;
+    for (int index = 0; index < rowCount; index++) {
+      sum += table.prefetchRow(rows[index]) + graph.getMinReducedWeight(rows[index]);
     }
-    rowStates[state + SCAN_MARK] = scanMark | (includeHeavy ? 1 : 0);
-    boolean isRepeated;
-    if (includeHeavy) {
-      rowStates[state + HEAVY_LANES] = 0;
-      isRepeated = (scanMark & 1) != 0;
-    } else {
-      isRepeated = (lanes & ~rowStates[state + SCANNED_LANES]) == 0;
-      rowStates[state + SCANNED_LANES] |= lanes;
-      scheduleRow(row, finalKey);
-    }
-    table.copyLanes(row, lanes, outgoing);
-    int relaxedCount = relaxArcs(outbox, row, key, includeHeavy);
-    scannedCount += relaxedCount;
-    repeatedCount += isRepeated ? relaxedCount : 0;
-    relaxationCount += (long) relaxedCount * Long.bitCount(lanes);
+    prefetchSink += sum;
   }
 
-  /** Relaxes {@link #outgoing} over the arcs that can carry a saving, and returns their number. */
-  private int relaxArcs(Exchange.Outbox outbox, int row, long key, boolean includeHeavy) {
-    long saving = outgoing.maximum;
+  /** Relaxes {@code lanes} over the arcs of a row that can carry one of their savings. */
+  private void relaxArcs(
+      Exchange.Outbox outbox, int row, long key, long lanes, boolean includeHeavy) {
+    LaneUpdate update = localBatch.beginUpdate();
+    table.copyLanes(row, lanes, update);
+    long saving = update.maximum;
     long weightLimit = includeHeavy ? Long.MAX_VALUE : saving;
     int relaxedCount = 0;
-    for (int arc = graph.rowStarts[row], end = graph.rowStarts[row + 1]; arc < end; arc++) {
-      long reducedWeight = graph.reducedWeights[arc];
-      if (reducedWeight >= saving || graph.weights[arc] >= weightLimit) {
+    for (int arc = graph.getFirstArc(row), end = graph.getFirstArc(row + 1); arc < end; arc++) {
+      long reducedWeight = graph.getReducedWeight(arc);
+      if (graph.getWeight(arc) >= weightLimit || reducedWeight >= saving) {
         continue;
       }
       relaxedCount++;
-      int target = graph.targets[arc];
+      long target = graph.getTarget(arc);
       if (target >= 0) {
-        offerUpdate(target, outgoing, reducedWeight);
-      } else {
-        long address = graph.remoteAddresses.getLong(~target);
-        int cellIndex = VertexAddress.getCellIndex(address);
-        ByteWriter output = outbox.beginRecord(rankOfCell[cellIndex]);
-        output.putVarLong(cellIndex).putVarLong(VertexAddress.getLocalIndex(address));
-        outgoing.writeSavings(output, reducedWeight);
-        // A lane that was relaxed before the row's key cannot improve the target again.
-        long targetKey = originKey + graph.potentials[row] - saving + graph.weights[arc];
-        report.addPendingDistance(0, Math.max(key, targetKey));
+        localBatch.addRelaxation((int) target, reducedWeight);
+        continue;
       }
+      int cellIndex = VertexAddress.getCellIndex(~target);
+      ByteWriter output = outbox.beginRecord(rankOfCell[cellIndex]);
+      output.putVarLong(cellIndex).putVarLong(VertexAddress.getLocalIndex(~target));
+      update.writeSavings(output, reducedWeight);
+      // A smaller key than the row's is that of a lane that has been relaxed over this arc before.
+      long targetKey = queue.computeKey(row, saving) + graph.getWeight(arc);
+      report.addPendingDistance(0, Math.max(key, targetKey));
     }
-    return relaxedCount;
+    scannedCount += relaxedCount;
+    repeatedCount += queue.isRepeatedScan ? relaxedCount : 0;
+    relaxationCount += (long) relaxedCount * Long.bitCount(lanes);
   }
 
   private void offerUpdate(int row, LaneUpdate update, long reducedWeight) {
@@ -212,46 +194,30 @@ final class LaneSearch {
     }
   }
 
-  /** Returns the improved lanes. Schedules the row if one of its arcs can carry their savings. */
+  /** Returns the improved lanes. */
   private long mergeUpdate(int row, LaneUpdate update, long reducedWeight) {
-    long minReducedWeight = graph.minReducedWeights[row];
     long improvedLanes = table.mergeUpdate(row, update, reducedWeight);
-    long saving = table.largestImprovedSaving;
-    if (saving > minReducedWeight) {
-      boolean hasLightArc = saving > graph.minLightSavings[row];
-      rowStates[row * STATE_LENGTH + HEAVY_LANES] |= improvedLanes;
-      if (hasLightArc) {
-        rowStates[row * STATE_LENGTH + LIGHT_LANES] |= improvedLanes;
-      }
-      scheduleRow(row, originKey + graph.potentials[row] - (hasLightArc ? saving : 0));
+    if (improvedLanes != 0) {
+      queue.addImprovement(row, improvedLanes, table.largestImprovedSaving);
     }
     return improvedLanes;
-  }
-
-  private void scheduleRow(int row, long key) {
-    if (!queue.contains(row)) {
-      keys[row] = key;
-      queue.enqueue(row);
-    } else if (key < keys[row]) {
-      keys[row] = key;
-      queue.changed(row);
-    }
   }
 
   /** Sends the changed mirrors to their owners, and returns the records of the owned hubs. */
   private ByteWriter sendHubs(Exchange.Outbox outbox) {
     ByteWriter broadcast = new ByteWriter();
+    LaneUpdate update = localBatch.beginUpdate();
     while (!unsentHubs.isEmpty()) {
       int hub = unsentHubs.popInt();
-      table.copyLanes(hub, unsentHubLanes[hub], outgoing);
+      table.copyLanes(hub, unsentHubLanes[hub], update);
       unsentHubLanes[hub] = 0;
       int ownerRank = rankOfCell[hub % rankOfCell.length];
       ByteWriter output =
           ownerRank == exchange.getRank()
               ? broadcast
               : outbox.beginRecord(ownerRank).putVarLong(graph.getCellCount());
-      outgoing.writeSavings(output.putVarLong(hub), 0);
-      report.addPendingDistance(0, originKey + graph.potentials[hub] - outgoing.maximum);
+      update.writeSavings(output.putVarLong(hub), 0);
+      report.addPendingDistance(0, queue.computeKey(hub, update.maximum));
     }
     return broadcast;
   }
@@ -260,18 +226,20 @@ final class LaneSearch {
   private void receiveUpdates(int senderRank, ByteReader records) {
     while (records.hasRemaining()) {
       int row = graph.firstRowOfCell[records.getVarInt()] + records.getVarInt();
-      incoming.readSavings(records);
-      offerUpdate(row, incoming, 0);
+      receivedBatch.beginUpdate().readSavings(records);
+      receivedBatch.addRelaxation(row, 0);
     }
+    receivedBatch.mergeAll();
   }
 
   private void receiveHubBroadcast(List<ByteReader> recordsByWorker) {
     for (ByteReader records : recordsByWorker) {
       while (records.hasRemaining()) {
         int hub = records.getVarInt();
-        incoming.readSavings(records);
-        mergeUpdate(hub, incoming, 0);
+        broadcastBatch.beginUpdate().readSavings(records);
+        broadcastBatch.addRelaxation(hub, 0);
       }
     }
+    broadcastBatch.mergeAll();
   }
 }

@@ -20,6 +20,11 @@ final class LaneTable {
     return words[row * wordCount + wordIndex];
   }
 
+  /** Loads the ends and the middle of a row into the cache, and returns a value that uses them. */
+  long prefetchRow(int row) {
+    return getWord(row, 0) + getWord(row, wordCount / 2) + getWord(row, wordCount - 1);
+  }
+
   /** Copies the lanes in {@code laneMask} of a row to {@code update}. */
   void copyLanes(int row, long laneMask, LaneUpdate update) {
     long wordMask = 0;

@@ -50,7 +50,7 @@ final class LaneWaveRunner {
     long[] potentials =
         exchange.allReduce(
             Arrays.stream(sourceRows)
-                .mapToLong(row -> row < 0 ? 0 : graph.potentials[row])
+                .mapToLong(row -> row < 0 ? 0 : graph.getPotential(row))
                 .toArray(),
             Exchange.Reducer.MAX);
     int width =
@@ -99,7 +99,7 @@ final class LaneWaveRunner {
     // One more word per row covers the unused lanes of its last word.
     return new WaveWidth(
         graph.getMemoryBytes()
-            + rowCount * (LaneSearch.BYTES_PER_ROW + Long.BYTES)
+            + rowCount * (LaneQueue.BYTES_PER_ROW + Long.BYTES)
             + (long) ENCODING_ARRAY_COUNT * Long.BYTES * largestCell,
         Math.ceilDiv(rowCount * Long.BYTES, format.lanesPerWord),
         // A saving is narrower than the 64-bit distance that the column length stands for.
@@ -113,7 +113,7 @@ final class LaneWaveRunner {
     int count = cell.ownedCount();
     long[] landmarkDistances = new long[count];
     for (int index = 0; index < count; index++) {
-      long potential = graph.potentials[graph.getRow(cell, index)];
+      long potential = graph.getPotential(graph.getRow(cell, index));
       landmarkDistances[index] = potential == graph.detachedPotential ? UNREACHABLE : potential;
     }
     WavePart part = new WavePart(sourcePotentials.length, landmarkDistances);
@@ -163,13 +163,13 @@ final class LaneWaveRunner {
     long arcCount = 0;
     for (int row = 0; row < graph.getRowCount(); row++) {
       long sourceCount = attachedCount;
-      if (graph.potentials[row] == graph.detachedPotential) {
+      if (graph.getPotential(row) == graph.detachedPotential) {
         sourceCount = 0;
         for (int word = 0; word < format.countWords(sourcePotentials.length); word++) {
           sourceCount += Long.bitCount(format.compareGreater(table.getWord(row, word), 0));
         }
       }
-      arcCount += sourceCount * (graph.rowStarts[row + 1] - graph.rowStarts[row]);
+      arcCount += sourceCount * (graph.getFirstArc(row + 1) - graph.getFirstArc(row));
     }
     return arcCount;
   }
