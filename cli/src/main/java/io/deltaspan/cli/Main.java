@@ -1,5 +1,7 @@
 package io.deltaspan.cli;
 
+import java.util.List;
+
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
@@ -99,6 +101,9 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && !arguments[0].equals("node")) {
+      StartupPreloader.startPreloading(List.of(arguments));
+    }
     OutputStream standardOutput = new java.io.FileOutputStream(java.io.FileDescriptor.out);
     System.exit(runCommand(standardOutput, System.err, arguments));
   }
@@ -140,19 +145,24 @@ public final class Main {
     return new DeltaspanClient(readConfig());
   }
 
-  ClientConfig readConfig() {
+  /** Returns the file that the option, the environment or the default names; only the last must exist. */
+  static Path findConfigFile(@Nullable Path option) {
     String variable = System.getenv().getOrDefault("DELTASPAN_CONFIG", "");
-    Path file = configFile != null ? configFile : variable.isEmpty() ? null : Path.of(variable);
-    if (file == null) {
-      file = getDefaultDataDirectory().resolve(ClientConfig.FILE_NAME);
-      if (!Files.exists(file)) {
-        throw new DeltaspanException(
-            ErrorCode.UNAVAILABLE,
-            file
-                + " does not exist: run 'deltaspan cluster start', or name a cluster's client.json with --config or DELTASPAN_CONFIG");
-      }
+    if (option != null || !variable.isEmpty()) {
+      return option != null ? option : Path.of(variable);
     }
-    return ClientConfig.read(file);
+    Path file = getDefaultDataDirectory().resolve(ClientConfig.FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          file
+              + " does not exist: run 'deltaspan cluster start', or name a cluster's client.json with --config or DELTASPAN_CONFIG");
+    }
+    return file;
+  }
+
+  ClientConfig readConfig() {
+    return ClientConfig.read(findConfigFile(configFile));
   }
 
   Console getConsole() {

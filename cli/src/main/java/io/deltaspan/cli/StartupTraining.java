@@ -1,5 +1,10 @@
 package io.deltaspan.cli;
 
+import io.deltaspan.transport.ClusterCredentials;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import org.jspecify.annotations.Nullable;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.deltaspan.client.ClientConfig;
@@ -29,13 +34,21 @@ final class StartupTraining {
   private StartupTraining() {}
 
   public static void main(String[] arguments) throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    InetSocketAddress address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+    runCommands(HttpServer.create(address, 0), null);
+    ClusterCredentials credentials = ClusterCredentials.generate();
+    HttpsServer secureServer = HttpsServer.create(address, 0);
+    secureServer.setHttpsConfigurator(new HttpsConfigurator(credentials.createServerSslContext()));
+    runCommands(secureServer, credentials.certificatePem());
+  }
+
+  private static void runCommands(HttpServer server, @Nullable String certificate)
+      throws IOException {
     server.createContext("/", StartupTraining::sendResponse);
     server.start();
     Path file = Files.createTempFile("deltaspan-training-", ".json");
     try {
-      new ClientConfig(List.of("127.0.0.1:" + server.getAddress().getPort()), "token", null)
+      new ClientConfig(List.of("127.0.0.1:" + server.getAddress().getPort()), "token", certificate)
           .write(file);
       for (String command :
           List.of(
