@@ -58,7 +58,7 @@ function createWorkTiles({ kind, metrics }) {
       "Work imbalance",
       metrics.work_imbalance,
       MAX_WORK_IMBALANCE,
-      "busiest worker over the mean",
+      "busiest worker / mean",
     ),
   ];
   if (kind === "sssp") {
@@ -91,7 +91,7 @@ function renderCounters(job, intervals) {
     createTile(
       "Barrier wait",
       formatShare(waitSeconds, waitSeconds + busySeconds),
-      `of the time in ${formatCount(metrics.superstep_count)} supersteps`,
+      `over ${formatCount(metrics.superstep_count)} supersteps`,
     ),
     createTile("Sent", formatBytes(metrics.bytes_sent), `${formatBytes(frameBytes)} per frame`),
     createTile("Stored", formatBytes(metrics.result_bytes), "per replica"),

@@ -1,7 +1,5 @@
 package io.deltaspan.cli;
 
-import java.util.List;
-
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
@@ -14,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -145,7 +144,7 @@ public final class Main {
     return new DeltaspanClient(readConfig());
   }
 
-  /** Returns the file that the option, the environment or the default names; only the last must exist. */
+  /** Returns the file that the option or the environment names, or else the default one. */
   static Path findConfigFile(@Nullable Path option) {
     String variable = System.getenv().getOrDefault("DELTASPAN_CONFIG", "");
     if (option != null || !variable.isEmpty()) {

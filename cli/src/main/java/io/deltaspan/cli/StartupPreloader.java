@@ -1,21 +1,20 @@
 package io.deltaspan.cli;
 
-import io.deltaspan.client.ClientConfig;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.deltaspan.api.Job;
+import io.deltaspan.client.ClientConfig;
 import io.deltaspan.common.Json;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
+import java.util.List;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Initializes the JSON mapper and TLS on other threads while the command line is parsed. Each of
- * the three takes about as long as the others (journal/client.md).
+ * Initializes the JSON mapper and TLS on other threads while the command line is parsed. See
+ * journal/client.md.
  */
 final class StartupPreloader {
   private StartupPreloader() {}

@@ -1,13 +1,11 @@
 package io.deltaspan.cli;
 
-import io.deltaspan.transport.ClusterCredentials;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
-import org.jspecify.annotations.Nullable;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.deltaspan.client.ClientConfig;
+import io.deltaspan.transport.ClusterCredentials;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -17,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The training run of the JVM's ahead-of-time cache, which {@code bin/deltaspan} creates after a
