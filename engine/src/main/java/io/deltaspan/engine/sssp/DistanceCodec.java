@@ -42,26 +42,4 @@ public final class DistanceCodec {
     }
     return distances;
   }
-
-  /** Writes the non-negative {@code savings} of a column against a {@link WavePart}'s reference. */
-  static void writeSavings(ByteWriter output, long[] savings) {
-    output.putPackedLongs(savings);
-  }
-
-  static long[] readSavings(ByteReader input) {
-    return input.getPackedLongs();
-  }
-
-  /**
-   * Sets each of {@code distances}, which may be {@code savings}, to its {@code reference} plus
-   * {@code offset} less its saving; or to UNREACHABLE where the reference is.
-   */
-  static void applySavings(long[] reference, long offset, long[] savings, long[] distances) {
-    for (int index = 0; index < reference.length; index++) {
-      distances[index] =
-          reference[index] == UNREACHABLE
-              ? UNREACHABLE
-              : reference[index] + offset - savings[index];
-    }
-  }
 }

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.sssp;
 
 import io.deltaspan.graph.WeightFormat;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /**
  * A binary minimum heap of (key, row) pairs. Equal keys leave in row order, which is memory order.
@@ -20,7 +20,9 @@ final class KeyedRowHeap {
 
   void addRow(long key, int row) {
     size++;
-    pairs = LongArrays.grow(pairs, 2 * size + 2);
+    if (2 * size == pairs.length) {
+      pairs = Arrays.copyOf(pairs, 2 * pairs.length);
+    }
     siftUp(size, key, row);
   }
 

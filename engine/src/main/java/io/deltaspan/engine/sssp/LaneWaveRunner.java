@@ -15,6 +15,7 @@ final class LaneWaveRunner {
   private static final double ESTIMATED_NANOS_PER_SOURCE = 1;
 
   private static final int MIN_WIDTH = 16;
+  private static final int TILE_LENGTH = 128;
   private static final double SEARCH_SHARE = 0.6;
 
   /** The arrays of one cell's length that {@link #encodeCell} holds. */
@@ -25,12 +26,17 @@ final class LaneWaveRunner {
   private final long[] sourcePotentials;
   private final WaveTotals totals;
 
+  /** Per word of a row, its values in the cell being encoded. */
+  private final long[][] wordColumns;
+
   private LaneWaveRunner(LaneGraph graph, long[] sourcePotentials, WeightFormat format) {
     this.graph = graph;
     this.sourcePotentials = sourcePotentials;
     table =
         new LaneTable(chooseFormat(sourcePotentials), sourcePotentials.length, graph.getRowCount());
     totals = new WaveTotals(format, sourcePotentials.length);
+    wordColumns =
+        new long[table.format.countWords(sourcePotentials.length)][findLargestCell(graph)];
   }
 
   /** Collective: does what {@link WaveRunner#runWave} does, on this worker's {@code graph}. */
@@ -89,19 +95,23 @@ final class LaneWaveRunner {
     return Arrays.stream(values).max().orElse(0);
   }
 
+  private static int findLargestCell(LaneGraph graph) {
+    return graph.cells.stream().mapToInt(LaneGraph.OwnedCell::ownedCount).max().orElse(0);
+  }
+
   private static LaneFormat chooseFormat(long[] sourcePotentials) {
     return new LaneFormat(2 * findMaximum(sourcePotentials));
   }
 
   private static WaveWidth describeCosts(LaneGraph graph, LaneFormat format) {
     long rowCount = graph.getRowCount();
-    int largestCell = graph.cells.stream().mapToInt(cell -> cell.ownedCount()).max().orElse(0);
+    int largestCell = findLargestCell(graph);
     // One more word per row covers the unused lanes of its last word.
     return new WaveWidth(
         graph.getMemoryBytes()
             + rowCount * (LaneQueue.BYTES_PER_ROW + Long.BYTES)
             + (long) ENCODING_ARRAY_COUNT * Long.BYTES * largestCell,
-        Math.ceilDiv(rowCount * Long.BYTES, format.lanesPerWord),
+        Math.ceilDiv((rowCount + largestCell) * Long.BYTES, format.lanesPerWord),
         // A saving is narrower than the 64-bit distance that the column length stands for.
         (int) Math.ceilDiv((long) largestCell * format.laneBits, Long.SIZE),
         ESTIMATED_NANOS_PER_SOURCE,
@@ -116,16 +126,16 @@ final class LaneWaveRunner {
       long potential = graph.getPotential(graph.getRow(cell, index));
       landmarkDistances[index] = potential == graph.detachedPotential ? UNREACHABLE : potential;
     }
-    WavePart part = new WavePart(sourcePotentials.length, landmarkDistances);
-    long[] words = new long[count];
+    // A reference takes as much space as one column.
+    boolean hasReference = sourcePotentials.length > 1;
+    WavePart part = new WavePart(sourcePotentials.length, hasReference ? landmarkDistances : null);
+    transposeRows(cell);
     long[] savings = new long[count];
     long[] distances = new long[count];
     LaneFormat format = table.format;
     for (int lane = 0; lane < sourcePotentials.length; lane++) {
       int laneInWord = lane % format.lanesPerWord;
-      if (laneInWord == 0) {
-        copyWords(cell, lane / format.lanesPerWord, words);
-      }
+      long[] words = wordColumns[lane / format.lanesPerWord];
       for (int index = 0; index < count; index++) {
         savings[index] = format.getLane(words[index], laneInWord);
       }
@@ -135,11 +145,11 @@ final class LaneWaveRunner {
         Arrays.setAll(
             distances, index -> savings[index] == 0 ? UNREACHABLE : 2 * potential - savings[index]);
       } else {
-        DistanceCodec.applySavings(landmarkDistances, potential, savings, distances);
+        SavingCodec.applySavings(landmarkDistances, potential, savings, distances);
       }
       int checksum = DistanceChecksum.computeChecksum(distances, count);
       long minDistance = WavePart.findMinimum(distances, count);
-      if (isDetached) {
+      if (isDetached || !hasReference) {
         part.appendColumn(distances, count, checksum, minDistance);
       } else {
         part.appendSavings(potential, savings, checksum, minDistance);
@@ -149,9 +159,16 @@ final class LaneWaveRunner {
     return part.toByteArray();
   }
 
-  private void copyWords(LaneGraph.OwnedCell cell, int wordIndex, long[] words) {
-    for (int index = 0; index < words.length; index++) {
-      words[index] = table.getWord(graph.getRow(cell, index), wordIndex);
+  /** Copies a cell's rows to {@link #wordColumns}, in tiles that stay in the cache. */
+  private void transposeRows(LaneGraph.OwnedCell cell) {
+    for (int start = 0; start < cell.ownedCount(); start += TILE_LENGTH) {
+      int end = Math.min(start + TILE_LENGTH, cell.ownedCount());
+      for (int wordIndex = 0; wordIndex < wordColumns.length; wordIndex++) {
+        long[] words = wordColumns[wordIndex];
+        for (int index = start; index < end; index++) {
+          words[index] = table.getWord(graph.getRow(cell, index), wordIndex);
+        }
+      }
     }
   }
 

@@ -81,11 +81,10 @@ public final class WavePart {
     appendOffset();
   }
 
-  /** Appends the column that {@link DistanceCodec#applySavings} derives from the reference. */
+  /** Appends the column that {@link SavingCodec#applySavings} derives from the reference. */
   void appendSavings(long offset, long[] savings, int checksum, long minDistance) {
     minima.putLong(minDistance);
-    DistanceCodec.writeSavings(
-        columns.putInt(checksum).putByte(SAVINGS).putVarLong(offset), savings);
+    SavingCodec.writeSavings(columns.putInt(checksum).putByte(SAVINGS).putVarLong(offset), savings);
     appendOffset();
   }
 
@@ -137,8 +136,8 @@ public final class WavePart {
     long[] reference =
         DistanceCodec.readDistances(part.readRange(tableEnd, readOffset(table, 0) - tableEnd));
     long offset = input.getVarLong();
-    long[] values = DistanceCodec.readSavings(input);
-    DistanceCodec.applySavings(reference, offset, values, values);
+    long[] values = SavingCodec.readSavings(input);
+    SavingCodec.applySavings(reference, offset, values, values);
     return new Column(values, checksum);
   }
 
