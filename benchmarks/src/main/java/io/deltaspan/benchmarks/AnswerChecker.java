@@ -14,8 +14,6 @@ import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -34,6 +33,7 @@ import picocli.CommandLine.Option;
  */
 final class AnswerChecker {
   private static final int POINT_SAMPLE_COUNT = 1000;
+  private static final int TARGET_COUNT = 10_000;
 
   @Option(
       names = "--oracle-sources",
@@ -60,6 +60,7 @@ final class AnswerChecker {
   private final Map<String, Job.SourceSummary> summariesBySource = new ConcurrentHashMap<>();
   private final List<Distance> pointSamples = Collections.synchronizedList(new ArrayList<>());
   private Job.@Nullable Summary forestSummary;
+  private List<String> targets = List.of();
   private String firstDepot = "";
   private SplittableRandom random = new SplittableRandom(0);
 
@@ -80,6 +81,16 @@ final class AnswerChecker {
     sample.parallelStream()
         .forEach(source -> recordDistances(dijkstra, source, workload.seed, sample.size()));
     forestSummary = forest.join();
+    long[] vertexIds = dijkstra.getVertexIds();
+    Stream<String> randomIds =
+        random
+            .ints(2L * TARGET_COUNT, 0, vertexIds.length)
+            .mapToObj(vertex -> Long.toString(vertexIds[vertex]));
+    targets =
+        Stream.concat(pointSamples.stream().map(Distance::vertex), randomIds)
+            .distinct()
+            .limit(TARGET_COUNT)
+            .toList();
   }
 
   private static Job.Summary summarizeForest(TestGraph graph) {
@@ -119,6 +130,11 @@ final class AnswerChecker {
     return new ArrayList<>(shuffled.subList(0, Math.min(count, shuffled.size())));
   }
 
+  /** Returns random vertices, among them those of {@link #listPointSamples}. */
+  List<String> listTargets() {
+    return targets;
+  }
+
   /** Returns distances computed by the oracle, in random order. */
   List<Distance> listPointSamples() {
     return drawSample(pointSamples, pointSamples.size());
@@ -152,16 +168,8 @@ final class AnswerChecker {
   }
 
   /** Compares an export's row count, and its sum if it has integers, with the checked summaries. */
-  long checkExport(Path file, List<String> sources) throws IOException {
+  void checkExport(long rowCount, BigDecimal sum, List<String> sources) {
     List<Job.SourceSummary> summaries = sources.stream().map(summariesBySource::get).toList();
-    long rowCount = 0;
-    BigDecimal sum = BigDecimal.ZERO;
-    try (java.io.BufferedReader lines = Files.newBufferedReader(file)) {
-      requireEqual("header", "source,vertex,distance", lines.readLine());
-      for (String line; (line = lines.readLine()) != null; rowCount++) {
-        sum = sum.add(new BigDecimal(line.substring(line.lastIndexOf(',') + 1)));
-      }
-    }
     requireEqual(
         "exported rows",
         summaries.stream().mapToLong(Job.SourceSummary::reachedCount).sum(),
@@ -173,7 +181,6 @@ final class AnswerChecker {
               .reduce(BigDecimal.ZERO, BigDecimal::add);
       requireEqual("exported distance sum", expectedSum.toPlainString(), sum.toPlainString());
     }
-    return rowCount;
   }
 
   private void verifyCertificate(DeltaspanClient client, Job job, @Nullable List<String> sources) {

@@ -57,7 +57,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
       paramLabel = "JOB",
       defaultValue = "depots,one-source,mst",
       description =
-          "Any of depots, reads, export, one-source, no-index, mst, analysts, kill-worker, kill-leader (default: ${DEFAULT-VALUE}).")
+          "Any of depots, reads, tables, export, one-source, no-index, mst, analysts, kill-worker, kill-leader (default: ${DEFAULT-VALUE}).")
   List<Scenario> requestedScenarios;
 
   @Option(names = "--repeats", paramLabel = "R", description = "Runs of each job (default: 3).")
@@ -160,9 +160,10 @@ public final class BenchmarkCommand implements Callable<Integer> {
           "--repeats, --sources and --no-index-sources must be at least 1");
     }
     Set<Scenario> scenarios = EnumSet.copyOf(requestedScenarios);
-    if (scenarios.contains(Scenario.READS) && checker.oracleSourceCount == 0) {
+    if ((scenarios.contains(Scenario.READS) || scenarios.contains(Scenario.TABLES))
+        && checker.oracleSourceCount == 0) {
       throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "the job 'reads' needs --oracle-sources above 0");
+          ErrorCode.INVALID_INPUT, "the jobs 'reads' and 'tables' need --oracle-sources above 0");
     }
     if (scenarios.stream().anyMatch(Scenario::requiresDepotRun)) {
       scenarios.add(Scenario.DEPOTS);

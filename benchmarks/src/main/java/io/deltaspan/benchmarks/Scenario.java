@@ -6,6 +6,7 @@ import java.util.Locale;
 enum Scenario {
   DEPOTS,
   READS,
+  TABLES,
   EXPORT,
   ONE_SOURCE,
   NO_INDEX,
@@ -26,6 +27,7 @@ enum Scenario {
   boolean requiresDepotRun() {
     return this == READS
         || this == ANALYSTS
+        || this == TABLES
         || this == EXPORT
         || this == KILL_WORKER
         || this == KILL_LEADER;

@@ -1,8 +1,6 @@
 package io.deltaspan.benchmarks;
 
 import io.deltaspan.api.ClusterStatus;
-import io.deltaspan.api.Distance;
-import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.Snapshot;
@@ -18,11 +16,8 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Times scenarios on a cluster, from submission to completion, and has each answer checked. */
 final class ScenarioRunner {
-  private static final long EXPORT_ROW_COUNT = 64L << 20;
+
   private static final int ANALYST_SECONDS = 30;
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(10);
 
@@ -81,8 +76,9 @@ final class ScenarioRunner {
       throws IOException {
     switch (scenario) {
       case ANALYSTS -> timeWithAnalysts(sources, delta);
-      case READS -> timePointReads();
-      case EXPORT -> timeExport(sources);
+      case READS -> createReadTimer().timePointReads();
+      case EXPORT -> createReadTimer().timeExports(sources);
+      case TABLES -> createReadTimer().timeTables(sources);
       case MST ->
           checker.checkForest(
               client, timeJob(scenario, () -> client.submitMst(new MstRequest(Workload.SNAPSHOT))));
@@ -176,31 +172,8 @@ final class ScenarioRunner {
     checker.checkDistances(client, lastRun, sources);
   }
 
-  private void timePointReads() {
-    List<Double> latencyMillis = new ArrayList<>();
-    for (Distance expected : checker.listPointSamples()) {
-      long startNanos = System.nanoTime();
-      Distance actual = client.getDistance(depotJobId, expected.source(), expected.vertex());
-      latencyMillis.add(1000 * getSecondsSince(startNanos));
-      AnswerChecker.requireEqual("distance", expected, actual);
-    }
-    Collections.sort(latencyMillis);
-    measurements.addValue("reads p50 ms", latencyMillis.get(latencyMillis.size() / 2));
-    measurements.addValue("reads p99 ms", latencyMillis.get(latencyMillis.size() * 99 / 100));
-  }
-
-  /** Exports as many depots as give about {@link #EXPORT_ROW_COUNT} rows, to a synced file. */
-  private void timeExport(List<String> depots) throws IOException {
-    long vertexCount = client.getSnapshot(Workload.SNAPSHOT).vertexCount();
-    List<String> sources =
-        depots.subList(0, Math.clamp(EXPORT_ROW_COUNT / vertexCount, 1, depots.size()));
-    Path file = cluster.getDirectory().resolve("export.csv");
-    long startNanos = System.nanoTime();
-    client.exportResult(
-        depotJobId, new ExportRequest(sources, null, null, null), file, ProgressListener.NONE);
-    double seconds = getSecondsSince(startNanos);
-    measurements.addValue("export M rows/s", checker.checkExport(file, sources) / seconds / 1e6);
-    Files.delete(file);
+  private ResultReadTimer createReadTimer() {
+    return new ResultReadTimer(client, depotJobId, cluster.getDirectory(), checker, measurements);
   }
 
   /** Frees the disk for the next repeat. */

@@ -35,11 +35,20 @@ class BenchmarkCommandTest {
     assertThat(peer.toFile().setExecutable(true)).isTrue();
     int exitCode =
         runBenchmark(
-            "--scale=12 --jobs=reads,export,one-source,no-index,mst --gapbs-graph=unused --gapbs="
+            "--scale=12 --jobs=reads,tables,export,one-source,no-index,mst --gapbs-graph=unused --gapbs="
                 + peer);
     assertThat(exitCode).as(output.toString()).isZero();
     assertThat(output.toString())
-        .contains("depots s", "reads p99 ms", "export M rows/s", "mst s", "speedup of depots")
+        .contains(
+            "depots s",
+            "reads p99 ms",
+            "path p99 ms",
+            "table s",
+            "nearest s",
+            "export csv M rows/s",
+            "server export M rows/s",
+            "mst s",
+            "speedup of depots")
         .contains("index core-us/vertex", "first night s", "speedup of first night")
         .containsPattern("GAPBS s/source +1.250");
     assertThat(directory).isEmptyDirectory();

@@ -244,8 +244,29 @@ public final class DeltaspanClient {
   /** Has the nodes write part files in the directory {@code name} of their export directory. */
   public ServerExport exportOnServer(
       String jobId, String name, ExportRequest request, ProgressListener listener) {
-    return createDownloader(jobId)
-        .awaitServerExport(new ServerExportRequest(name, request), listener);
+    while (true) {
+      ServerExport export =
+          advanceServerExport(jobId, new ServerExportRequest(name, request), POLL_DURATION);
+      if (export.state().equals("complete")) {
+        return export;
+      }
+      listener.reportProgress("export", (double) export.finishedPartCount() / export.partCount());
+    }
+  }
+
+  /**
+   * Starts or resumes a server-side export unless it runs, and waits for at most {@code timeout}.
+   */
+  public ServerExport advanceServerExport(
+      String jobId, ServerExportRequest request, Duration timeout) {
+    return transport.send(
+        new HttpCall<>(
+            "POST",
+            getJobPath(jobId) + "/server-export?wait_millis=" + timeout.toMillis(),
+            HttpCall.Body.encodeJson(request),
+            null,
+            HttpCall.DATA_TIMEOUT,
+            HttpCall.ResponseReader.decodeJson(ServerExport.class)));
   }
 
   private ExportDownloader createDownloader(String jobId) {

@@ -3,8 +3,6 @@ package io.deltaspan.client;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
-import io.deltaspan.api.ServerExport;
-import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.LoadBalancer;
@@ -111,22 +109,6 @@ final class ExportDownloader {
         balancer.finishCall(addresses);
       }
       Thread.sleep(BUSY_DELAY);
-    }
-  }
-
-  /** Repeats the request until the export is complete; any node resumes it. */
-  ServerExport awaitServerExport(ServerExportRequest request, ProgressListener listener) {
-    HttpCall<ServerExport> call =
-        createCall(
-            "/server-export?wait_millis=1000",
-            request,
-            HttpCall.ResponseReader.decodeJson(ServerExport.class));
-    while (true) {
-      ServerExport export = transport.send(call);
-      if (export.state().equals("complete")) {
-        return export;
-      }
-      listener.reportProgress("export", (double) export.finishedPartCount() / export.partCount());
     }
   }
 

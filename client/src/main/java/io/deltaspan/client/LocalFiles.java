@@ -16,10 +16,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /** File operations on the client's machine. */
 public final class LocalFiles {
+  private static final long SYNC_INTERVAL_MILLIS = 100;
+
   private LocalFiles() {}
 
   /** Writes content to the given file. */
@@ -64,8 +70,7 @@ public final class LocalFiles {
       partialFile.toFile().deleteOnExit();
       try (FileChannel channel =
           FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        writer.writeFile(partialFile);
-        channel.force(false);
+        writeAndSync(partialFile, channel, writer);
         Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
       } finally {
         Files.deleteIfExists(partialFile);
@@ -73,6 +78,33 @@ public final class LocalFiles {
     } catch (IOException failure) {
       throw describeFailure("cannot write " + file, failure);
     }
+  }
+
+  /** Also syncs while {@code writer} runs, so that the disk works in parallel with it. */
+  private static void writeAndSync(Path file, FileChannel channel, FileWriter writer)
+      throws IOException {
+    CountDownLatch written = new CountDownLatch(1);
+    FutureTask<Boolean> syncing =
+        new FutureTask<>(
+            () -> {
+              while (!written.await(SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+                channel.force(false);
+              }
+              return true;
+            });
+    Thread.ofPlatform().daemon().start(syncing);
+    try {
+      writer.writeFile(file);
+    } finally {
+      written.countDown();
+    }
+    try {
+      syncing.get();
+    } catch (ExecutionException | InterruptedException failure) {
+      // The kernel reports a failed write-back only to the first sync.
+      throw new IOException("the file was not synced: " + failure.getMessage(), failure);
+    }
+    channel.force(false);
   }
 
   private static boolean isDevice(Path file) {

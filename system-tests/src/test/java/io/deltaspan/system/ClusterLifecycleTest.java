@@ -3,20 +3,29 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.ServerExportRequest;
+import io.deltaspan.api.ShortestPath;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
+import io.deltaspan.client.ProgressListener;
+import io.deltaspan.formats.TableFormat;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.transport.ClusterCredentials;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -165,6 +174,45 @@ class ClusterLifecycleTest {
                 .summary()
                 .valid())
         .isTrue();
+  }
+
+  @Test
+  void completesExportsAndPathThatLoseTwoNodes() throws Exception {
+    Job job = cluster.runJob("sssp", snapshot, "--sources-file", depotsFile);
+    ExportRequest request = new ExportRequest(null, null, null, "parquet");
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    client.exportResult(job.jobId(), request, expected, ProgressListener.NONE);
+    List<String> depots = Files.readAllLines(depotsFile);
+    ShortestPath path = client.getPath(job.jobId(), depots.getFirst(), depots.getLast());
+
+    // The first victim coordinates the server-side export, and both encode pieces.
+    List<LocalNode> victims = cluster.getLauncher().getNodes().subList(0, 2);
+    ClientConfig config = cluster.getClientConfig();
+    ServerExportRequest serverRequest = new ServerExportRequest("interrupted", request);
+    ServerExport started =
+        new DeltaspanClient(
+                new ClientConfig(
+                    List.of(victims.getFirst().getHttpAddress()),
+                    config.token(),
+                    config.certificate()))
+            .advanceServerExport(job.jobId(), serverRequest, Duration.ZERO);
+    assertThat(started.state()).isEqualTo("running");
+    ByteArrayOutputStream actual = new ByteArrayOutputStream();
+    client.exportResult(
+        job.jobId(),
+        request,
+        actual,
+        (_, _) -> victims.stream().filter(LocalNode::isRunning).forEach(LocalNode::kill));
+    assertThat(Arrays.mismatch(actual.toByteArray(), expected.toByteArray())).isEqualTo(-1);
+
+    ServerExport resumed =
+        client.exportOnServer(job.jobId(), serverRequest.name(), request, ProgressListener.NONE);
+    assertThat(
+            Arrays.mismatch(
+                TestCluster.joinParts(resumed, TableFormat.PARQUET), expected.toByteArray()))
+        .isEqualTo(-1);
+    assertThat(client.getPath(job.jobId(), depots.getFirst(), depots.getLast())).isEqualTo(path);
+    TemporaryCluster.deleteRecursively(Path.of(resumed.directory()));
   }
 
   @Test

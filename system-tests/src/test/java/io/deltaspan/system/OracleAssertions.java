@@ -82,7 +82,7 @@ final class OracleAssertions {
   }
 
   /** Reports the first difference only, since the lists can have millions of rows. */
-  private static void assertRows(List<String> lines, String header, List<String> expectedRows) {
+  static void assertRows(List<String> lines, String header, List<String> expectedRows) {
     assertThat(lines.getFirst()).isEqualTo(header);
     String[] actual = lines.stream().skip(1).sorted().toArray(String[]::new);
     String[] expected = expectedRows.stream().sorted().toArray(String[]::new);

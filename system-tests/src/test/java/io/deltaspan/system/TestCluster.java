@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.ServerExport;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.Polling;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
+import io.deltaspan.formats.TableFormat;
+import io.deltaspan.formats.TableJoiner;
 import io.deltaspan.testing.TestGraph;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -108,6 +112,21 @@ final class TestCluster implements AutoCloseable {
   /** Returns the exported lines, the header included. */
   List<String> exportLines(Job job, Object... filters) {
     return run(concatenate(List.of("export", job.jobId(), "--output", "-"), filters)).listLines();
+  }
+
+  /** Returns the part files of a finished server-side export as one file. */
+  static byte[] joinParts(ServerExport export, TableFormat format) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    TableJoiner joiner = format.createJoiner(output);
+    Path directory = Path.of(export.directory());
+    assertThat(directory.resolve("_SUCCESS")).exists();
+    for (String name : Stream.of(directory.toFile().list()).sorted().toList()) {
+      if (name.startsWith("part-")) {
+        joiner.appendTable(Files.readAllBytes(directory.resolve(name)));
+      }
+    }
+    joiner.finishFile();
+    return output.toByteArray();
   }
 
   ClusterStatus getStatus() {

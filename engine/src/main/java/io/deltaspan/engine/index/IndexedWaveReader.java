@@ -3,7 +3,6 @@ package io.deltaspan.engine.index;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.sssp.DistanceChecksum;
 import io.deltaspan.engine.sssp.WavePart;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,10 +60,11 @@ public final class IndexedWaveReader {
                         StoredColumn.decodeSearch(columns.get(row).distances(), 0)))
             .toList();
     int[] positionOfVertex = program.computePositions();
-    int[] positions =
-        Arrays.stream(localIndexes)
-            .map(vertex -> positionOfVertex[Objects.checkIndex(vertex, program.getPositionCount())])
-            .toArray();
+    int[] positions = new int[localIndexes.length];
+    Arrays.setAll(
+        positions,
+        index ->
+            positionOfVertex[Objects.checkIndex(localIndexes[index], program.getPositionCount())]);
     List<SweepResult> results = sweepTargets(sweeper, program, inputs, positions);
     return verifyResults(results, columns, cellIndex, sourceIndexesInWave);
   }
@@ -101,13 +101,14 @@ public final class IndexedWaveReader {
   /** Sweeps with {@code positions} as targets; they may be in any order, and may be mirrors. */
   private static List<SweepResult> sweepTargets(
       CellSweeper sweeper, SweepProgram program, List<SweepInput> inputs, int[] positions) {
-    int[] ascending = positions.clone();
-    int[] targets = IntStream.range(0, positions.length).toArray();
-    IntArrays.radixSort(ascending, targets);
-    int[] owned =
-        Arrays.stream(ascending)
-            .filter(position -> position < program.getPositionCount())
-            .toArray();
+    int[] targets = sortIndexes(positions, program.getPositionCount() + program.inputCount());
+    int[] ascending = new int[positions.length];
+    int ownedCount = 0;
+    for (int index = 0; index < targets.length; index++) {
+      ascending[index] = positions[targets[index]];
+      ownedCount += ascending[index] < program.getPositionCount() ? 1 : 0;
+    }
+    int[] owned = Arrays.copyOf(ascending, ownedCount);
     List<SweepResult> results = new ArrayList<>(sweeper.sweepCell(program, inputs, owned));
     for (int row = 0; row < results.size(); row++) {
       SweepResult result = results.get(row);
@@ -130,6 +131,22 @@ public final class IndexedWaveReader {
               distances));
     }
     return results;
+  }
+
+  /** Returns the indexes of {@code keys}, which are below {@code bound}, by a counting sort. */
+  private static int[] sortIndexes(int[] keys, int bound) {
+    int[] ends = new int[bound];
+    for (int key : keys) {
+      ends[key]++;
+    }
+    for (int key = 1; key < bound; key++) {
+      ends[key] += ends[key - 1];
+    }
+    int[] indexes = new int[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      indexes[--ends[keys[index]]] = index;
+    }
+    return indexes;
   }
 
   /** Returns the target distances of {@code results}, once their checksums are verified. */

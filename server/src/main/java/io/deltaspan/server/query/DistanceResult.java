@@ -114,8 +114,7 @@ public final class DistanceResult {
       int[] localIndexes,
       long limit,
       java.util.function.ObjIntConsumer<long[]> consumer) {
-    int batchLimit =
-        Integer.highestOneBit(Math.max(1, MAX_BATCH_DISTANCES / Math.max(1, localIndexes.length)));
+    int batchLimit = getBatchLimit(localIndexes.length);
     for (int start = 0; start < sourceIndexes.length; ) {
       Map.Entry<Integer, StoredWave> wave = findWave(sourceIndexes[start]);
       int[] batch =
@@ -135,6 +134,11 @@ public final class DistanceResult {
             sourceIndexes[start++]);
       }
     }
+  }
+
+  /** Returns the number of sources whose distances to so many vertices are read together. */
+  static int getBatchLimit(int vertexCount) {
+    return Integer.highestOneBit(Math.max(1, MAX_BATCH_DISTANCES / Math.max(1, vertexCount)));
   }
 
   private static long[] createUnreached(int count) {

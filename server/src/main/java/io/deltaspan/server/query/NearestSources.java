@@ -1,61 +1,85 @@
 package io.deltaspan.server.query;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * The nearest source of each of a cell's vertices; of equally near ones, the job's earliest.
  *
- * <p>Sources are read in the order of their smallest distance in the cell. Once that exceeds the
- * distance of every vertex to its nearest source so far, no other source can win or tie. A cell
- * therefore decodes the sources around it, not all of them.
+ * <p>Sources are read in the order of their smallest distance in the cell. A vertex is settled once
+ * that exceeds its distance to its nearest source so far, since no later source can win or tie. A
+ * cell therefore decodes only the sources around it. A vertex that no source reaches is never
+ * settled; the remaining sources are then swept in full SIMD batches, for those vertices alone.
  *
  * @param sourceIndexes {@link #NO_SOURCE} where no source is within the limit
  */
 record NearestSources(int[] sourceIndexes, long[] distances) {
   static final int NO_SOURCE = Integer.MAX_VALUE;
 
-  /** The first source is read alone, to get a bound; a batch then shares one SIMD sweep. */
-  private static final int BATCH_SIZE = 16;
+  private static final int MAX_BATCH_SIZE = 64;
 
+  private record Candidate(int source, long minDistance) {}
+
+  /** {@code sources} is ascending. */
   static NearestSources compute(
       DistanceResult result, int cellIndex, int[] sources, int[] vertices, long limit) {
-    int[] candidates = sources.clone();
-    long[] minima =
-        Arrays.stream(sources).mapToLong(source -> result.readMinimum(cellIndex, source)).toArray();
-    IntArrays.stableSort(
-        candidates,
-        (left, right) ->
-            Long.compare(
-                minima[Arrays.binarySearch(sources, left)],
-                minima[Arrays.binarySearch(sources, right)]));
-    Arrays.sort(minima);
+    List<Candidate> candidates =
+        Arrays.stream(sources)
+            .mapToObj(source -> new Candidate(source, result.readMinimum(cellIndex, source)))
+            .sorted(Comparator.comparingLong(Candidate::minDistance))
+            .toList();
     NearestSources nearest =
         new NearestSources(new int[vertices.length], new long[vertices.length]);
     Arrays.fill(nearest.sourceIndexes, NO_SOURCE);
     Arrays.fill(nearest.distances, limit);
-    for (int start = 0, end = 0; start < candidates.length; start = end) {
-      long bound = Arrays.stream(nearest.distances).max().orElse(-1);
-      int maxEnd = Math.min(candidates.length, start == 0 ? 1 : start + BATCH_SIZE);
-      while (end < maxEnd && minima[end] <= bound) {
-        end++;
-      }
-      if (end == start) {
+    for (int start = 0; start < candidates.size(); ) {
+      int[] unsettled = nearest.listUnsettled(candidates.get(start).minDistance());
+      if (unsettled.length == 0) {
         break;
       }
-      int[] batch = Arrays.stream(candidates, start, end).sorted().toArray();
-      result.readTable(cellIndex, batch, vertices, ExportSelection.NO_LIMIT, nearest::addSource);
+      long bound = Arrays.stream(nearest.distances).max().orElseThrow();
+      // The first source is read alone, to get a bound.
+      int batchSize =
+          start == 0 ? 1 : Math.min(MAX_BATCH_SIZE, DistanceResult.getBatchLimit(unsettled.length));
+      int[] batch =
+          candidates.subList(start, Math.min(candidates.size(), start + batchSize)).stream()
+              .filter(candidate -> candidate.minDistance() <= bound)
+              .mapToInt(Candidate::source)
+              .sorted()
+              .toArray();
+      int[] localIndexes = new int[unsettled.length];
+      Arrays.setAll(localIndexes, index -> vertices[unsettled[index]]);
+      result.readTable(
+          cellIndex,
+          batch,
+          localIndexes,
+          bound,
+          (sourceDistances, source) -> nearest.addSource(source, unsettled, sourceDistances));
+      start += batch.length;
     }
     return nearest;
   }
 
-  private void addSource(long[] sourceDistances, int source) {
-    for (int index = 0; index < distances.length; index++) {
+  private int[] listUnsettled(long minDistance) {
+    IntArrayList unsettled = new IntArrayList(distances.length);
+    for (int vertex = 0; vertex < distances.length; vertex++) {
+      if (distances[vertex] >= minDistance) {
+        unsettled.add(vertex);
+      }
+    }
+    return unsettled.toIntArray();
+  }
+
+  private void addSource(int source, int[] vertices, long[] sourceDistances) {
+    for (int index = 0; index < vertices.length; index++) {
+      int vertex = vertices[index];
       long distance = sourceDistances[index];
-      if (distance < distances[index]
-          || (distance == distances[index] && source < sourceIndexes[index])) {
-        distances[index] = distance;
-        sourceIndexes[index] = source;
+      if (distance < distances[vertex]
+          || (distance == distances[vertex] && source < sourceIndexes[vertex])) {
+        distances[vertex] = distance;
+        sourceIndexes[vertex] = source;
       }
     }
   }

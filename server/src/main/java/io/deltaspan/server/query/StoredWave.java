@@ -11,7 +11,6 @@ import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.StepOutput;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The distances of one wave, in either encoding. Sources are indexes within the wave. */
@@ -60,11 +59,13 @@ final class StoredWave {
     if (indexedReader != null && sources.length > 1) {
       return indexedReader.readDistances(cellIndex, sources, localIndexes);
     }
-    return Arrays.stream(sources)
-        .mapToObj(source -> readDistances(cellIndex, source))
-        .map(
-            distances ->
-                Arrays.stream(localIndexes).mapToLong(vertex -> distances[vertex]).toArray())
-        .toArray(long[][]::new);
+    long[][] rows = new long[sources.length][localIndexes.length];
+    for (int row = 0; row < sources.length; row++) {
+      long[] distances = readDistances(cellIndex, sources[row]);
+      for (int index = 0; index < localIndexes.length; index++) {
+        rows[row][index] = distances[localIndexes[index]];
+      }
+    }
+    return rows;
   }
 }

@@ -1,0 +1,185 @@
+package io.deltaspan.benchmarks;
+
+import dev.hardwood.InputFile;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import io.deltaspan.api.Distance;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.api.ShortestPath;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.ProgressListener;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Times reads of a depot run's result through the Java client, and checks what they return. */
+record ResultReadTimer(
+    DeltaspanClient client,
+    String jobId,
+    Path directory,
+    AnswerChecker checker,
+    Measurements measurements) {
+  private static final long EXPORT_ROW_COUNT = 64L << 20;
+  private static final int PATH_COUNT = 100;
+
+  void timePointReads() {
+    List<Distance> samples = checker.listPointSamples();
+    timeRequests(
+        "reads",
+        samples,
+        expected ->
+            AnswerChecker.requireEqual(
+                "distance",
+                expected,
+                client.getDistance(jobId, expected.source(), expected.vertex())));
+    timeRequests("path", samples.subList(0, Math.min(PATH_COUNT, samples.size())), this::readPath);
+  }
+
+  private void timeRequests(String label, List<Distance> samples, Consumer<Distance> request) {
+    double[] latencyMillis =
+        samples.stream()
+            .mapToDouble(sample -> 1000 * measureSeconds(() -> request.accept(sample)))
+            .sorted()
+            .toArray();
+    measurements.addValue(label + " p50 ms", latencyMillis[latencyMillis.length / 2]);
+    measurements.addValue(label + " p99 ms", latencyMillis[latencyMillis.length * 99 / 100]);
+  }
+
+  /** Checks that the edges connect the two vertices and add up to the oracle's distance. */
+  private void readPath(Distance expected) {
+    ShortestPath path = client.getPath(jobId, expected.source(), expected.vertex());
+    String vertex = expected.source();
+    long length = 0;
+    for (ShortestPath.Edge edge : path.edges()) {
+      AnswerChecker.requireEqual("path vertex", vertex, edge.source());
+      vertex = edge.target();
+      length += Long.parseLong(edge.weight());
+    }
+    Distance actual =
+        path.distance() == null
+            ? new Distance(path.source(), path.vertex(), null)
+            : new Distance(path.source(), vertex, Long.toString(length));
+    AnswerChecker.requireEqual("path", expected, actual);
+  }
+
+  /** Exports as many depots as give about {@link #EXPORT_ROW_COUNT} rows, to synced files. */
+  void timeExports(List<String> depots) throws IOException {
+    long vertexCount = client.getSnapshot(Workload.SNAPSHOT).vertexCount();
+    List<String> sources =
+        depots.subList(0, Math.clamp(EXPORT_ROW_COUNT / vertexCount, 1, depots.size()));
+    for (String format : List.of("csv", "parquet")) {
+      ExportRequest request = new ExportRequest(sources, null, null, format);
+      Path file = directory.resolve("export." + format);
+      double seconds = exportFile(request, file);
+      long rowCount = checkDistances(List.of(file), sources);
+      measurements.addValue("export " + format + " M rows/s", rowCount / seconds / 1e6);
+      Files.delete(file);
+    }
+    ExportRequest request = new ExportRequest(sources, null, null, "parquet");
+    long startNanos = System.nanoTime();
+    Path parts =
+        Path.of(
+            client.exportOnServer(jobId, "benchmark", request, ProgressListener.NONE).directory());
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    try (Stream<Path> files = Files.list(parts)) {
+      long rowCount =
+          checkDistances(
+              files.filter(file -> file.toString().endsWith(".parquet")).toList(), sources);
+      measurements.addValue("server export M rows/s", rowCount / seconds / 1e6);
+    }
+    TemporaryCluster.deleteRecursively(parts);
+  }
+
+  private long checkDistances(List<Path> files, List<String> sources) throws IOException {
+    AtomicLong rowCount = new AtomicLong();
+    BigDecimal[] sum = {BigDecimal.ZERO};
+    for (Path file : files) {
+      readRows(
+          file,
+          row -> {
+            rowCount.incrementAndGet();
+            sum[0] = sum[0].add(new BigDecimal(Objects.requireNonNull(row.distance())));
+          });
+    }
+    checker.checkExport(rowCount.get(), sum[0], sources);
+    return rowCount.get();
+  }
+
+  /**
+   * Times the depot-by-target table, which must have the oracle's samples, and then every vertex's
+   * nearest depot, which must agree with the table at the targets.
+   */
+  void timeTables(List<String> depots) throws IOException {
+    List<String> targets = checker.listTargets();
+    Path file = directory.resolve("table.parquet");
+    measurements.addValue(
+        "table s", exportFile(new ExportRequest(null, targets, null, "parquet"), file));
+    Set<Distance> missingSamples = new HashSet<>(checker.listPointSamples());
+    Map<String, Distance> nearestRows = new HashMap<>();
+    AtomicLong rowCount = new AtomicLong();
+    readRows(
+        file,
+        row -> {
+          rowCount.incrementAndGet();
+          missingSamples.remove(row);
+          if (row.distance() != null) {
+            nearestRows.merge(row.vertex(), row, ResultReadTimer::selectNearer);
+          }
+        });
+    AnswerChecker.requireEqual("table rows", (long) depots.size() * targets.size(), rowCount.get());
+    AnswerChecker.requireEqual("missing table rows", Set.of(), missingSamples);
+    measurements.addValue(
+        "nearest s", exportFile(new ExportRequest(null, null, null, true, "parquet", null), file));
+    readRows(file, row -> nearestRows.remove(row.vertex(), row));
+    AnswerChecker.requireEqual("missing nearest rows", Map.of(), nearestRows);
+    Files.delete(file);
+  }
+
+  private static Distance selectNearer(Distance earlier, Distance later) {
+    return Long.parseLong(later.distance()) < Long.parseLong(earlier.distance()) ? later : earlier;
+  }
+
+  private double exportFile(ExportRequest request, Path file) {
+    return measureSeconds(() -> client.exportResult(jobId, request, file, ProgressListener.NONE));
+  }
+
+  private static void readRows(Path file, Consumer<Distance> consumer) throws IOException {
+    if (file.toString().endsWith(".csv")) {
+      try (Stream<String> lines = Files.lines(file)) {
+        lines
+            .skip(1)
+            .map(line -> line.split(",", -1))
+            .forEach(fields -> consumer.accept(new Distance(fields[0], fields[1], fields[2])));
+      }
+      return;
+    }
+    try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(file));
+        RowReader row = reader.rowReader()) {
+      while (row.hasNext()) {
+        row.next();
+        consumer.accept(
+            new Distance(
+                String.valueOf(row.getValue(0)),
+                String.valueOf(row.getValue(1)),
+                Objects.toString(row.getValue(2), null)));
+      }
+    }
+  }
+
+  private static double measureSeconds(Runnable action) {
+    long startNanos = System.nanoTime();
+    action.run();
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+}

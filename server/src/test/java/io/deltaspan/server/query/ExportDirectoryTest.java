@@ -1,0 +1,72 @@
+package io.deltaspan.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExportDirectoryTest {
+  @TempDir Path root;
+
+  private static ExportDirectory.Part writePart(ExportDirectory directory, String name)
+      throws IOException {
+    directory.createStaging();
+    return directory.writePart(name, output -> output.write(new byte[10]));
+  }
+
+  @Test
+  void publishesOnlyWholeExportAndResumesAfterFailure() throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "monday", "a");
+    ExportDirectory.Part first = writePart(directory, "part-0");
+    ExportDirectory.ContentWriter failingWriter =
+        output -> {
+          output.write(1);
+          throw new IOException("the disk is full");
+        };
+    assertThatThrownBy(() -> directory.writePart("part-1", failingWriter))
+        .hasMessageContaining("full");
+    List<ExportDirectory.Part> parts = List.of(first, new ExportDirectory.Part("part-1", 10));
+    assertThatThrownBy(() -> directory.commitParts("job", parts)).hasMessageContaining("missing");
+    assertThat(root.resolve("monday")).doesNotExist();
+
+    assertThat(directory.writePart("part-0", failingWriter)).isEqualTo(first);
+    writePart(directory, "part-1");
+    directory.commitParts("job", parts);
+    assertThat(directory.findManifest().orElseThrow().parts()).isEqualTo(parts);
+    assertThat(root.resolve("monday").toFile().list())
+        .containsExactlyInAnyOrder("part-0", "part-1", "_manifest.json", "_SUCCESS");
+
+    // A second node that ran the same export removes its staging directory.
+    directory.commitParts("job", List.of(writePart(directory, "part-0")));
+    assertThat(root.toFile().list()).containsExactly("monday");
+  }
+
+  @Test
+  void refusesNameOfOtherOrDamagedExport() throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "monday", "a");
+    directory.commitParts("job", List.of(writePart(directory, "part-0")));
+    assertThatThrownBy(new ExportDirectory(root, "monday", "b")::findManifest)
+        .hasMessageContaining("already exists");
+    Files.delete(root.resolve("monday/part-0"));
+    assertThatThrownBy(directory::findManifest).hasMessageContaining("already exists");
+  }
+
+  @Test
+  void refusesDirectoryThatNodesDoNotShare() {
+    assertThatThrownBy(() -> new ExportDirectory(root, "monday", "a").writePart("part-0", _ -> {}))
+        .hasMessageContaining("all nodes share");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "..", "../a", "a/b", "/a", ".hidden", "a\n"})
+  void refusesNameThatIsNotOneVisibleFileName(String name) {
+    assertThatThrownBy(() -> new ExportDirectory(root, name, "a")).hasMessageContaining("name");
+  }
+}

@@ -1,0 +1,292 @@
+package io.deltaspan.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.Job;
+import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.formats.TableFormat;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SequentialPaths;
+import io.deltaspan.testing.TestGraph;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Routes, tables, ranges and nearest sources on a graph of several cells, against the oracles. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ResultQueriesTest {
+  private static final int SIDE = 300;
+  private static final long HUB = 1_000_000;
+  private static final long ISLAND = 2_000_000;
+  private static final String HEADER = "source,vertex,distance";
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private final TestGraph graph = createGraph();
+  private final SequentialDijkstra oracle = new SequentialDijkstra(graph);
+  private final List<Long> sources = new ArrayList<>();
+  private final List<Long> targets = new ArrayList<>(List.of(HUB, ISLAND, 0L));
+  private final Map<Long, long[]> distancesOfSource = new HashMap<>();
+  private final Map<String, Job> jobs = new HashMap<>();
+  private int cellCount;
+
+  /**
+   * A directed grid with many ties, zero-weight cycles and parallel edges, a hub, and an island.
+   */
+  private static TestGraph createGraph() {
+    SplittableRandom random = new SplittableRandom(1);
+    LongArrayList triples = LongArrayList.of(ISLAND, ISLAND + 1, 1);
+    for (int vertex = 0; vertex < SIDE * SIDE; vertex++) {
+      for (int next : new int[] {(vertex + 1) % SIDE == 0 ? vertex : vertex + 1, vertex + SIDE}) {
+        for (int copy = random.nextInt(10) == 0 ? 0 : 1; copy < 2 && next < SIDE * SIDE; copy++) {
+          long weight = random.nextInt(6);
+          triples.addAll(LongArrayList.of(vertex, next, weight, next, vertex, weight * weight));
+        }
+      }
+      if (vertex % 97 == 0) {
+        triples.addAll(LongArrayList.of(vertex, HUB, 120 + random.nextInt(3), HUB, vertex, 150));
+      }
+    }
+    return TestGraph.fromTriples(true, triples.toLongArray());
+  }
+
+  @BeforeAll
+  void runJobs() throws IOException {
+    SplittableRandom random = new SplittableRandom(2);
+    sources.addAll(List.of(1L, 0L));
+    random.longs(2, SIDE * SIDE).distinct().limit(22).forEach(sources::add);
+    random.longs(2, SIDE * SIDE).distinct().limit(12).forEach(targets::add);
+    sources.forEach(source -> distancesOfSource.put(source, oracle.computeDistances(source)));
+    Path file = cluster.writeFile("");
+    graph.writeCsv(file);
+    String name = cluster.loadFile(file, "--directed", "--wait-for-index");
+    Snapshot snapshot = cluster.run("snapshot", "show", name, "--json").decodeJson(Snapshot.class);
+    cellCount = snapshot.cellCount();
+    assertThat(cellCount).isGreaterThan(4);
+    assertThat(snapshot.hubCount()).isEqualTo(1);
+    assertThat(snapshot.indexState()).isEqualTo("ready");
+    Path sourcesFile = writeIds(sources);
+    jobs.put("indexed", cluster.runJob("sssp", name, "--sources-file", sourcesFile));
+    jobs.put("plain", cluster.runJob("sssp", name, "--sources-file", sourcesFile, "--no-index"));
+  }
+
+  private Path writeIds(List<Long> ids) {
+    return cluster.writeFile(ids.stream().map(String::valueOf).collect(Collectors.joining("\n")));
+  }
+
+  private long getDistance(long source, long vertex) {
+    return distancesOfSource.get(source)[Arrays.binarySearch(oracle.getVertexIds(), vertex)];
+  }
+
+  private String formatRow(long source, long vertex, long limit) {
+    long distance = getDistance(source, vertex);
+    return source + "," + vertex + "," + (distance <= limit ? distance : "");
+  }
+
+  private String formatNearestRow(long vertex, long limit) {
+    long nearest = Collections.min(sources, Comparator.comparingLong(id -> getDistance(id, vertex)));
+    String row = formatRow(nearest, vertex, limit);
+    return row.endsWith(",") ? "," + vertex + "," : row;
+  }
+
+  private void assertExport(String kind, Stream<String> expectedRows, Object... filters) {
+    OracleAssertions.assertRows(
+        cluster.exportLines(jobs.get(kind), filters), HEADER, expectedRows.toList());
+  }
+
+  private Stream<String> streamReachedRows(java.util.function.LongFunction<String> rowOfVertex) {
+    return Arrays.stream(oracle.getVertexIds())
+        .mapToObj(rowOfVertex)
+        .filter(row -> !row.endsWith(","));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"indexed", "plain"})
+  void printsTheOraclesPaths(String kind) {
+    SequentialPaths paths = new SequentialPaths(graph, 0);
+    List<Long> vertices = new ArrayList<>(targets);
+    vertices.add(SIDE * SIDE - 1L);
+    assertThat(paths.listSteps(vertices.getLast())).anyMatch(step -> step.source() == HUB);
+    for (long vertex : vertices) {
+      CommandResult result = cluster.run("path", jobs.get(kind).jobId(), 0, vertex);
+      Stream<String> rows =
+          paths.listSteps(vertex).stream()
+              .map(
+                  step ->
+                      "%d,%d,%d,%d,%d"
+                          .formatted(
+                              step.edgeId(),
+                              step.source(),
+                              step.target(),
+                              step.weight(),
+                              step.distance()));
+      assertThat(result.listLines())
+          .isEqualTo(
+              Stream.concat(Stream.of("edge_id,source,target,weight,distance"), rows).toList());
+      assertThat(result.error().contains("unreachable")).isEqualTo(vertex == ISLAND);
+    }
+    cluster.run("path", jobs.get(kind).jobId(), HUB, 0).requireFailure(2, "not a source");
+    cluster.run("path", jobs.get(kind).jobId(), 0, 999_999).requireFailure(2, "999999");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"indexed, 100000", "indexed, 60", "plain, 60", "plain, 0"})
+  void exportsTablesAndNearestSourcesWithinLimit(String kind, long limit) {
+    Path targetsFile = writeIds(targets);
+    assertExport(
+        kind,
+        sources.stream()
+            .flatMap(source -> targets.stream().map(target -> formatRow(source, target, limit))),
+        "--targets-file",
+        targetsFile,
+        "--max-distance",
+        limit);
+    assertExport(
+        kind,
+        targets.stream().map(target -> formatNearestRow(target, limit)),
+        "--nearest",
+        "--targets-file",
+        targetsFile,
+        "--max-distance",
+        limit);
+    assertExport(
+        kind,
+        streamReachedRows(vertex -> formatNearestRow(vertex, limit)),
+        "--nearest",
+        "--max-distance",
+        limit);
+    long radius = Math.min(limit, 100);
+    assertExport(
+        kind,
+        sources.stream()
+            .flatMap(source -> streamReachedRows(vertex -> formatRow(source, vertex, radius))),
+        "--max-distance",
+        radius);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"indexed", "plain"})
+  void decodesOnlyTheCellsThatQueryNeeds(String kind) throws Exception {
+    Job job = jobs.get(kind);
+
+    assertThat(countDecodings(job, "--source", 0)).isEqualTo(cellCount);
+    assertThat(countDecodings(job, "--source", 0, "--max-distance", 5)).isEqualTo(1);
+    assertThat(countDecodings(job, "--targets-file", writeIds(List.of(7L))))
+        .isEqualTo(sources.size());
+    assertThat(countDecodings(job, "--max-distance", 10))
+        .isBetween((long) sources.size(), 2L * sources.size());
+    assertThat(countDecodings(job, "--nearest", "--targets-file", writeIds(List.of(0L))))
+        .isLessThan(sources.size() / 2);
+  }
+
+  private long countDecodings(Job job, Object... filters) throws Exception {
+    long before = sumDecodedColumns();
+    cluster.exportLines(job, filters);
+    return sumDecodedColumns() - before;
+  }
+
+  private long sumDecodedColumns() throws Exception {
+    double sum = 0;
+    for (String address : cluster.getClientConfig().addresses()) {
+      String metrics =
+          new String(send(address, "GET", "/v1/metrics", "").body(), StandardCharsets.UTF_8);
+      sum +=
+          Double.parseDouble(
+              metrics.replaceAll("(?s).*\ndeltaspan_decoded_columns_total (\\S+).*", "$1"));
+    }
+    return (long) sum;
+  }
+
+  private HttpResponse<byte[]> send(String address, String method, String path, String body)
+      throws Exception {
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create("http://" + address + path))
+              .header("Authorization", "Bearer " + cluster.getClientConfig().token())
+              .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+              .build(),
+          HttpResponse.BodyHandlers.ofByteArray());
+    }
+  }
+
+  private HttpResponse<byte[]> post(String action, String body) throws Exception {
+    String path = "/v1/jobs/" + jobs.get("indexed").jobId() + "/" + action;
+    return send(cluster.getClientConfig().addresses().getFirst(), "POST", path, body);
+  }
+
+  @Test
+  void writesTheSameParquetThroughEveryInterface(@TempDir Path directory) throws Exception {
+    byte[] streamed = post("export", "{'format': 'parquet', 'max_distance': '150'}").body();
+    assertThat(streamed)
+        .hasSizeGreaterThan(100_000)
+        .startsWith("PAR1".getBytes(StandardCharsets.UTF_8));
+    Path file = directory.resolve("distances.parquet");
+    for (Job job : jobs.values()) {
+      cluster.run("export", job.jobId(), "--max-distance=150", "--output", file).requireSuccess();
+      assertThat(file).hasBinaryContent(streamed);
+    }
+    Object[] command = {
+      "export",
+      jobs.get("plain").jobId(),
+      "--max-distance=150",
+      "--server-output=parts.parquet",
+      "--json"
+    };
+    ServerExport export = cluster.run(command).decodeJson(ServerExport.class);
+    assertThat(export.partCount()).isEqualTo(cellCount);
+    assertThat(Arrays.mismatch(TestCluster.joinParts(export, TableFormat.PARQUET), streamed))
+        .isEqualTo(-1);
+    assertThat(cluster.run(command).decodeJson(ServerExport.class)).isEqualTo(export);
+    command[2] = "--max-distance=151";
+    cluster.run(command).requireFailure(2, "already exists");
+    command[3] = "--server-output=../parts";
+    cluster.run(command).requireFailure(2, "name");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "export        | {'format': 'xlsx'}",
+        "export        | {'sources': [null]}",
+        "export        | {'max_distance': '-1'}",
+        "export-piece  | {}",
+        "export-piece  | {'export': {}, 'cell': 9999}",
+        "export-piece  | {'export': {}, 'index': 9999}",
+        "export-piece  | {'export': {}, 'vertex_indexes': [-1]}",
+        "server-export | {}"
+      })
+  void refusesInvalidRequest(String action, String body) throws Exception {
+    assertThat(post(action, body).statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void writesOnlyHeaderForNoTargets() throws Exception {
+    assertThat(post("export", "{'targets': []}").body()).asString().isEqualTo(HEADER + "\n");
+  }
+}
