@@ -108,7 +108,8 @@ class ResultQueriesTest {
   }
 
   private String formatNearestRow(long vertex, long limit) {
-    long nearest = Collections.min(sources, Comparator.comparingLong(id -> getDistance(id, vertex)));
+    long nearest =
+        Collections.min(sources, Comparator.comparingLong(id -> getDistance(id, vertex)));
     String row = formatRow(nearest, vertex, limit);
     return row.endsWith(",") ? "," + vertex + "," : row;
   }
