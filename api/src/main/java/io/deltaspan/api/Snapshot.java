@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stored graph.
  *
+ * @param idType integer or text
  * @param weightType integer, decimal or float64
  * @param indexState none, building, ready, failed, or unused if a plain search is as fast
  * @param sizeBytes size of one replica, without the index
@@ -17,6 +18,7 @@ public record Snapshot(
     long vertexCount,
     long edgeCount,
     boolean directed,
+    String idType,
     String weightType,
     int cellCount,
     int hubCount,

@@ -68,7 +68,10 @@ final class Workload {
   /** Returns at most {@code count} distinct depots. */
   List<String> listDepots(int count) {
     if (sourcesFile != null) {
-      return VertexListReader.readIds(sourcesFile).stream().distinct().limit(count).toList();
+      return VertexListReader.readIds(sourcesFile, () -> false).stream()
+          .distinct()
+          .limit(count)
+          .toList();
     }
     if (edgesFile != null) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, "--edges requires --sources-file");

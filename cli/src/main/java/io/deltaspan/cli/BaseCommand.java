@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Spec;
@@ -60,12 +61,13 @@ abstract class BaseCommand {
   }
 
   /** Returns {@code ids} followed by those in {@code file}, or null if neither is given. */
-  static @Nullable List<String> collectVertexIds(@Nullable List<String> ids, @Nullable Path file) {
+  static @Nullable List<String> collectVertexIds(
+      @Nullable List<String> ids, @Nullable Path file, Supplier<Snapshot> snapshot) {
     if (file == null) {
       return ids;
     }
     List<String> allIds = new ArrayList<>(Objects.requireNonNullElse(ids, List.of()));
-    allIds.addAll(VertexListReader.readIds(file));
+    allIds.addAll(VertexListReader.readIds(file, () -> snapshot.get().idType().equals("text")));
     return allIds;
   }
 

@@ -2,6 +2,8 @@ package io.deltaspan.cli;
 
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -116,14 +118,19 @@ final class ExportCommand extends BaseCommand implements Runnable {
         !lowerCaseName.matches(".*\\.(gz|zst|zip|xlsx?|json)"),
         "the output is " + outputName + ", but only Parquet and uncompressed CSV can be written");
     String impliedFormat = lowerCaseName.matches(".*\\.(parquet|pq)") ? "parquet" : "csv";
-    List<String> sourceIds = collectVertexIds(sources, sourcesFile);
+    List<String> sourceIds = collectVertexIds(sources, sourcesFile, this::fetchSnapshot);
     requireUsage(sourceIds == null || !sourceIds.isEmpty(), sourcesFile + " lists no source");
     return new ExportRequest(
         sourceIds,
-        collectVertexIds(null, targetsFile),
+        collectVertexIds(null, targetsFile, this::fetchSnapshot),
         maxDistance,
         nearest,
         Objects.requireNonNullElse(format, impliedFormat),
         verbatimIds);
+  }
+
+  private Snapshot fetchSnapshot() {
+    DeltaspanClient client = createClient();
+    return client.getSnapshot(client.getJob(jobId).snapshot());
   }
 }

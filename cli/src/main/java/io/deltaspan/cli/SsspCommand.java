@@ -43,7 +43,9 @@ final class SsspCommand extends BaseCommand implements Runnable {
   @Override
   public void run() {
     List<String> ids =
-        Objects.requireNonNullElse(collectVertexIds(sources, sourcesFile), List.of());
+        Objects.requireNonNullElse(
+            collectVertexIds(sources, sourcesFile, () -> createClient().getSnapshot(snapshot)),
+            List.of());
     requireUsage(!ids.isEmpty(), "name at least one source with --source or --sources-file");
     DeltaspanClient client = createClient();
     reportSubmission(

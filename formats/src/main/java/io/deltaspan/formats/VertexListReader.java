@@ -18,9 +18,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a list of depots or targets: one id per line, or one column of a table. */
 public final class VertexListReader {
@@ -33,24 +35,43 @@ public final class VertexListReader {
   private record Line(long number, String text) {}
 
   private final Path file;
+  private final BooleanSupplier idTypeQuery;
   private final List<Line> lines;
+  private @Nullable Boolean textIds;
 
-  private VertexListReader(Path file) {
+  private VertexListReader(Path file, BooleanSupplier idTypeQuery) {
     this.file = file;
-    lines = readLines(file);
+    this.idTypeQuery = idTypeQuery;
+    lines = readLines(file).stream().filter(line -> !isComment(line)).toList();
   }
 
   /**
    * Returns the ids in {@code file} in order, as written. Blank lines, comments, a header and
    * titles above it are skipped. Throws INVALID_INPUT if the file is unreadable, ambiguous or has
    * no ids.
+   *
+   * @param hasTextIds asked only about a line that is an id if the snapshot's ids are text
    */
-  public static List<String> readIds(Path file) {
-    List<String> ids = new VertexListReader(file).parseIds();
+  public static List<String> readIds(Path file, BooleanSupplier hasTextIds) {
+    List<String> ids = new VertexListReader(file, hasTextIds).parseIds();
     if (ids.isEmpty()) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, file + " contains no vertex ids");
     }
     return ids;
+  }
+
+  private boolean hasTextIds() {
+    if (textIds == null) {
+      textIds = idTypeQuery.getAsBoolean();
+    }
+    return textIds;
+  }
+
+  private boolean isComment(Line line) {
+    if (Lines.isAmbiguousComment(line.text()) && hasTextIds()) {
+      throw createError(line, "the line may be a comment or a text id; remove it, or quote the id");
+    }
+    return Lines.isComment(line.text());
   }
 
   private List<String> parseIds() {
@@ -62,10 +83,15 @@ public final class VertexListReader {
       if (idColumns.length > 1) {
         throw createError(line, "several columns could hold the vertex ids; keep one of them");
       }
+      boolean isNumber = NUMBER.matcher(fields.getFirst()).matches();
+      if (i > 0 && (idColumns.length == 1 ? fields.size() == 1 : isNumber) && hasTextIds()) {
+        // The lines above are ids rather than titles, and this one may be an id such as DST.
+        break;
+      }
       if (idColumns.length == 1) {
         return readColumn(i + 1, separator, idColumns[0], fields.size());
       }
-      if (NUMBER.matcher(fields.getFirst()).matches()) {
+      if (isNumber) {
         // Words above the first number are a header; a line with a digit may be a mistyped id.
         boolean wordsAbove =
             lines.subList(0, i).stream().noneMatch(above -> above.text().matches("\\S*[0-9]\\S*"));
@@ -138,8 +164,7 @@ public final class VertexListReader {
                 .ofCsvRecord(input)) {
       for (CsvRecord record : reader) {
         String text = record.getField(0);
-        if (!Separator.trimField(text.replaceAll("[,;|\"]", "")).isEmpty()
-            && !Lines.isComment(text)) {
+        if (!Separator.trimField(text.replaceAll("[,;|\"]", "")).isEmpty()) {
           lines.add(new Line(record.getStartingLineNumber(), text));
         }
       }

@@ -27,20 +27,47 @@ class VertexListReaderTest {
         "id\tvertex\n1\t7\n2\t007\n3\t30\n",
       })
   void readsIdsAsWritten(String text) throws IOException {
-    assertThat(VertexListReader.readIds(Files.writeString(directory.resolve("ids"), text)))
+    assertThat(
+            VertexListReader.readIds(
+                Files.writeString(directory.resolve("ids"), text), () -> false))
         .containsExactly("7", "007", "30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Gate A\nDST\n7\n",
+        "\ufeffDepot\r\n\r\n# north\r\n\"Gate A\"\r\nDST\r\n7",
+        "Ports 2024\ncity,depot\na,Gate A\nb,DST\nc,7\n"
+      })
+  void takesNoTextIdForATitle(String text) throws IOException {
+    assertThat(
+            VertexListReader.readIds(Files.writeString(directory.resolve("ids"), text), () -> true))
+        .containsExactly("Gate A", "DST", "7");
+  }
+
+  @Test
+  void takesNoTextIdForAHeaderOrAComment() throws IOException {
+    Path file = Files.writeString(directory.resolve("ids"), "NLRTM\n7\n");
+    assertThat(VertexListReader.readIds(file, () -> true)).containsExactly("NLRTM", "7");
+    Files.writeString(file, "8\n#7\n");
+    assertThat(VertexListReader.readIds(file, () -> false)).containsExactly("8");
+    assertThatThrownBy(() -> VertexListReader.readIds(file, () -> true))
+        .hasMessageContaining("line 2: the line may be a comment");
   }
 
   @Test
   void decodesByTheByteOrderMark() throws IOException {
     Path file =
         Files.writeString(directory.resolve("ids"), "\ufeff7\r\n8\r\n", StandardCharsets.UTF_16LE);
-    assertThat(VertexListReader.readIds(file)).containsExactly("7", "8");
+    assertThat(VertexListReader.readIds(file, () -> false)).containsExactly("7", "8");
   }
 
   @Test
   void keepsAMistypedFirstId() throws IOException {
-    assertThat(VertexListReader.readIds(Files.writeString(directory.resolve("ids"), "1o\n2\n")))
+    assertThat(
+            VertexListReader.readIds(
+                Files.writeString(directory.resolve("ids"), "1o\n2\n"), () -> false))
         .containsExactly("1o", "2");
   }
 
@@ -56,7 +83,7 @@ class VertexListReaderTest {
       })
   void refusesAmbiguousLists(String text, String cause) throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), text.replace('~', '\n'));
-    assertThatThrownBy(() -> VertexListReader.readIds(file))
+    assertThatThrownBy(() -> VertexListReader.readIds(file, () -> false))
         .hasMessageStartingWith(file.toString())
         .hasMessageContaining(cause);
   }

@@ -81,6 +81,10 @@ class InputFormatsTest {
             new Job.SourceSummary("7", 4, "1200.1", "1202.55"));
     assertThat(cluster.run("distance", job.jobId(), "7", "K\u00f6ln").listLines())
         .containsExactly("2.35");
+    assertThat(
+            cluster.exportLines(
+                job, "--source=7", "--targets-file", cluster.writeFile("NLRTM\n007\n")))
+        .containsExactlyInAnyOrder("source,vertex,distance", "7,NLRTM,0.1", "7,007,1200.1");
     cluster.run("distance", job.jobId(), "7", "07").requireFailure(2, "unknown vertex 07");
   }
 

@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -71,13 +73,12 @@ public final class EndpointColumns {
     return findName(_ -> true);
   }
 
-  /**
-   * Replaces names such as {@code 12.0} by their integers, if {@link #findName} then finds none.
-   */
-  public void convertToIntegers() {
+  /** Replaces names such as 12.0 by their integers; with {@code anyNotation} also 1e+05. */
+  public void convertToIntegers(boolean anyNotation) {
+    Function<String, OptionalLong> parser =
+        anyNotation ? NumberParser::findIntegralId : NumberParser::findPrintedDoubleId;
     if (names.getSize() > 0) {
-      replaceValues(
-          value -> value >= 0 ? value : NumberParser.findIntegralId(getName(value)).orElse(value));
+      replaceValues(value -> value >= 0 ? value : parser.apply(getName(value)).orElse(value));
     }
   }
 

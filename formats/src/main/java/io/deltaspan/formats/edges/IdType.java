@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public enum IdType {
   /** Text if any vertex id is text, else integers. */
   AUTO,
-  /** Integers, which may be written as {@code 12.0} or {@code 1e+05}. */
+  /** Integers, which may be written as {@code 1e+05}. */
   INTEGER,
   TEXT;
 

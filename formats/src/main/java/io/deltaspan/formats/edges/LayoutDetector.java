@@ -33,7 +33,7 @@ public final class LayoutDetector {
       Pattern.compile("(?i)\\s*a\\s+[-0-9]\\S*\\s+\\S+\\s+\\S+\\s*");
   private static final Pattern MATRIX_BANNER =
       Pattern.compile(
-          "(?i)%%MatrixMarket\\s+matrix\\s+coordinate\\s+(?:real|double|integer)\\s+(general|symmetric)\\s*");
+          "(?i)\\s*%%?MatrixMarket\\s+matrix\\s+coordinate\\s+(?:real|double|integer)\\s+(general|symmetric)\\s*");
   private static final Pattern MATRIX_SIZE =
       Pattern.compile("\\s*([0-9]+)\\s+\\1\\s+([0-9]{1,18})\\s*");
 
@@ -57,9 +57,19 @@ public final class LayoutDetector {
           lines.size() + 1L,
           "no row ends within the first " + HEAD_SIZE_BYTES + " bytes");
     }
-    if (!lines.isEmpty()
-        && lines.getFirst().text().toLowerCase(Locale.ROOT).startsWith("%%matrixmarket")) {
-      return detectMatrix(fileName, lines.getFirst(), content);
+    // Below a blank line or a title, a missed banner would turn the size line into an edge.
+    Optional<HeadLine> banner =
+        lines.stream()
+            .limit(TableDetector.MAX_PREAMBLE_LINE_COUNT)
+            .filter(line -> line.text().toLowerCase(Locale.ROOT).contains("%matrixmarket"))
+            .findFirst();
+    if (banner.isPresent()) {
+      if (content.stream().anyMatch(line -> line.index() < banner.get().index())) {
+        throw banner
+            .get()
+            .createError(fileName, "a Matrix Market banner must come before all text but comments");
+      }
+      return detectMatrix(fileName, banner.get(), content);
     }
     return content.stream()
         .findFirst()

@@ -14,6 +14,12 @@ public final class Lines {
     return COMMENT_PREFIX.matcher(text.stripLeading()).lookingAt();
   }
 
+  /** Returns whether {@code text} is a comment that could start with a text id, such as #12. */
+  public static boolean isAmbiguousComment(String text) {
+    String content = stripCommentPrefix(text);
+    return isComment(text) && !content.isEmpty() && !Character.isWhitespace(content.charAt(0));
+  }
+
   static String stripCommentPrefix(String text) {
     return COMMENT_PREFIX.matcher(text.stripLeading()).replaceFirst("");
   }

@@ -28,6 +28,7 @@ final class NumberParser {
   private static final Pattern MISSING_VALUE =
       Pattern.compile("(?i)n/?a|<na>|nan|null|none|nil|\\\\N|[-?]|#[A-Z/0]+[!?]?");
 
+  private static final Pattern PRINTED_DOUBLE = Pattern.compile("(0|[1-9][0-9]{0,14})\\.0");
   private static final Pattern PLAIN_INTEGER = Pattern.compile("-?[0-9]+");
 
   private NumberParser() {}
@@ -36,14 +37,24 @@ final class NumberParser {
    * Returns whether the vertex id {@code name} could be a missing value or a reformatted integer.
    */
   static boolean isAmbiguousId(String name) {
-    return MISSING_VALUE.matcher(name).matches()
+    return PRINTED_DOUBLE.matcher(name).matches()
+        || MISSING_VALUE.matcher(name).matches()
         || (!PLAIN_INTEGER.matcher(name).matches()
             && (DECIMAL.matcher(name).matches() || GROUPED.matcher(name).matches()));
   }
 
+  /** Returns the id that {@code name} stands for if it is an integer printed as a double: 12.0. */
+  static OptionalLong findPrintedDoubleId(String name) {
+    return PRINTED_DOUBLE.matcher(name).matches()
+        ? OptionalLong.of(Long.parseLong(name, 0, name.length() - 2, 10))
+        : OptionalLong.empty();
+  }
+
   /** Returns the id that {@code name}, such as 12.0, stands for. From 2^53 on it may be rounded. */
   static OptionalLong findIntegralId(String name) {
-    if (PLAIN_INTEGER.matcher(name).matches() || !DECIMAL.matcher(name).matches()) {
+    if (PLAIN_INTEGER.matcher(name).matches()
+        || isAmbiguous(name)
+        || !DECIMAL.matcher(name).matches()) {
       return OptionalLong.empty();
     }
     BigDecimal value = new BigDecimal(name).stripTrailingZeros();
@@ -66,10 +77,13 @@ final class NumberParser {
     return AMBIGUOUS.matcher(field).matches();
   }
 
-  /** Parses an id that must be an integer in plain digits. */
+  /** Parses an id that must be an integer. */
   static long parseId(String field, ColumnRole role) {
     if (field.isEmpty()) {
       throw new InvalidRowException(role.getName() + " is empty");
+    }
+    if (role == ColumnRole.EDGE_ID && PRINTED_DOUBLE.matcher(field).matches()) {
+      return findPrintedDoubleId(field).orElseThrow();
     }
     String subject = role.getName() + " " + quoteText(field);
     String limitation =

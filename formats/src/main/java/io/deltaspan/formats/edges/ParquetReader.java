@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one Parquet file, a row group at a time, and only the columns that have a role. */
@@ -27,9 +28,17 @@ public final class ParquetReader implements AutoCloseable {
   private static final Pattern GENERATED_NAME = Pattern.compile("(_c|_|column_?|f)?[0-9]+");
 
   private static final int MAX_GROUP_ROW_COUNT = 1 << 30;
+  private static final int MAX_COLUMN_BYTES = 2_000_000_000;
 
-  /** The index in the footer, the byte range and the row count of a row group. */
-  public record Group(int index, long offset, long sizeBytes, int rowCount) {}
+  /** Bounds a worker's memory. The rows before a slice are decoded again, so slices are large. */
+  public static final int MAX_SLICE_ROW_COUNT = 1 << 22;
+
+  /**
+   * Rows of one row group that one worker reads.
+   *
+   * @param offset with {@code sizeBytes}, the slice's even share of the group's byte range
+   */
+  public record Slice(int groupIndex, long offset, long sizeBytes, int firstRow, int rowCount) {}
 
   private interface Read<T> {
     T run() throws IOException;
@@ -63,7 +72,7 @@ public final class ParquetReader implements AutoCloseable {
     return translateFailures(
         () -> {
           List<ColumnSchema> schemas = reader.getFileSchema().getColumns();
-          List<String> names = schemas.stream().map(ParquetColumn::getName).toList();
+          List<String> names = schemas.stream().map(ParquetColumnReader::getName).toList();
           boolean unnamed =
               names.stream().allMatch(GENERATED_NAME.asMatchPredicate())
                   && !columns.recognizesHeader(names);
@@ -73,8 +82,8 @@ public final class ParquetReader implements AutoCloseable {
           }
           for (int column = 0; column < roles.size(); column++) {
             if (roles.get(column) != ColumnRole.IGNORED && reader.getFileMetaData().numRows() > 0) {
-              ParquetColumn.validateType(schemas.get(column), roles.get(column));
-              validateCodecs(column);
+              ParquetColumnReader.validateType(schemas.get(column), roles.get(column));
+              validateChunks(column);
             }
           }
           return new FileLayout(
@@ -90,54 +99,58 @@ public final class ParquetReader implements AutoCloseable {
         });
   }
 
-  /** Returns the row groups that have rows, in the order of their rows. */
-  public List<Group> listGroups() {
+  /**
+   * Cuts the row groups into slices of at most {@code maxRowCount} rows, in the order of the rows.
+   */
+  public List<Slice> listSlices(int maxRowCount) {
     return translateFailures(
         () ->
             IntStream.range(0, reader.getFileMetaData().rowGroups().size())
-                .filter(index -> getRowGroup(index).numRows() != 0)
-                .mapToObj(this::describeGroup)
+                .boxed()
+                .flatMap(index -> cutGroup(index, maxRowCount))
                 .toList());
   }
 
-  /** Reads {@code group}, up to the first bad value of each column. */
-  public ParsedChunk readGroup(Group group, FileLayout layout, WeightOptions options) {
-    ParsedChunk output = new ParsedChunk(layout, options, group.rowCount());
-    output.setLineCount(group.rowCount());
+  /** Reads {@code slice}, up to the first bad value of each column. */
+  public ParsedChunk readSlice(Slice slice, FileLayout layout, WeightOptions options) {
+    ParsedChunk output = new ParsedChunk(layout, options, slice.rowCount());
+    output.setLineCount(slice.rowCount());
     for (int column = 0; column < layout.roles().size(); column++) {
       int columnIndex = column;
       ColumnRole role = layout.roles().get(column);
       if (role != ColumnRole.IGNORED
-          && translateFailures(() -> readColumn(group, columnIndex, role, output))
-              != group.rowCount()
+          && translateFailures(() -> readColumn(slice, columnIndex, role, output))
+              != slice.rowCount()
           && output.getError() == null) {
-        throw createError("a row group has other than its " + group.rowCount() + " rows", null);
+        throw createError("a column has other than the rows of its row group", null);
       }
     }
     return output;
   }
 
-  private int readColumn(Group group, int columnIndex, ColumnRole role, ParsedChunk output)
+  private int readColumn(Slice slice, int columnIndex, ColumnRole role, ParsedChunk output)
       throws IOException {
-    input.selectColumn(getRowGroup(group.index()).columns().get(columnIndex));
-    try (ColumnReader values =
-        reader
-            .buildColumnReader(columnIndex)
-            .filter(RowGroupPredicate.byteRange(group.offset(), group.offset() + group.sizeBytes()))
-            .build()) {
-      return new ParquetColumn(values, role, output).readValues(group.rowCount());
+    RowGroup group = reader.getFileMetaData().rowGroups().get(slice.groupIndex());
+    ColumnChunk column = group.columns().get(columnIndex);
+    if (column.metaData().numValues() != group.numRows()) {
+      return 0;
+    }
+    input.selectColumn(column);
+    RowGroupPredicate range =
+        RowGroupPredicate.byteRange(getOffset(group), getOffset(group) + measureBytes(group));
+    try (ColumnReader values = reader.buildColumnReader(columnIndex).filter(range).build()) {
+      return new ParquetColumnReader(values, role, output)
+          .readValues(slice.firstRow(), slice.rowCount());
     }
   }
 
-  private RowGroup getRowGroup(int index) {
-    return reader.getFileMetaData().rowGroups().get(index);
-  }
-
-  private Group describeGroup(int index) {
-    RowGroup group = getRowGroup(index);
-    long offset = group.columns().getFirst().chunkStartOffset();
-    long sizeBytes =
-        group.columns().stream().mapToLong(column -> column.metaData().totalCompressedSize()).sum();
+  private Stream<Slice> cutGroup(int index, int maxRowCount) {
+    RowGroup group = reader.getFileMetaData().rowGroups().get(index);
+    if (group.numRows() == 0) {
+      return Stream.empty();
+    }
+    long offset = getOffset(group);
+    long sizeBytes = measureBytes(group);
     if (offset < 0
         || sizeBytes <= 0
         || sizeBytes > file.getSizeBytes() - offset
@@ -147,12 +160,40 @@ public final class ParquetReader implements AutoCloseable {
     if (group.numRows() > MAX_GROUP_ROW_COUNT) {
       throw new InvalidRowException("a row group has more than " + MAX_GROUP_ROW_COUNT + " rows");
     }
-    return new Group(index, offset, sizeBytes, (int) group.numRows());
+    int groupRows = (int) group.numRows();
+    int sliceRows = Math.ceilDiv(groupRows, Math.ceilDiv(groupRows, maxRowCount));
+    int sliceCount = Math.ceilDiv(groupRows, sliceRows);
+    long sliceBytes = sizeBytes / sliceCount;
+    return IntStream.range(0, sliceCount)
+        .mapToObj(
+            slice ->
+                new Slice(
+                    index,
+                    offset + slice * sliceBytes,
+                    sliceBytes,
+                    slice * sliceRows,
+                    Math.min(sliceRows, groupRows - slice * sliceRows)));
   }
 
-  private void validateCodecs(int columnIndex) {
+  private static long getOffset(RowGroup group) {
+    return group.columns().getFirst().chunkStartOffset();
+  }
+
+  private static long measureBytes(RowGroup group) {
+    return group.columns().stream()
+        .mapToLong(column -> column.metaData().totalCompressedSize())
+        .sum();
+  }
+
+  private void validateChunks(int columnIndex) {
     for (RowGroup group : reader.getFileMetaData().rowGroups()) {
       ColumnChunk column = group.columns().get(columnIndex);
+      if (column.metaData().totalCompressedSize() > MAX_COLUMN_BYTES) {
+        throw new InvalidRowException(
+            "a column of a row group has more than "
+                + MAX_COLUMN_BYTES
+                + " bytes; write smaller row groups");
+      }
       CompressionCodec codec = column.metaData().codec();
       if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
         throw new InvalidRowException(

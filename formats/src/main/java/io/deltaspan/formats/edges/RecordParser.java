@@ -2,12 +2,9 @@ package io.deltaspan.formats.edges;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 
 /** Interprets one record as text. It defines what a valid row is, and explains invalid ones. */
 final class RecordParser {
-  private static final Pattern SPACED_COMMENT = Pattern.compile("\\s*[#%/]+\\s");
-
   private final FileLayout layout;
   private final ParsedChunk output;
   private final boolean dimacs;
@@ -39,7 +36,7 @@ final class RecordParser {
     List<String> fields = layout.separator().splitLeniently(comment);
     return !layout.isGraphFormat()
         && fields.size() == layout.roles().size()
-        && !SPACED_COMMENT.matcher(comment).lookingAt()
+        && Lines.isAmbiguousComment(comment)
         && NumberParser.isNumeric(fields.get(layout.roles().indexOf(ColumnRole.WEIGHT)));
   }
 

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * reported in a note.
  */
 final class TableDetector {
-  private static final int MAX_PREAMBLE_LINE_COUNT = 100;
+  static final int MAX_PREAMBLE_LINE_COUNT = 100;
 
   /** A line as one separator splits it. */
   private record Row(HeadLine line, Separator separator, List<String> fields) {

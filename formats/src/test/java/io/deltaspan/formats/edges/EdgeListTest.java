@@ -46,6 +46,7 @@ class EdgeListTest {
         "source,target,weight\n1,2,0.5\n\ufeffsource,target,weight\n2,30,1200\n",
         "c roads\np sp 30 2\nc arcs\na 1 2 0.5\nc more\na 2 30 1200\n",
         "a 1 2 0.5\na 2 30 1200",
+        "\n% roads\n %%MatrixMarket matrix coordinate real general\n30 30 2\n1 2 0.5\n2 30 1200\n",
         "%%MatrixMarket matrix coordinate real general\n% comment\n30 30 2\n1 2 0.5\n2 30 1200\n",
       })
   void readsOrdinaryFilesAlike(String text) {
@@ -112,6 +113,7 @@ class EdgeListTest {
         "1;2;1,5~1;2;1.5 | 2 | decimal point",
         "src,dst,cost,time~1,2,3,4 | 1 | could be the weight",
         "src,dst,cost,note~1,2,3,\"a~b\"~1,2,3,\"open~1,2,3,x | 4 | not closed",
+        "Roads~%%MatrixMarket matrix coordinate real general~2 2 1~1 2 3 | 2 | banner",
         "a 1 2 3~v 1 2 3 | 2 | DIMACS",
         "BZh91AY&SY | 1 | bzip2",
       })

@@ -29,6 +29,7 @@ public final class CatalogViews {
         layout.vertexCount(),
         layout.edgeCount(),
         layout.directed(),
+        detail.textIds() == null ? "integer" : "text",
         format.float64() ? "float64" : format.decimalCount() > 0 ? "decimal" : "integer",
         layout.countCells(),
         layout.hubCount(),

@@ -32,8 +32,8 @@ final class ChunkReader implements AutoCloseable {
 
   /** Returns the rows of {@code chunk} if they are known before it is read, or else 0. */
   int getDeclaredRowCount(Chunk chunk) {
-    List<ParquetReader.Group> groups = plan.getInspection(chunk.fileIndex()).groups();
-    return groups.isEmpty() ? 0 : groups.get(chunk.indexInFile()).rowCount();
+    List<ParquetReader.Slice> slices = plan.getInspection(chunk.fileIndex()).slices();
+    return slices.isEmpty() ? 0 : slices.get(chunk.indexInFile()).rowCount();
   }
 
   /** Parses {@code chunk}, with {@code prefix}, the remainder of the chunk before it, in front. */
@@ -42,7 +42,7 @@ final class ChunkReader implements AutoCloseable {
     FileLayout layout = inspection.layout();
     if (layout.dialect() == FileLayout.Dialect.PARQUET) {
       return openParquet(chunk.fileIndex())
-          .readGroup(inspection.groups().get(chunk.indexInFile()), layout, options);
+          .readSlice(inspection.slices().get(chunk.indexInFile()), layout, options);
     }
     long offset = chunk.offset();
     byte[] bytes;

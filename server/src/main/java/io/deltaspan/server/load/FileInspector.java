@@ -10,7 +10,7 @@ import io.deltaspan.formats.edges.FileContent;
 import io.deltaspan.formats.edges.FileLayout;
 import io.deltaspan.formats.edges.LayoutDetector;
 import io.deltaspan.formats.edges.ParquetReader;
-import io.deltaspan.formats.edges.ParquetReader.Group;
+import io.deltaspan.formats.edges.ParquetReader.Slice;
 import io.deltaspan.formats.edges.TextDecoder;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -37,11 +37,11 @@ final class FileInspector implements AutoCloseable {
   /**
    * What all workers know of a file.
    *
-   * @param groups the row groups of a Parquet file
+   * @param slices the rows of a Parquet file
    * @param blockSizes the blocks of a decoded file's text, or null if the file is read as it is
    */
   record Inspection(
-      int fileIndex, FileLayout layout, List<Group> groups, int @Nullable [] blockSizes) {}
+      int fileIndex, FileLayout layout, List<Slice> slices, int @Nullable [] blockSizes) {}
 
   private record BlockId(int fileIndex, int blockIndex) {}
 
@@ -105,7 +105,11 @@ final class FileInspector implements AutoCloseable {
     byte[] head = file.readRange(0, LayoutDetector.HEAD_SIZE_BYTES);
     if (ParquetReader.isParquet(head)) {
       try (ParquetReader reader = new ParquetReader(file)) {
-        return new Inspection(fileIndex, reader.detectLayout(columns), reader.listGroups(), null);
+        return new Inspection(
+            fileIndex,
+            reader.detectLayout(columns),
+            reader.listSlices(ParquetReader.MAX_SLICE_ROW_COUNT),
+            null);
       }
     }
     if (!TextDecoder.isEncoded(head)) {

@@ -29,9 +29,10 @@ record IdTypeSelector(Exchange exchange, ParsedInput input, IdType option) {
       refuseCommentedRows();
       return true;
     }
-    if (option == IdType.INTEGER) {
-      input.getOwnChunks().values().forEach(parsed -> parsed.getEndpoints().convertToIntegers());
-    }
+    input
+        .getOwnChunks()
+        .values()
+        .forEach(parsed -> parsed.getEndpoints().convertToIntegers(option == IdType.INTEGER));
     Optional<String> name = locateFirst(EndpointColumns::findName);
     if (name.isPresent()) {
       throw new DeltaspanException(
@@ -40,7 +41,7 @@ record IdTypeSelector(Exchange exchange, ParsedInput input, IdType option) {
               + (option == IdType.INTEGER
                   ? " is not an integer from 0 to 2^63 - 1 without leading zeros, as --id-type integer requires"
                   : " may be a missing value, a reformatted integer or text; correct it, or pass"
-                      + " --id-type integer to read 12.0 as 12, or --id-type text to keep ids as written"));
+                      + " --id-type integer to read 1e+05 as 100000, or --id-type text to keep ids as written"));
     }
     return false;
   }

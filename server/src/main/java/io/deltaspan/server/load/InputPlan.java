@@ -2,7 +2,7 @@ package io.deltaspan.server.load;
 
 import io.deltaspan.formats.edges.FileContent;
 import io.deltaspan.formats.edges.FileLayout;
-import io.deltaspan.formats.edges.ParquetReader.Group;
+import io.deltaspan.formats.edges.ParquetReader.Slice;
 import io.deltaspan.server.load.FileInspector.Inspection;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,9 +23,9 @@ final class InputPlan {
   private static final int UNASSIGNED = -1;
 
   /**
-   * A byte range of a file's text, or a row group. Chunk indexes follow the order of the input.
+   * A byte range of a file's text, or a Parquet slice. Chunk indexes follow the order of the input.
    *
-   * @param indexInFile the index of the row group or of the decoded block, where there are any
+   * @param indexInFile the index of the slice or of the decoded block, where there are any
    */
   record Chunk(int index, int fileIndex, int indexInFile, long offset, long sizeBytes) {}
 
@@ -93,8 +93,8 @@ final class InputPlan {
     int fileIndex = inspection.fileIndex();
     int[] blockSizes = inspection.blockSizes();
     if (inspection.layout().dialect() == FileLayout.Dialect.PARQUET) {
-      for (Group group : inspection.groups()) {
-        addChunk(fileIndex, group.offset(), group.sizeBytes());
+      for (Slice slice : inspection.slices()) {
+        addChunk(fileIndex, slice.offset(), slice.sizeBytes());
       }
     } else if (blockSizes != null) {
       long offset = 0;

@@ -6,6 +6,7 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.DirectoryShard;
+import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.TextIds;
 import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.graph.VertexNames;
@@ -42,6 +43,13 @@ public final class VertexResolver {
     /** Returns the names of a cell's local indexes, from the node's cache or any replica. */
     public VertexNames getNames(int cellIndex) {
       return parts.getDecoded(textIds.firstPart() + cellIndex, NAMES);
+    }
+
+    /** Returns the name of the vertex with {@code key}, which must exist. */
+    public String findName(SnapshotLayout layout, long key) {
+      long address = parts.getDecoded(layout.getDirectoryPart(key), SHARD).findAddress(key);
+      return getNames(VertexAddress.getCellIndex(address))
+          .getName(VertexAddress.getLocalIndex(address));
     }
   }
 

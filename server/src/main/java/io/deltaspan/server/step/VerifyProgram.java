@@ -12,7 +12,10 @@ import io.deltaspan.engine.sssp.SourceTotals;
 import io.deltaspan.engine.verify.DistanceVerifier;
 import io.deltaspan.engine.verify.ForestVerifier;
 import io.deltaspan.engine.verify.Verdict;
+import io.deltaspan.graph.TextIds;
 import io.deltaspan.server.query.DistanceResult;
+import io.deltaspan.server.query.VertexResolver;
+import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.server.record.VerifyDetail;
 import io.deltaspan.server.record.VerifySpec;
@@ -20,6 +23,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +33,8 @@ import java.util.stream.Stream;
 final class VerifyProgram implements StepProgram {
   /** Edges times sources per worker and step, which keeps a step to a few seconds. */
   private static final long WORK_PER_WORKER = 200_000_000;
+
+  private static final Pattern VERTEX_KEY = Pattern.compile("(?<=vertex )\\d+");
 
   private final StepContext context;
   private final AssignedSnapshot snapshot;
@@ -99,10 +106,26 @@ final class VerifyProgram implements StepProgram {
         worker, count, result.verdict(), mismatches, doneCount + count == allIndexes.length);
   }
 
-  private static Outcome createOutcome(
+  /** The engine knows a text id only by its key. */
+  private String nameVertices(String violation) {
+    TextIds textIds = LoadDetail.decode(context.getSnapshot()).textIds();
+    if (textIds == null) {
+      return violation;
+    }
+    VertexResolver.NameSource names = new VertexResolver.NameSource(snapshot.parts(), textIds);
+    return VERTEX_KEY
+        .matcher(violation)
+        .replaceAll(
+            key ->
+                Matcher.quoteReplacement(
+                    names.findName(snapshot.layout(), Long.parseLong(key.group()))));
+  }
+
+  private Outcome createOutcome(
       Worker worker, int sourceCount, Verdict verdict, List<String> mismatches, boolean lastStep) {
     List<String> violations =
-        Stream.concat(verdict.violations().stream(), mismatches.stream()).toList();
+        Stream.concat(verdict.violations().stream().map(this::nameVertices), mismatches.stream())
+            .toList();
     VerifyDetail detail =
         new VerifyDetail(sourceCount, verdict.violationCount() + mismatches.size(), violations);
     return new Outcome(detail, WorkCounters.collectTraffic(worker.getExchange()), lastStep);

@@ -4,10 +4,17 @@ import static io.deltaspan.testing.ParquetSamples.readSample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.formats.edges.ColumnResolver;
+import io.deltaspan.formats.edges.FileContent;
+import io.deltaspan.formats.edges.FileLayout;
+import io.deltaspan.formats.edges.ParquetReader;
+import io.deltaspan.formats.edges.ParsedChunk;
+import io.deltaspan.formats.edges.WeightOptions;
 import io.deltaspan.graph.WeightFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,6 +73,35 @@ class ParquetInputTest extends LoadFixture {
     Files.write(parts.resolve("part-1"), readSample("spark"));
     assertThat(load(upload("a.csv", "5,6,7"), new LoadRequest.InputFile("table", null)).edges())
         .containsExactly("0:5>6:7", "1:1>2:0.1", "2:2>30:1200", "3:30>1:2.25");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void readsSlicesOfARowGroup(int maxRowCount) {
+    assertThat(readSlices("duckdb", maxRowCount)).containsExactly("0.1", "1200", "2.25");
+    assertThat(readSlices("pandas-category", maxRowCount)).containsExactly("0.1", "1200", "2.25");
+    assertThat(readSlices("bad-null", maxRowCount)).endsWith("weight is null", "source is null");
+  }
+
+  /** Returns the weights of each slice, or its error. */
+  private List<String> readSlices(String name, int maxRowCount) {
+    FileContent file =
+        new UploadedFile("a", upload("a", readSample(name)).chunks(), stores.get(7)::readFully);
+    List<String> values = new ArrayList<>();
+    try (ParquetReader reader = new ParquetReader(file)) {
+      FileLayout layout = reader.detectLayout(new ColumnResolver(null));
+      for (ParquetReader.Slice slice : reader.listSlices(maxRowCount)) {
+        ParsedChunk chunk = reader.readSlice(slice, layout, new WeightOptions(false, null));
+        if (chunk.getError() != null) {
+          values.add(chunk.getError());
+        } else {
+          Arrays.stream(chunk.getWeights().encodeWeights(WeightFormat.FLOAT64))
+              .mapToObj(WeightFormat.FLOAT64::format)
+              .forEach(values::add);
+        }
+      }
+    }
+    return values;
   }
 
   @Test

@@ -33,7 +33,7 @@ class TextIdInputTest extends LoadFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2.0", "1e+05", "NA", "NULL", "\\N", "#N/A", "\"1,234\""})
+  @ValueSource(strings = {"2.000", "1e+05", "NA", "NULL", "\\N", "#N/A", "\"1,234\""})
   void asksAboutIdThatMayBeADamagedInteger(String id) {
     String text = "1,2,3\n" + id + ",2,3\n";
     assertThat(loadAs("auto", text).error())
@@ -44,9 +44,15 @@ class TextIdInputTest extends LoadFixture {
   }
 
   @Test
+  void readsIdsThatWerePrintedAsDoubles() {
+    assertThat(loadAs("auto", "id,u,v,w\n5.0,1.0,2,3\n").edges()).containsExactly("5:1>2:3");
+    assertThat(loadAs("auto", "1.0,1,3\nx,1,3\n").edges()).first().isEqualTo("0:'1.0'>'1':3");
+  }
+
+  @Test
   void readsReformattedIntegersOnRequest() {
     assertThat(loadAs("integer", "1.0,1e+05,3\n").edges()).containsExactly("0:1>100000:3");
-    for (String id : List.of("007", "1.5", "1e16", "x", "-1")) {
+    for (String id : List.of("007", "1.5", "3.000", "1e16", "x", "-1")) {
       assertThat(loadAs("integer", "1,2,3\n1," + id + ",3\n").error())
           .contains("line 2: target '" + id + "' is not an integer");
     }

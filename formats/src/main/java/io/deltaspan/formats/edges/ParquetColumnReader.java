@@ -18,7 +18,7 @@ import java.util.UUID;
  * Converts one column of one row group. A value means what its text would mean in an edge list, so
  * each type has a direct path for ordinary values, and prints the others for the text parsers.
  */
-final class ParquetColumn {
+final class ParquetColumnReader {
   /** From these magnitudes on, a float and a double may be the rounding of another integer. */
   private static final double FLOAT_ID_LIMIT = 0x1p24;
 
@@ -46,7 +46,7 @@ final class ParquetColumn {
   /** The encoded id of each entry of the row group's dictionary that has been used; else 0. */
   private final LongArrayList idOfEntry = new LongArrayList();
 
-  ParquetColumn(ColumnReader values, ColumnRole role, ParsedChunk output) {
+  ParquetColumnReader(ColumnReader values, ColumnRole role, ParsedChunk output) {
     this.values = values;
     this.role = role;
     this.output = output;
@@ -94,14 +94,17 @@ final class ParquetColumn {
     };
   }
 
-  /** Appends the values before the first bad one, and returns their count. */
-  int readValues(int maxCount) throws IOException {
+  /** Appends the values of a range of rows, up to the first bad one, and returns their count. */
+  int readValues(int firstRow, int rowCount) throws IOException {
     try {
-      while (getCount() <= maxCount && values.nextBatch()) {
+      for (long row = 0;
+          getCount() < rowCount && values.nextBatch();
+          row += values.getValueCount()) {
+        int start = Math.clamp(firstRow - row, 0, values.getValueCount());
+        int end = Math.clamp(firstRow + rowCount - row, 0, values.getValueCount());
         Validity validity = values.getLeafValidity();
-        int count = values.getValueCount();
-        int firstNull = validity.hasNulls() ? validity.nextNull(0, count) : -1;
-        addBatch(firstNull < 0 ? count : firstNull);
+        int firstNull = start < end && validity.hasNulls() ? validity.nextNull(start, end) : -1;
+        addBatch(start, firstNull < 0 ? end : firstNull);
         if (firstNull >= 0) {
           throw new InvalidRowException(role.getName() + " is null");
         }
@@ -119,33 +122,33 @@ final class ParquetColumn {
     return role == ColumnRole.WEIGHT ? weights.getCount() : ids.size();
   }
 
-  private void addBatch(int count) {
+  private void addBatch(int start, int end) {
     switch (type) {
       case INT32 -> {
         int[] batch = values.getInts();
-        for (int index = 0; index < count; index++) {
+        for (int index = start; index < end; index++) {
           addScaled(unsigned ? Integer.toUnsignedLong(batch[index]) : batch[index]);
         }
       }
       case INT64 -> {
         long[] batch = values.getLongs();
-        for (int index = 0; index < count; index++) {
+        for (int index = start; index < end; index++) {
           addScaled(batch[index]);
         }
       }
       case FLOAT -> {
         float[] batch = values.getFloats();
-        for (int index = 0; index < count; index++) {
+        for (int index = start; index < end; index++) {
           addFloating(batch[index], true);
         }
       }
       case DOUBLE -> {
         double[] batch = values.getDoubles();
-        for (int index = 0; index < count; index++) {
+        for (int index = start; index < end; index++) {
           addFloating(batch[index], false);
         }
       }
-      default -> addBinaries(count);
+      default -> addBinaries(start, end);
     }
   }
 
@@ -189,12 +192,12 @@ final class ParquetColumn {
     }
   }
 
-  private void addBinaries(int count) {
+  private void addBinaries(int start, int end) {
     byte[] bytes = values.getBinaryValues();
     int[] starts = values.getBinaryStarts();
     int[] ends = values.getBinaryEnds();
     int[] entries = role == ColumnRole.WEIGHT ? null : values.getDictionaryIds();
-    for (int index = 0; index < count; index++) {
+    for (int index = start; index < end; index++) {
       if (entries == null) {
         addBinary(bytes, starts[index], ends[index]);
         continue;
