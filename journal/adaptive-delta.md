@@ -42,7 +42,7 @@ The grids now give 1.17 / 251 (uniform), 1.01 / 76 (tied), 1.14 / 349 (log-unifo
 
 ## Each remedy switched off
 
-`ScaleFailureTest` with `-Ddeltaspan.sideLength=320 -Ddeltaspan.workerCount=64`: 64 workers in one JVM, 16 sources, all
+`ScaleFailureTest` at commit de48592, with `-Ddeltaspan.sideLength=320 -Ddeltaspan.workerCount=64`: 64 workers in one JVM, 16 sources, all
 distances compared with Dijkstra's.
 
 | Workload | Setting | Relaxations per arc | Supersteps | Imbalance |
@@ -71,4 +71,5 @@ was 1.41 for 128. Two attempts with 16 sources failed:
 | Stop a worker at 2, 1.5, 1.3 times the last superstep's mean work | 1.67 / 476, 1.65 / 505, 1.62 / 589 |
 
 The idle workers have nothing inside any open bucket, so holding the busy ones back does not help. More and smaller
-cells per worker, or moving visits between a node's threads, remain untried.
+cells per worker, or moving visits between a node's threads, remain untried. [work-budget.md](work-budget.md) has the
+remedy that came later.

@@ -36,3 +36,28 @@ per source on this host's one disk, so there the disk is the limit.
 A bin was first judged too wide once it had processed twice its initial entries. With an unbounded bucket, that processed
 every pending vertex once per pass, in arbitrary order: 1.3 to 5.6 relaxations per arc on the merged core. Judging the
 rate of refills after every batch gives 1.002.
+
+## Candidates, each by itself
+
+`transport-24`, 4 workers, one source. The variants alternated in one JVM, seven times each after a warm-up, at a host
+load of about 100; separate JVMs had differed by a factor of two without any change. All gave the same distance sum.
+
+| Variant | ns per vertex and source, median (range) | Supersteps |
+|---|---|---|
+| Reference | 242 (225 to 254) | 106 |
+| No bucket fusion: one pass per superstep | 555 (518 to 593) | 2,109 |
+| No prefetching | 363 (332 to 381) | 106 |
+| One flat loop over a batch's arcs, without a branch per row; rejected | 243 (226 to 253) | 106 |
+| Queueing improved vertices without a branch; rejected | 245 (189 to 272) | 106 |
+| Prefetch in tighter loops: row starts and distances, then both ends of each row; chosen | 216 (185 to 228) | 106 |
+| The same, and the distances of two targets per row; rejected | 216 (207 to 232) | 106 |
+
+The profile before the last change: loading rows 27%, relaxing 30% (more than half of it the load of the target's
+distance), selecting rows 16% (mostly the load of the row start), queueing 12%, finding the bucket's vertices 4%, totals
+and checksum 4%. Over half is waiting for memory, which is why removing branches gained nothing. What remains is to touch
+fewer cache lines, with 32-bit distances and arcs; that is untried.
+
+Three candidates have too little to gain on `transport-26`, and were not built for it. Pull steps could save at most
+the hubs' arcs, 5% of all. Frames are already varints, and 16 sources send under 60 MB in all, so neither tighter
+packing nor more overlap of sending and computing can matter: sending and receiving are not among the profile's 24
+largest entries. Aligned lanes need wavefronts that coincide, which holds on power-law graphs only.

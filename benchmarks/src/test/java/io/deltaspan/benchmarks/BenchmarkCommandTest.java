@@ -7,6 +7,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,10 +67,16 @@ class BenchmarkCommandTest {
                         + directory)
                     .split(" "));
     assertThat(exitCode).isZero();
-    // With a fixed delta of 1, the supersteps have four or more digits.
-    assertThat(output.toString())
-        .containsPattern("no-index +1 +- +\\S+ +\\S+ +\\d{1,3} ")
-        .containsPattern("no-index +1 +adaptive-delta +\\S+ +\\S+ +\\d{4,} ");
+    assertThat(parseSuperstepCount("adaptive-delta")).isGreaterThan(4 * parseSuperstepCount("-"));
+  }
+
+  /** Returns the supersteps in the table's row with a delta of 1 and {@code disabledRemedy}. */
+  private int parseSuperstepCount(String disabledRemedy) {
+    Matcher row =
+        Pattern.compile("no-index +1 +" + disabledRemedy + " +\\S+ +\\S+ +(\\d+) ")
+            .matcher(output.toString());
+    assertThat(row.find()).as(output.toString()).isTrue();
+    return Integer.parseInt(row.group(1));
   }
 
   @Test

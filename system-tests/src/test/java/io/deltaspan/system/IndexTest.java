@@ -72,7 +72,10 @@ class IndexTest {
 
     OracleAssertions.assertDistances(cluster, indexed, graph, sources);
     assertThat(indexed.summary()).isEqualTo(plain.summary());
-    assertThat(indexed.metrics().resultBytes()).isLessThan(plain.metrics().resultBytes() / 2);
+    // The encodings differ, and the indexed one takes under a quarter byte per vertex and source.
+    assertThat(indexed.metrics().resultBytes())
+        .isNotEqualTo(plain.metrics().resultBytes())
+        .isLessThan(19L * WIDTH * WIDTH / 4);
     Object[] filters = {
       "--targets-file",
       cluster.writeFile(String.join("\n", drawVertices(2, 40))),

@@ -23,6 +23,9 @@ final class CellSearch {
   private static final int BATCH_LENGTH = 64;
   private static final int MIN_REFILL_COUNT = 16;
 
+  /** A row of more ints than this often spans three cache lines. */
+  private static final int LONG_ROW_INTS = 20;
+
   /** Adding a 31-bit weight to a distance below this cannot overflow. */
   private static final long UNCHECKED_DISTANCE_LIMIT = 1L << 62;
 
@@ -141,8 +144,9 @@ final class CellSearch {
         return false;
       }
       int end = Math.min(binSizes[bin], cursor + BATCH_LENGTH);
+      long earlierArcCount = scannedArcCount;
       int rowCount = selectRows(graph, state, bins[bin], cursor, end);
-      prefetchRows(graph, state.distances, rowCount);
+      prefetchRows(graph, rowCount, scannedArcCount - earlierArcCount);
       relaxRows(graph, state.distances, rowCount);
       queueImprovedSlots(graph, state);
       cursor = end;
@@ -165,6 +169,7 @@ final class CellSearch {
     }
     int firstChunkSlot = graph.layout.getLocalCount();
     int[] rowStarts = graph.rowStarts;
+    prefetchSlots(rowStarts, state.distances, rowCount);
     improvedCount = 0;
     for (int row = 0; row < rowCount; row++) {
       int slot = batchSlots[row];
@@ -213,20 +218,32 @@ final class CellSearch {
     return (int) (word >>> slot) & 1;
   }
 
+  /** Java has no prefetch instruction, but the cache misses of a short loop of loads overlap. */
+  private void prefetchSlots(int[] rowStarts, long[] distances, int rowCount) {
+    long sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      sum +=
+          rowStarts[Math.min(batchSlots[row], rowStarts.length - 1)] + distances[batchSlots[row]];
+    }
+    prefetchSink += sum;
+  }
+
   /**
-   * Loads the ends and the middle of all rows in one short loop, in which their cache misses
-   * overlap.
+   * Loads both ends of each row, and the middle if the batch's {@code arcCount} implies long rows.
    */
-  private void prefetchRows(SearchGraph graph, long[] distances, int rowCount) {
+  private void prefetchRows(SearchGraph graph, int rowCount, long arcCount) {
     int[] arcs = graph.arcs;
     int stride = graph.wide ? 3 : 2;
     int lastOffset = arcs.length - 1;
     long sum = 0;
-    for (int row = 0; row < rowCount && lastOffset >= 0; row++) {
+    for (int row = 0; row < rowCount && arcCount > 0; row++) {
       sum += arcs[Math.min(stride * batchStarts[row], lastOffset)];
       sum += arcs[Math.max(stride * batchEnds[row] - 1, 0)];
+    }
+    for (int row = 0;
+        row < rowCount && stride * arcCount > (long) LONG_ROW_INTS * rowCount;
+        row++) {
       sum += arcs[Math.min(stride * ((batchStarts[row] + batchEnds[row]) >>> 1), lastOffset)];
-      sum += distances[batchVertices[row]];
     }
     prefetchSink += sum;
   }

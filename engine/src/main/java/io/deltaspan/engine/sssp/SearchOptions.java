@@ -7,14 +7,13 @@ import java.util.Set;
  * Settings of a {@link DeltaStepping} search. They change its cost, never its result.
  *
  * @param delta the initial bucket width as an encoded weight, or 0 to derive it from the graph
- * @param barrierArcCount the arcs that a worker scans in the time of one barrier; no {@link
- *     WorkBudget} is smaller
+ * @param minArcBudget the smallest {@link WorkBudget} of a superstep, in arcs per worker
  */
-public record SearchOptions(long delta, Set<Remedy> remedies, long barrierArcCount) {
-  /** About 2 ms, one round trip between machines. */
-  private static final long DEFAULT_BARRIER_ARC_COUNT = 100_000;
+public record SearchOptions(long delta, Set<Remedy> remedies, long minArcBudget) {
+  /** About 8 ms of scanning, a few times the cost of a barrier between machines. */
+  private static final long DEFAULT_MIN_ARC_BUDGET = 400_000;
 
   public static SearchOptions withInitialDelta(long delta) {
-    return new SearchOptions(delta, Remedy.listEnabled(), DEFAULT_BARRIER_ARC_COUNT);
+    return new SearchOptions(delta, Remedy.listEnabled(), DEFAULT_MIN_ARC_BUDGET);
   }
 }

@@ -51,7 +51,7 @@ final class WorkBudget {
       double total =
           Math.max(
               MEAN_WORK_FACTOR * (double) report.getTotalWork(), MIN_SEARCH_SHARE * searchArcCount);
-      arcLimit = Math.max(options.barrierArcCount(), (long) (total / workerCount));
+      arcLimit = Math.max(options.minArcBudget(), (long) (total / workerCount));
     }
     // Looking ahead must not make a worker the one that the others wait for.
     lookaheadArcLimit = Math.min(arcLimit, report.getBusiestWork());

@@ -37,7 +37,7 @@ class ScaleFailureTest {
   private static final long SMALL_DELTA = SkewedWorkload.MEAN_WEIGHT / 1000;
 
   /** Scaled down with the graphs, so that the work budget binds as it does at full size. */
-  private static final long BARRIER_ARC_COUNT = 500;
+  private static final long MIN_ARC_BUDGET = 500;
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*GIANT_COMPONENT")
@@ -133,7 +133,7 @@ class ScaleFailureTest {
     WorkCounters runSearch(long delta, Remedy... disabledRemedies) {
       Set<Remedy> remedies = EnumSet.allOf(Remedy.class);
       List.of(disabledRemedies).forEach(remedies::remove);
-      SearchOptions options = new SearchOptions(delta, remedies, BARRIER_ARC_COUNT);
+      SearchOptions options = new SearchOptions(delta, remedies, MIN_ARC_BUDGET);
       long[][][] distances = new long[sourceIds.length][snapshot.layout().countCells()][];
       WorkCounters counters =
           TestWorkers.runWorkers(
