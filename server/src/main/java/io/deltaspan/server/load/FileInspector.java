@@ -1,6 +1,7 @@
 package io.deltaspan.server.load;
 
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class FileInspector implements AutoCloseable {
   private static final int BLOCK_BYTES = 2 << 20;
 
+  /** A record of a whole block would exceed the exchange's window, and stall its sender. */
+  private static final int RECORD_BYTES = 64 << 10;
+
   /**
    * What all workers know of a file.
    *
@@ -50,6 +54,7 @@ final class FileInspector implements AutoCloseable {
   private final UploadStore store;
   private final ColumnResolver columns;
   private final Map<BlockId, UploadedChunk> ownBlocks = new HashMap<>();
+  private final Map<BlockId, ByteBuffer> partialBlocks = new HashMap<>();
 
   FileInspector(Worker worker, UploadStore store, ColumnResolver columns) {
     this.worker = worker;
@@ -72,18 +77,22 @@ final class FileInspector implements AutoCloseable {
           for (int index = exchange.getRank();
               index < files.size() && !agreement.hasLocalFailure();
               index += exchange.getWorkerCount()) {
-            int fileIndex = index;
             exchange.checkAborted();
-            agreement.runDeferringFailure(
-                fileIndex,
-                () ->
-                    inspections.add(
-                        Json.encode(inspectFile(fileIndex, files.get(fileIndex), outbox))));
+            try {
+              inspections.add(Json.encode(inspectFile(index, files.get(index), outbox)));
+            } catch (DeltaspanException failure) {
+              // Any other failure may come from inside the exchange, which cannot continue.
+              if (failure.getCode() != ErrorCode.INVALID_INPUT
+                  && failure.getCode() != ErrorCode.INPUT_LOST) {
+                throw failure;
+              }
+              agreement.addFailure(index, failure);
+            }
           }
         },
         (_, records) -> {
           while (records.hasRemaining()) {
-            storeBlock(new BlockId(records.getInt(), records.getInt()), records.getByteArray());
+            receiveRecord(records);
           }
         });
     agreement.throwFirstFailure();
@@ -119,6 +128,16 @@ final class FileInspector implements AutoCloseable {
     BlockDealer dealer = new BlockDealer(fileIndex, file.getName(), outbox);
     TextDecoder.decodeFile(file, dealer);
     return dealer.finishFile();
+  }
+
+  private void receiveRecord(ByteReader records) {
+    BlockId id = new BlockId(records.getInt(), records.getInt());
+    int sizeBytes = records.getInt();
+    ByteBuffer block = partialBlocks.computeIfAbsent(id, _ -> ByteBuffer.allocate(sizeBytes));
+    if (!block.put(records.getByteArray()).hasRemaining()) {
+      partialBlocks.remove(id);
+      storeBlock(id, block.array());
+    }
   }
 
   private void storeBlock(BlockId id, byte[] content) {
@@ -186,12 +205,21 @@ final class FileInspector implements AutoCloseable {
             Arrays.copyOf(block.array(), Math.min(sizeBytes, LayoutDetector.HEAD_SIZE_BYTES));
         layout = LayoutDetector.detectLayout(fileName, head, columns);
       }
-      outbox
-          .beginRecord(getRankOfBlock(fileIndex, blockSizes.size(), exchange.getWorkerCount()))
-          .putInt(fileIndex)
-          .putInt(blockSizes.size())
-          .putVarLong(sizeBytes)
-          .putBytes(block.array(), 0, sizeBytes);
+      int rank = getRankOfBlock(fileIndex, blockSizes.size(), exchange.getWorkerCount());
+      // The last record fills a frame, which the empty one after it sends, so no block stays
+      // partial.
+      for (int start = 0, end = sizeBytes % RECORD_BYTES;
+          end <= sizeBytes;
+          start = end, end += RECORD_BYTES) {
+        outbox
+            .beginRecord(rank)
+            .putInt(fileIndex)
+            .putInt(blockSizes.size())
+            .putInt(sizeBytes)
+            .putVarLong(end - start)
+            .putBytes(block.array(), start, end - start);
+      }
+      var _ = outbox.beginRecord(rank);
       blockSizes.add(sizeBytes);
       block.flip().position(sizeBytes).compact();
     }

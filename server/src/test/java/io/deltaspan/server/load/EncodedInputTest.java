@@ -73,6 +73,15 @@ class EncodedInputTest extends LoadFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8192, 8193, 262_144})
+  void readsTextThatEndsWithARecordOrABlock(int rowCount) throws IOException {
+    assertThat(
+            load(upload("a", encode("zstd", "1,2,345\n".repeat(rowCount))), upload("b", "1,2,3"))
+                .edges())
+        .hasSize(rowCount + 1);
+  }
+
   @Test
   void refusesTextBeyondTheUploadCapacity() throws IOException {
     stores =
