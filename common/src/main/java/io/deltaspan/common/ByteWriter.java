@@ -99,7 +99,16 @@ public final class ByteWriter {
   }
 
   public ByteWriter putPackedLongs(long[] values) {
-    return putPackedColumn(values.length, index -> values[index]);
+    return putPackedLongs(values, 0, values.length);
+  }
+
+  /** Writes the same bytes as {@link #putPackedColumn}, without a call per value. */
+  public ByteWriter putPackedLongs(long[] values, int from, int to) {
+    putVarLong(to - (long) from);
+    for (int start = from; start < to; start += BLOCK_LENGTH) {
+      putPackedBlock(values, start, Math.min(to, start + BLOCK_LENGTH));
+    }
+    return this;
   }
 
   public ByteWriter putPackedInts(int[] values) {
@@ -115,24 +124,22 @@ public final class ByteWriter {
       for (int index = 0; index < length; index++) {
         block[index] = column.applyAsLong(start + index);
       }
-      putPackedBlock(block, length);
+      putPackedBlock(block, 0, length);
     }
     return this;
   }
 
-  private void putPackedBlock(long[] block, int length) {
+  private void putPackedBlock(long[] block, int from, int to) {
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
-    for (int index = 0; index < length; index++) {
-      minimum = Math.min(minimum, block[index]);
+    for (int index = from; index < to; index++) { minimum = Math.min(minimum, block[index]);
       maximum = Math.max(maximum, block[index]);
     }
     int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
     putVarLong(minimum).putByte(bitWidth);
     long word = 0;
     int usedBits = 0;
-    for (int index = 0; index < length; index++) {
-      long offset = block[index] - minimum;
+    for (int index = from; index < to; index++) { long offset = block[index] - minimum;
       word |= offset << usedBits;
       usedBits += bitWidth;
       if (usedBits >= Long.SIZE) {

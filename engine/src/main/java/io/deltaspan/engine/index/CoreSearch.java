@@ -8,6 +8,7 @@ import io.deltaspan.engine.sssp.DistanceCodec;
 import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.transport.Exchange;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +38,8 @@ final class CoreSearch implements WaveSearch {
   private final WaveSearch upperSearch;
   private final int sourceCount;
   private final ByteWriter columnBuffer = new ByteWriter();
-  private final List<Seed> seeds = new ArrayList<>();
+  private final List<ByteWriter> memberRecords = new ArrayList<>();
+private final List<Seed> seeds = new ArrayList<>();
   private final Map<ColumnKey, UpwardSearch> upwardSearches = new HashMap<>();
 
   /** The encoded distances of this worker's members. */
@@ -79,7 +81,8 @@ final class CoreSearch implements WaveSearch {
     WorkCounters work = upperSearch.runSearch(progressListener);
     long[] sweepWork =
         exchange.runSuperstep(this::sweepGroups, this::receiveColumns, SweepWork.REDUCER);
-    return work.add(SweepWork.toCounters(sweepWork, exchange.getWorkerCount()));
+    memberRecords.clear();
+return work.add(SweepWork.toCounters(sweepWork, exchange.getWorkerCount()));
   }
 
   @Override
@@ -139,7 +142,7 @@ final class CoreSearch implements WaveSearch {
     return work.toOperand(exchange);
   }
 
-  /** Sends one record per member, since a sender waits for a round trip after a large record. */
+  
   private void sweepBlock(
       CellSweeper sweeper,
       Exchange.Outbox outbox,
@@ -158,19 +161,47 @@ final class CoreSearch implements WaveSearch {
     for (int lane = 0; part != null && lane < inputs.size(); lane++) {
       StoredColumn.appendColumn(part, inputs.get(lane), program.inputCount(), results.get(lane));
     }
-    int member = level.groups().firstCells()[group];
-    for (int[] positions : level.getGroup(group).memberPositions()) {
-      ByteWriter output = outbox.beginRecord(rankOfMember.applyAsInt(member, firstSource));
-      long[] distances = new long[positions.length];
-      for (int lane = 0; lane < inputs.size(); lane++) {
-        selectDistances(program, positions, inputs.get(lane), results.get(lane), distances);
+    sendColumns(outbox, group, firstSource, inputs, results);
+  }
+
+  /**
+   * Encodes source by source, so that a source's distances stay in the cache. Sends one record per
+   * member, since a sender waits for a round trip after a large record.
+   */
+  private void sendColumns(
+      Exchange.Outbox outbox,
+      int group,
+      int firstSource,
+      List<SweepInput> inputs,
+      List<SweepResult> results) {
+    GroupIndex index = level.getGroup(group);
+    int firstMember = level.groups().firstCells()[group];
+    int memberCount = index.memberPositions().size();
+    while (memberRecords.size() < memberCount) {
+      memberRecords.add(new ByteWriter());
+    }
+    long[] distances = new long[0];
+    for (int lane = 0; lane < inputs.size(); lane++) {
+      for (int member = 0; member < memberCount; member++) {
+        int[] positions = index.memberPositions().get(member);
+        distances = LongArrays.grow(distances, positions.length, 0);
+        selectDistances(index.program(), positions, inputs.get(lane), results.get(lane), distances);
         columnBuffer.clear();
-        DistanceCodec.writeDistances(columnBuffer, distances, 0, distances.length);
-        output.putVarLong(member).putVarLong(firstSource + (long) lane);
-        output.putVarLong(columnBuffer.getSize());
-        output.putBytes(columnBuffer.getArray(), 0, columnBuffer.getSize());
+        DistanceCodec.writeDistances(columnBuffer, distances, 0, positions.length);
+        memberRecords
+            .get(member)
+            .putVarLong(firstMember + (long) member)
+            .putVarLong(firstSource + (long) lane)
+            .putVarLong(columnBuffer.getSize())
+            .putBytes(columnBuffer.getArray(), 0, columnBuffer.getSize());
       }
-      member++;
+    }
+    for (int member = 0; member < memberCount; member++) {
+      ByteWriter record = memberRecords.get(member);
+      outbox
+          .beginRecord(rankOfMember.applyAsInt(firstMember + member, firstSource))
+          .putBytes(record.getArray(), 0, record.getSize());
+      record.clear();
     }
   }
 
@@ -187,7 +218,7 @@ final class CoreSearch implements WaveSearch {
       SweepResult result,
       long[] distances) {
     long[] byPosition = result.targetDistances();
-    for (int coreIndex = 0; coreIndex < distances.length; coreIndex++) {
+    for (int coreIndex = 0; coreIndex < positions.length; coreIndex++) {
       int position = positions[coreIndex];
       distances[coreIndex] =
           position < byPosition.length

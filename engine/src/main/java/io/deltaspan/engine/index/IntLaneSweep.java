@@ -12,6 +12,13 @@ import jdk.incubator.vector.VectorSpecies;
 /** The sweep in 32-bit lanes, whose base is the source's smallest distance in the cell. */
 final class IntLaneSweep extends LaneSweep {
   private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+  
+  /**
+   * A vector that a loop carries is cast to this class before a method is called on it. Otherwise
+   * the JIT compiler depends on a type profile, and boxes every vector if it finds none
+   * (journal/vector-boxing.md).
+   */
+  private static final Class<? extends IntVector> TYPE = IntVector.zero(SPECIES).getClass();
   private static final int LENGTH = SPECIES.length();
   static final int LANE_COUNT = VECTORS_PER_ROW * LENGTH;
 
@@ -76,16 +83,16 @@ final class IntLaneSweep extends LaneSweep {
       for (int index = 2 * starts[position]; index < end; index += 2) {
         int row = arcs[index] * LANE_COUNT;
         IntVector weight = IntVector.broadcast(SPECIES, arcs[index + 1]);
-        first = first.min(IntVector.fromArray(SPECIES, rows, row).add(weight));
-        second = second.min(IntVector.fromArray(SPECIES, rows, row + LENGTH).add(weight));
-        third = third.min(IntVector.fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight));
-        fourth = fourth.min(IntVector.fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight));
+        first = IntVector.fromArray(SPECIES, rows, row).add(weight).min(first);
+        second = IntVector.fromArray(SPECIES, rows, row + LENGTH).add(weight).min(second);
+        third = IntVector.fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight).min(third);
+        fourth = IntVector.fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight).min(fourth);
       }
       int row = slots[position] * LANE_COUNT;
-      first.intoArray(rows, row);
-      second.intoArray(rows, row + LENGTH);
-      third.intoArray(rows, row + 2 * LENGTH);
-      fourth.intoArray(rows, row + 3 * LENGTH);
+      TYPE.cast(first).intoArray(rows, row);
+      TYPE.cast(second).intoArray(rows, row + LENGTH);
+      TYPE.cast(third).intoArray(rows, row + 2 * LENGTH);
+      TYPE.cast(fourth).intoArray(rows, row + 3 * LENGTH);
     }
   }
 
@@ -118,19 +125,19 @@ final class IntLaneSweep extends LaneSweep {
       IntVector reachedMask = value.sub(infinities).lanewise(VectorOperators.ASHR, 31);
       IntVector offset = value.and(reachedMask);
       IntVector key = IntVector.broadcast(SPECIES, vertexKeys[position - from]);
-      count = count.sub(reachedMask);
-      minimum = minimum.min(value);
-      maximum = maximum.max(offset);
-      checksum = checksum.add(value.add(foldedBase).and(reachedMask).mul(key));
-      wrappingSum = wrappingSum.add(offset);
-      highSum = highSum.add(offset.lanewise(VectorOperators.LSHR, 16));
+      count = TYPE.cast(count).sub(reachedMask);
+      minimum = TYPE.cast(minimum).min(value);
+      maximum = TYPE.cast(maximum).max(offset);
+      checksum = TYPE.cast(checksum).add(value.add(foldedBase).and(reachedMask).mul(key));
+      wrappingSum = TYPE.cast(wrappingSum).add(offset);
+      highSum = TYPE.cast(highSum).add(offset.lanewise(VectorOperators.LSHR, 16));
     }
-    count.intoArray(reachedCounts, lane);
-    minimum.intoArray(minOffsets, lane);
-    maximum.intoArray(maxOffsets, lane);
-    checksum.intoArray(checksums, lane);
-    wrappingSum.intoArray(wrappingSums, lane);
-    highSum.intoArray(highSums, lane);
+    TYPE.cast(count).intoArray(reachedCounts, lane);
+    TYPE.cast(minimum).intoArray(minOffsets, lane);
+    TYPE.cast(maximum).intoArray(maxOffsets, lane);
+    TYPE.cast(checksum).intoArray(checksums, lane);
+    TYPE.cast(wrappingSum).intoArray(wrappingSums, lane);
+    TYPE.cast(highSum).intoArray(highSums, lane);
   }
 
   private void flushSums() {

@@ -12,6 +12,9 @@ import jdk.incubator.vector.VectorSpecies;
 /** The sweep in 64-bit lanes, whose base is 0. */
 final class LongLaneSweep extends LaneSweep {
   private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+  
+  /** Prevents boxing, as in {@link IntLaneSweep}. */
+  private static final Class<? extends LongVector> TYPE = LongVector.zero(SPECIES).getClass();
   private static final int LENGTH = SPECIES.length();
   private static final int LANE_COUNT = VECTORS_PER_ROW * LENGTH;
 
@@ -67,16 +70,16 @@ final class LongLaneSweep extends LaneSweep {
       for (int arc = arcs.starts[position]; arc < end; arc++) {
         int row = arcs.getSlot(arc) * LANE_COUNT;
         LongVector weight = LongVector.broadcast(SPECIES, arcs.getWeight(arc));
-        first = first.min(LongVector.fromArray(SPECIES, rows, row).add(weight));
-        second = second.min(LongVector.fromArray(SPECIES, rows, row + LENGTH).add(weight));
-        third = third.min(LongVector.fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight));
-        fourth = fourth.min(LongVector.fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight));
+        first = LongVector.fromArray(SPECIES, rows, row).add(weight).min(first);
+        second = LongVector.fromArray(SPECIES, rows, row + LENGTH).add(weight).min(second);
+        third = LongVector.fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight).min(third);
+        fourth = LongVector.fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight).min(fourth);
       }
       int row = program.slots()[position] * LANE_COUNT;
-      first.intoArray(rows, row);
-      second.intoArray(rows, row + LENGTH);
-      third.intoArray(rows, row + 2 * LENGTH);
-      fourth.intoArray(rows, row + 3 * LENGTH);
+      TYPE.cast(first).intoArray(rows, row);
+      TYPE.cast(second).intoArray(rows, row + LENGTH);
+      TYPE.cast(third).intoArray(rows, row + 2 * LENGTH);
+      TYPE.cast(fourth).intoArray(rows, row + 3 * LENGTH);
     }
   }
 
@@ -106,19 +109,19 @@ final class LongLaneSweep extends LaneSweep {
           successor.lanewise(VectorOperators.LSHR, 32).mul(highFactor).add(successor);
       LongVector key =
           LongVector.broadcast(SPECIES, DistanceChecksum.getVertexKey(localIndexes[position]));
-      count = count.sub(reachedMask);
-      minimum = minimum.min(value);
-      maximum = maximum.max(distance);
-      checksum = checksum.add(folded.mul(key));
-      wrappingSum = wrappingSum.add(distance);
-      highSum = highSum.add(distance.lanewise(VectorOperators.LSHR, 32));
+      count = TYPE.cast(count).sub(reachedMask);
+      minimum = TYPE.cast(minimum).min(value);
+      maximum = TYPE.cast(maximum).max(distance);
+      checksum = TYPE.cast(checksum).add(folded.mul(key));
+      wrappingSum = TYPE.cast(wrappingSum).add(distance);
+      highSum = TYPE.cast(highSum).add(distance.lanewise(VectorOperators.LSHR, 32));
     }
-    count.intoArray(reachedCounts, lane);
-    minimum.intoArray(minDistances, lane);
-    maximum.intoArray(maxDistances, lane);
-    checksum.intoArray(checksums, lane);
-    wrappingSum.intoArray(wrappingSums, lane);
-    highSum.intoArray(highSums, lane);
+    TYPE.cast(count).intoArray(reachedCounts, lane);
+    TYPE.cast(minimum).intoArray(minDistances, lane);
+    TYPE.cast(maximum).intoArray(maxDistances, lane);
+    TYPE.cast(checksum).intoArray(checksums, lane);
+    TYPE.cast(wrappingSum).intoArray(wrappingSums, lane);
+    TYPE.cast(highSum).intoArray(highSums, lane);
   }
 
   @Override

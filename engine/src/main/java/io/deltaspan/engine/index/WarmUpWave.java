@@ -63,8 +63,11 @@ final class WarmUpWave {
       sourceAddresses[source] = VertexAddress.pack(cell, vertexCounts[cell] / (2 + source));
     }
     Worker discarding = new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes());
-    new WaveSweep(discarding, snapshot, programsByCell, levels)
-        .sweepSources(new ZeroDistances(levels.getLast()), sourceAddresses);
+    WaveSweep sweep = new WaveSweep(discarding, snapshot, programsByCell, levels);
+    // One source takes the scalar code.
+    for (int width : new int[] {sourceAddresses.length, 1}) {
+      sweep.sweepSources(new ZeroDistances(levels.getLast()), Arrays.copyOf(sourceAddresses, width));
+    }
   }
 
   /** Returns each worker's first cell that owns a vertex. */
