@@ -132,14 +132,16 @@ public final class ByteWriter {
   private void putPackedBlock(long[] block, int from, int to) {
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
-    for (int index = from; index < to; index++) { minimum = Math.min(minimum, block[index]);
+    for (int index = from; index < to; index++) {
+      minimum = Math.min(minimum, block[index]);
       maximum = Math.max(maximum, block[index]);
     }
     int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
     putVarLong(minimum).putByte(bitWidth);
     long word = 0;
     int usedBits = 0;
-    for (int index = from; index < to; index++) { long offset = block[index] - minimum;
+    for (int index = from; index < to; index++) {
+      long offset = block[index] - minimum;
       word |= offset << usedBits;
       usedBits += bitWidth;
       if (usedBits >= Long.SIZE) {

@@ -39,7 +39,7 @@ final class CoreSearch implements WaveSearch {
   private final int sourceCount;
   private final ByteWriter columnBuffer = new ByteWriter();
   private final List<ByteWriter> memberRecords = new ArrayList<>();
-private final List<Seed> seeds = new ArrayList<>();
+  private final List<Seed> seeds = new ArrayList<>();
   private final Map<ColumnKey, UpwardSearch> upwardSearches = new HashMap<>();
 
   /** The encoded distances of this worker's members. */
@@ -82,7 +82,7 @@ private final List<Seed> seeds = new ArrayList<>();
     long[] sweepWork =
         exchange.runSuperstep(this::sweepGroups, this::receiveColumns, SweepWork.REDUCER);
     memberRecords.clear();
-return work.add(SweepWork.toCounters(sweepWork, exchange.getWorkerCount()));
+    return work.add(SweepWork.toCounters(sweepWork, exchange.getWorkerCount()));
   }
 
   @Override
@@ -142,7 +142,6 @@ return work.add(SweepWork.toCounters(sweepWork, exchange.getWorkerCount()));
     return work.toOperand(exchange);
   }
 
-  
   private void sweepBlock(
       CellSweeper sweeper,
       Exchange.Outbox outbox,

@@ -12,13 +12,14 @@ import jdk.incubator.vector.VectorSpecies;
 /** The sweep in 32-bit lanes, whose base is the source's smallest distance in the cell. */
 final class IntLaneSweep extends LaneSweep {
   private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
-  
+
   /**
    * A vector that a loop carries is cast to this class before a method is called on it. Otherwise
    * the JIT compiler depends on a type profile, and boxes every vector if it finds none
    * (journal/vector-boxing.md).
    */
   private static final Class<? extends IntVector> TYPE = IntVector.zero(SPECIES).getClass();
+
   private static final int LENGTH = SPECIES.length();
   static final int LANE_COUNT = VECTORS_PER_ROW * LENGTH;
 

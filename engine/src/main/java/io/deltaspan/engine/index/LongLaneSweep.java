@@ -12,9 +12,10 @@ import jdk.incubator.vector.VectorSpecies;
 /** The sweep in 64-bit lanes, whose base is 0. */
 final class LongLaneSweep extends LaneSweep {
   private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
-  
+
   /** Prevents boxing, as in {@link IntLaneSweep}. */
   private static final Class<? extends LongVector> TYPE = LongVector.zero(SPECIES).getClass();
+
   private static final int LENGTH = SPECIES.length();
   private static final int LANE_COUNT = VECTORS_PER_ROW * LENGTH;
 

@@ -66,7 +66,8 @@ final class WarmUpWave {
     WaveSweep sweep = new WaveSweep(discarding, snapshot, programsByCell, levels);
     // One source takes the scalar code.
     for (int width : new int[] {sourceAddresses.length, 1}) {
-      sweep.sweepSources(new ZeroDistances(levels.getLast()), Arrays.copyOf(sourceAddresses, width));
+      sweep.sweepSources(
+          new ZeroDistances(levels.getLast()), Arrays.copyOf(sourceAddresses, width));
     }
   }
 

@@ -16,21 +16,21 @@ public final class DistanceCodec {
   public static void writeDistances(ByteWriter output, long[] distances, int from, int to) {
     long usedBits = 0;
     long maxDistance = 0;
-boolean allReached = true;
-for (int index = from; index < to; index++) {
+    boolean allReached = true;
+    for (int index = from; index < to; index++) {
       long distance = distances[index] == UNREACHABLE ? 0 : distances[index];
       allReached &= distances[index] != UNREACHABLE;
-usedBits |= distance;
+      usedBits |= distance;
       maxDistance = Math.max(maxDistance, distance);
     }
     int shift = usedBits == 0 ? 0 : Long.numberOfTrailingZeros(usedBits);
     long unreachableCode = (maxDistance >>> shift) + 1;
     output.putByte(shift).putVarLong(unreachableCode);
-if (allReached && shift == 0) {
-output.putPackedLongs(distances, from, to);
-return;
-}
-output.putPackedColumn(
+    if (allReached && shift == 0) {
+      output.putPackedLongs(distances, from, to);
+      return;
+    }
+    output.putPackedColumn(
         to - from,
         index ->
             distances[from + index] == UNREACHABLE

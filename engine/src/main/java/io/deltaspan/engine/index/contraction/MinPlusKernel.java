@@ -6,13 +6,14 @@ import jdk.incubator.vector.VectorSpecies;
 /** Bellman-Ford relaxation of one block of a distance matrix, with the columns as SIMD lanes. */
 final class MinPlusKernel {
   private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
-  
+
   /**
    * A vector that a loop carries is cast to this class before a method is called on it. Otherwise
    * the JIT compiler depends on a type profile, and boxes every vector if it finds none
    * (journal/vector-boxing.md).
    */
   private static final Class<? extends IntVector> TYPE = IntVector.zero(SPECIES).getClass();
+
   private static final int LANE_COUNT = SPECIES.length();
 
   /** The columns of a block. A row of a block stays in four registers. */
@@ -43,5 +44,4 @@ final class MinPlusKernel {
     TYPE.cast(third).intoArray(block, rowOffset + 2 * LANE_COUNT);
     TYPE.cast(fourth).intoArray(block, rowOffset + 3 * LANE_COUNT);
   }
-
-  }
+}
