@@ -53,6 +53,10 @@ public record Cell(
         input.getPackedLongs());
   }
 
+  public static CellLayout decodeLayout(byte[] content) {
+    return CellLayout.read(FormatVersion.openPart(content, "cell", FORMAT_VERSION));
+  }
+
   /** Decodes only the ids of the owned vertices. */
   public static long[] decodeOwnedIds(byte[] content) {
     ByteReader input = FormatVersion.openPart(content, "cell", FORMAT_VERSION);

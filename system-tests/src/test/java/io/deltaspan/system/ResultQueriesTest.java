@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.formats.TableFormat;
 import io.deltaspan.testing.SequentialDijkstra;
@@ -284,6 +285,47 @@ class ResultQueriesTest {
       })
   void refusesInvalidRequest(String action, String body) throws Exception {
     assertThat(post(action, body).statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void returnsTextIdsInEveryOutput(@TempDir Path directory) throws IOException {
+    String name =
+        cluster.loadText(
+            "source,target,weight\nNLRTM,\"Zürich, HB\",0.1\n\"Zürich, HB\",=A1,0.2\n007,7,1\n",
+            "--undirected");
+    Job job = cluster.runJob("sssp", name, "--source=NLRTM", "--source=007");
+    assertThat(cluster.run("path", job.jobId(), "NLRTM", "=A1").listLines().stream().skip(1))
+        .containsExactly("0,NLRTM,\"Zürich, HB\",0.1,0.1", "1,\"Zürich, HB\",'=A1,0.2,0.3");
+    assertThat(
+            cluster
+                .run("path", job.jobId(), "NLRTM", "=A1", "--json")
+                .decodeJson(ShortestPath.class)
+                .edges())
+        .extracting(ShortestPath.Edge::target)
+        .containsExactly("Zürich, HB", "=A1");
+    assertThat(cluster.run("distance", job.jobId(), "NLRTM", "Zürich, HB").listLines())
+        .containsExactly("0.1");
+    assertThat(cluster.exportLines(job, "--nearest", "--verbatim-ids"))
+        .containsExactlyInAnyOrder(
+            HEADER,
+            "NLRTM,NLRTM,0",
+            "NLRTM,\"Zürich, HB\",0.1",
+            "NLRTM,=A1,0.3",
+            "007,007,0",
+            "007,7,1");
+    assertThat(cluster.exportLines(job, "--targets-file", cluster.writeFile("7\n")))
+        .containsExactly(HEADER, "NLRTM,7,", "007,7,1");
+
+    // A forest's Parquet file is an edge list, so it loads again with the same ids and weights.
+    Job forest = cluster.runJob("mst", name);
+    Path file = directory.resolve("forest.parquet");
+    cluster.run("export", forest.jobId(), "--output", file).requireSuccess();
+    assertThat(cluster.exportLines(cluster.runJob("mst", cluster.loadFile(file, "--undirected"))))
+        .containsExactly(
+            "edge_id,source,target,weight",
+            "0,NLRTM,\"Zürich, HB\",0.1",
+            "1,\"Zürich, HB\",'=A1,0.2",
+            "2,007,7,1");
   }
 
   @Test

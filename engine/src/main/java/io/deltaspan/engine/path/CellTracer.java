@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * One cell's share of a {@link PathTracer}'s search. It returns the <em>candidates</em> of a
@@ -22,6 +23,16 @@ import java.util.List;
 public final class CellTracer {
   /** Bounds the vertices that one call returns without being asked for them. */
   private static final int MAX_PREFETCH_COUNT = 4096;
+
+  private static final int MAX_NEIGHBOR_COUNT = 32;
+  private static final PartSource.Decoder<int[]> NEIGHBOR_CELLS =
+      new PartSource.Decoder<>(
+          content ->
+              Arrays.stream(Cell.decodeLayout(content).ghostAddresses())
+                  .mapToInt(VertexAddress::getCellIndex)
+                  .distinct()
+                  .toArray(),
+          neighbors -> 4L * neighbors.length);
 
   /** One source's stored distances in one cell. */
   public interface Distances {
@@ -45,6 +56,25 @@ public final class CellTracer {
     this.distances = distances;
     layout = edges.cell().layout();
     minDistance = distances.getMinimum();
+  }
+
+  /**
+   * Guesses the cell before this one on a route: the neighbor with the smallest minimum distance,
+   * if that is below the cell's own. Returns {@code cellIndex} if there is none, or the graph has
+   * no locality.
+   */
+  public static int predictPreviousCell(
+      PartSource cells, int cellIndex, IntToLongFunction minimumOfCell) {
+    int[] neighbors = cells.getDecoded(cellIndex, NEIGHBOR_CELLS);
+    int best = cellIndex;
+    for (int index = 0;
+        neighbors.length <= MAX_NEIGHBOR_COUNT && index < neighbors.length;
+        index++) {
+      if (minimumOfCell.applyAsLong(neighbors[index]) < minimumOfCell.applyAsLong(best)) {
+        best = neighbors[index];
+      }
+    }
+    return best;
   }
 
   /** Caches the edges that {@link #traceVertices} needs. */

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,6 +196,17 @@ class PathTracerTest {
     OracleCells cells = createCells(graph, 10, 50, 0, 0);
     assertThat(cells.traceSteps(5000, Long.MAX_VALUE)).extracting(Step::edgeId).containsExactly(0L);
     assertThat(cells.decodedCells).containsExactly(0);
+  }
+
+  @Test
+  void predictsCellsTowardsSource() {
+    OracleCells cells = createCells(createChain(1000, 1), 10, NO_HUBS, 0, 450);
+    IntToLongFunction minima = cell -> cells.openCell(cell).getMinimum();
+    assertThat(
+            IntStream.range(0, 10)
+                .map(cell -> CellTracer.predictPreviousCell(cells.snapshot.parts(), cell, minima)))
+        .containsExactly(1, 2, 3, 4, 4, 4, 5, 6, 7, 8);
+    assertThat(cells.decodedCells).isEmpty();
   }
 
   @Test

@@ -15,7 +15,9 @@ import io.deltaspan.transport.RpcMethod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class DistanceQuery {
   /** The memory of an arc in a path search, with its share of the hash tables. */
   private static final int BYTES_PER_ARC = 200;
+
+  /** A route that has needed this many calls is taken to be long, and its cells are prefetched. */
+  private static final int PREFETCH_CALL_COUNT = 3;
 
   /** The distances of one source in one cell. */
   private record Column(String jobId, int sourceIndex, int cellIndex) {}
@@ -40,6 +45,9 @@ public final class DistanceQuery {
       new RpcMethod<>("query.trace", RpcMethod.Codec.forJson(VertexLookup.class), ARCS);
   private static final RpcMethod<HubLookup, List<PathArc>> TRACE_HUBS =
       new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), ARCS);
+
+  private static final RpcMethod<Column, Integer> PREFETCH =
+      RpcMethod.forJson("query.prefetch", Column.class, Integer.class);
 
   private final ResultCatalog results;
   private final VertexResolver resolver;
@@ -63,6 +71,7 @@ public final class DistanceQuery {
     caller.endpoint().register(READ_DISTANCES, this::serveDistances);
     caller.endpoint().register(TRACE_VERTICES, this::serveVertices);
     caller.endpoint().register(TRACE_HUBS, this::serveHubs);
+    caller.endpoint().register(PREFETCH, this::servePrefetch);
   }
 
   public Distance readDistance(String jobId, String source, String vertex) {
@@ -144,6 +153,33 @@ public final class DistanceQuery {
                 lookup.hubDistances()));
   }
 
+  /** Starts to decode the cell, and returns the one that probably precedes it on the route. */
+  private int servePrefetch(Column column) {
+    return results.readResult(
+        column.jobId(),
+        result -> {
+          DistanceResult distances = result.requireDistances();
+          int previousCell =
+              CellTracer.predictPreviousCell(
+                  result.cells(),
+                  column.cellIndex(),
+                  cell -> distances.readMinimum(cell, column.sourceIndex()));
+          // A failure is left for the search to meet, if it needs this cell.
+          var _ =
+              CompletableFuture.runAsync(
+                  () ->
+                      serveColumn(
+                          column,
+                          (_, stored) -> {
+                            CellTracer.loadEdges(
+                                result.layout(), result.cells(), column.cellIndex());
+                            return stored.readDistances();
+                          }),
+                  Thread::startVirtualThread);
+          return previousCell;
+        });
+  }
+
   private <T> T serveColumn(
       Column column, BiFunction<ResultCatalog.Result, CellTracer.Distances, T> reader) {
     return results.readResult(
@@ -186,6 +222,8 @@ public final class DistanceQuery {
   private final class RemoteCells implements PathCells {
     final int sourceIndex;
     private final ResultCatalog.Result result;
+    private final Set<Integer> prefetchedCells = ConcurrentHashMap.newKeySet();
+    private int traceCount;
 
     RemoteCells(ResultCatalog.Result result, String source) {
       this.result = result;
@@ -199,7 +237,17 @@ public final class DistanceQuery {
 
     @Override
     public CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes) {
+      if (++traceCount >= PREFETCH_CALL_COUNT) {
+        prefetchRoute(cellIndex);
+      }
       return callCell(cellIndex, TRACE_VERTICES, column -> new VertexLookup(column, localIndexes));
+    }
+
+    /** Runs ahead of the search, so that the cells of a route are decoded in parallel. */
+    private void prefetchRoute(int cellIndex) {
+      if (prefetchedCells.add(cellIndex)) {
+        var _ = callCell(cellIndex, PREFETCH, column -> column).thenAccept(this::prefetchRoute);
+      }
     }
 
     @Override

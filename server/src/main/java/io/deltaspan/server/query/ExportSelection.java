@@ -6,6 +6,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.formats.TableFormat;
 import io.deltaspan.graph.WeightFormat;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A validated export, and how it is cut into pieces. The cuts depend only on the result and the
@@ -13,6 +14,7 @@ import java.util.Arrays;
  *
  * @param sourceIndexes ascending; empty for a forest
  * @param maxDistance {@link #NO_LIMIT} if the request has none
+ * @param rowBytes an estimate of a row's size as CSV
  */
 record ExportSelection(
     ResultCatalog.Result result,
@@ -20,16 +22,17 @@ record ExportSelection(
     boolean verbatimIds,
     int[] sourceIndexes,
     long maxDistance,
-    boolean nearest) {
+    boolean nearest,
+    int rowBytes) {
 
   static final long NO_LIMIT = WeightFormat.OVERFLOW;
 
-  /** A piece has at most this many rows, unless one source has more in the cell. */
-  private static final int PIECE_ROW_COUNT = 1 << 20;
+  /** A piece is about this large as CSV, unless one source's rows in the cell are larger. */
+  private static final int PIECE_BYTES = 24 << 20;
 
   private static final int MAX_PIECE_SOURCE_COUNT = 512;
-  private static final int CSV_BYTES_PER_ROW = 32;
-  private static final int PARQUET_BYTES_PER_ROW = 10;
+  private static final int BYTES_PER_ROW_WITHOUT_IDS = 10;
+  private static final int DEFAULT_ID_LENGTH = 16;
 
   static ExportSelection parse(ResultCatalog.Result result, ExportRequest request) {
     TableFormat format = TableFormat.parse(request.format());
@@ -49,7 +52,16 @@ record ExportSelection(
             ? NO_LIMIT
             : UserValues.parseDistance(
                 "max_distance", request.maxDistance(), result.layout().weightFormat());
-    return new ExportSelection(result, format, verbatimIds, sourceIndexes, maxDistance, nearest);
+    return new ExportSelection(
+        result, format, verbatimIds, sourceIndexes, maxDistance, nearest, estimateRowBytes(result));
+  }
+
+  /** The job's sources are the sample of the snapshot's ids. */
+  private static int estimateRowBytes(ResultCatalog.Result result) {
+    DistanceResult distances = result.distances();
+    List<String> sample = distances == null ? List.of() : distances.getSpec().sourceNames();
+    double idLength = sample.stream().mapToInt(String::length).average().orElse(DEFAULT_ID_LENGTH);
+    return BYTES_PER_ROW_WITHOUT_IDS + (int) (2 * idLength);
   }
 
   /** Returns the sources that have a vertex within the limit in the cell, without decoding it. */
@@ -83,13 +95,14 @@ record ExportSelection(
   long estimatePieceBytes(int vertexCount) {
     int sourceCount =
         nearest ? 1 : Math.clamp(sourceIndexes.length, 1, getPieceSourceCount(vertexCount));
-    int bytesPerRow = format == TableFormat.CSV ? CSV_BYTES_PER_ROW : PARQUET_BYTES_PER_ROW;
-    return 1024 + (long) sourceCount * vertexCount * bytesPerRow * (result.names() == null ? 1 : 2);
+
+    return 1024
+        + (long) sourceCount * vertexCount * rowBytes / (format == TableFormat.PARQUET ? 2 : 1);
   }
 
   private int getPieceSourceCount(int vertexCount) {
     return nearest
         ? Integer.MAX_VALUE
-        : Math.clamp(PIECE_ROW_COUNT / Math.max(1, vertexCount), 1, MAX_PIECE_SOURCE_COUNT);
+        : Math.clamp(PIECE_BYTES / rowBytes / Math.max(1, vertexCount), 1, MAX_PIECE_SOURCE_COUNT);
   }
 }
