@@ -63,6 +63,7 @@ final class DetourFilter {
       graphs.add(filter.filterCell(cell, bounds));
     }
     long relaxationCount = filter.relaxationCount + arcCount;
+    exchange.recordWork(relaxationCount, 0);
     long[] totals =
         exchange.allReduce(
             new long[] {relaxationCount, arcCount, relaxationCount},
