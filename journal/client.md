@@ -76,3 +76,32 @@ constructors, both of which are generated at run time and not cached.
 Together, on a new graph (seed 9) at a load average of 66, `mst` went from 1.64 s (1.22 to 2.00) to 1.12 s (0.88 to
 1.53), and from 1.58 to 1.04 s of CPU. At a load average of 46 and before the reflection change, `sssp` went from 1.47 to
 0.87 s. The final version was not timed on an idle host.
+
+### Over TLS
+
+On separate machines, where TLS is the default, `job show` took 0.9 s. The cache's training run had used plain HTTP only, and
+the parser, the JSON mapper and TLS were initialized one after the other. `job show --json` against five nodes with TLS,
+nine alternating runs on a shared host at a load average of about 55:
+
+| Version | Wall time, s: best, median | CPU time, s: best, median | Kept |
+|---|---|---|---|
+| Before | 0.89, 1.13 | 1.17, 1.36 | |
+| A: the training run also uses TLS | 0.60, 0.98 | 0.99, 1.13 | yes |
+| A, without reading the JDK's trust store | 0.63, 0.88 | 0.91, 1.01 | yes |
+| A, with only an X25519 key share | 0.77, 0.90 | 0.96, 1.11 | no: within the noise |
+| A, with JSON and TLS initialized on two other threads | 0.51, 0.77 | 1.08, 1.11 | yes |
+| All that were kept | 0.48, 0.81 | 0.94, 1.07 | |
+
+Whole jobs on 128,395 edges (scale 15, seed 11) and five warm nodes, against the client of de48592, nine alternating runs while
+builds and tests overloaded the host. The job itself took 0.11 to 0.15 s.
+
+| Command | Wall time, s: best, median, worst | Before | CPU time, s: median | Before |
+|---|---|---|---|---|
+| `sssp` | 0.72, 1.03, 1.22 | 0.65, 0.94, 1.09 | 1.04 | 0.94 |
+| `mst` | 0.78, 1.22, 2.36 | 0.79, 1.17, 2.54 | 0.99 | 1.02 |
+| `sssp` with TLS | 0.75, 1.15, 1.81 | 1.38, 1.74, 2.87 | 1.40 | 1.65 |
+
+The Prometheus library is not loaded by a client: the cache had 27.0 MB before and after it. The TLS
+classes raise it to 35 MB, and all cached classes are linked at every start, so a command without TLS used 0.1 to 0.15 s more CPU
+in four of five comparisons. That is the price for the default of real deployments. No run was on an idle host, and only the best
+runs are well under a second.
