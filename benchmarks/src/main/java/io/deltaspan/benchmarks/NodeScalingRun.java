@@ -33,6 +33,8 @@ final class NodeScalingRun {
   /** Supersteps times nodes of the barrier probe. */
   private static final int PROBE_WORK = 10_000;
 
+  private static final int MAX_PROBE_SUPERSTEPS = 300;
+
   private final LocalCluster cluster;
   private final DeltaspanClient client;
   private final AnswerChecker checker;
@@ -63,7 +65,9 @@ final class NodeScalingRun {
             "127.0.0.1:0", "127.0.0.1:0", credentials, false, 1, PROBE_TIMEOUT_SCALE)) {
       BarrierProbe.Result times =
           BarrierProbe.measureSupersteps(
-              caller, addresses, Math.max(1, PROBE_WORK / addresses.size()));
+              caller,
+              addresses,
+              Math.clamp(PROBE_WORK / addresses.size(), 1, MAX_PROBE_SUPERSTEPS));
       report.accept("empty superstep ms", times.emptyNanos() / 1e6);
       report.accept("all-to-all superstep ms", times.denseNanos() / 1e6);
     }

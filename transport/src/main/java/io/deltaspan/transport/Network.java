@@ -20,6 +20,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
@@ -192,7 +193,10 @@ final class Network implements AutoCloseable {
             .setRecvByteBufAllocator(
                 new AdaptiveRecvByteBufAllocator(2048, 2048, 128 << 10).maxMessagesPerRead(4));
         if (tlsContext != null) {
-          channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+          SslHandler tlsHandler = tlsContext.newHandler(channel.alloc());
+          // The connection's own timeout covers the handshake, and allows for a busy host.
+          tlsHandler.setHandshakeTimeoutMillis(0);
+          channel.pipeline().addLast(tlsHandler);
         }
         channel.pipeline().addLast(factory.apply(channel));
       }
