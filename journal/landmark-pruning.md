@@ -19,6 +19,20 @@ The last row is 14.9 core-seconds per source, or 0.46 s on 32 cores, at a host l
 was not timed on an idle host. The profile is cache misses on distances: relaxing 19%, finding the bucket's vertices
 11%, receiving 10%, sending 8%.
 
-Pull steps and SIMD lanes aligned at the top hub were not built. Pull steps avoid the same heavy arcs once per source,
-where pruning does it once per snapshot and node. Lanes would share the remaining misses among 8 or 16 sources and are
-the next step. Directed graphs would need a second, backward search; float64 sums cannot be regrouped.
+Pull steps were not built: they avoid the same heavy arcs once per source, where pruning does it once per snapshot and
+node. Lanes share the remaining misses ([source-lanes.md](source-lanes.md)), and the pruned graph now serves only them.
+Directed graphs would need a second, backward search; float64 sums cannot be regrouped.
+
+## Filtering before the search
+
+Once lanes made a wave cheap, the first job spent 70% of its time building and searching the full graph for the
+landmark. Any upper bound on its distances prunes validly, and a good one needs no adjacency lists: five Bellman-Ford
+rounds on the lightest sixteenth of the edges between hubs, then one pass over the packed edges (`DetourFilter`).
+
+| First wave of 64 on `kronecker-26` | Core-seconds | Of which the wave itself |
+|---|---|---|
+| Search the full graph (commit 911b075; 32 workers) | 346 | 102 |
+| Filter first (16 workers) | 122 | 61 |
+
+The two rows ran at different host loads, as the wave's own time shows; relative to it, the preparation fell from 2.4
+waves to 1.0. The full adjacency lists (4.3 GB) are never allocated. The exact pruning then keeps 60.3 M of 537 M arcs.

@@ -21,6 +21,9 @@ final class LaneWaveRunner {
   /** The arrays of one cell's length that {@link #encodeCell} holds. */
   private static final int ENCODING_ARRAY_COUNT = 4;
 
+  /** Bounds {@link #describeCosts} for one source; four words are its lane, column and padding. */
+  static final int MAX_ONE_SOURCE_BYTES_PER_ROW = LaneQueue.BYTES_PER_ROW + (ENCODING_ARRAY_COUNT + 4) * Long.BYTES;
+
   private final LaneGraph graph;
   private final LaneTable table;
   private final long[] sourcePotentials;

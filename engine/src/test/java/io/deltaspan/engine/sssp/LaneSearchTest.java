@@ -1,5 +1,9 @@
 package io.deltaspan.engine.sssp;
 
+import java.util.ArrayList;
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.testing.SequentialDijkstra;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.MemoryArtifact;
@@ -67,6 +71,26 @@ class LaneSearchTest {
     long[] sourceIds = Arrays.copyOf(graph.listVertexIds(), 8);
     WorkCounters counters = TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 2, 0, 0);
     assertThat(counters.superstepCount()).isLessThan(120);
+  }
+
+  @Test
+  void narrowsTheWaveAndThenGivesUpLanesAsMemoryShrinks() {
+    TestGraph graph = createSmallWorld(1, 1L << 40, false);
+    long[] sourceIds = Arrays.copyOf(graph.listVertexIds(), 64);
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    long[] expected = oracle.computeDistances(sourceIds[0]);
+    List<String> outcomes = new ArrayList<>();
+    for (long budgetBytes = 1 << 20; budgetBytes > 100_000; budgetBytes = budgetBytes * 3 / 4) {
+      TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+      WaveRequest request = new WaveRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
+      AssignedSnapshot assigned = snapshot.assignCells(3);
+      WaveOutput output =
+          TestWorkers.runWorkers(3, 0, budgetBytes, new MemoryArtifact(), worker -> WaveRunner.runWave(worker, assigned, request)).getFirst();
+      TestJobs.verifyTotals(graph.weightFormat(), output.sources().getFirst(), expected);
+      boolean usedLanes = loadGraphs(snapshot, 3, 1).getFirst().graph() != null;
+      outcomes.add(!usedLanes ? "separate" : output.sources().size() == 64 ? "full" : "narrow");
+    }
+    assertThat(outcomes.stream().distinct()).containsExactly("full", "narrow", "separate");
   }
 
   @Test
