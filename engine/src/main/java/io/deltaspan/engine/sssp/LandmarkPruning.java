@@ -214,7 +214,9 @@ final class LandmarkPruning {
       }
     }
     long requiredBytes =
-        inputBytes + rowCount * (LaneGraph.BYTES_PER_ROW + LaneWaveRunner.MAX_ONE_SOURCE_BYTES_PER_ROW) + keptCount * LaneGraph.BYTES_PER_ARC;
+        inputBytes
+            + rowCount * (LaneGraph.BYTES_PER_ROW + LaneWaveRunner.MAX_ONE_SOURCE_BYTES_PER_ROW)
+            + keptCount * LaneGraph.BYTES_PER_ARC;
     boolean fits =
         requiredBytes <= worker.getMemoryBudgetBytes()
             && rowCount <= LaneGraph.MAX_ROW_COUNT

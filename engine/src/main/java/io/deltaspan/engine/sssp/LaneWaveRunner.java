@@ -22,7 +22,8 @@ final class LaneWaveRunner {
   private static final int ENCODING_ARRAY_COUNT = 4;
 
   /** Bounds {@link #describeCosts} for one source; four words are its lane, column and padding. */
-  static final int MAX_ONE_SOURCE_BYTES_PER_ROW = LaneQueue.BYTES_PER_ROW + (ENCODING_ARRAY_COUNT + 4) * Long.BYTES;
+  static final int MAX_ONE_SOURCE_BYTES_PER_ROW =
+      LaneQueue.BYTES_PER_ROW + (ENCODING_ARRAY_COUNT + 4) * Long.BYTES;
 
   private final LaneGraph graph;
   private final LaneTable table;

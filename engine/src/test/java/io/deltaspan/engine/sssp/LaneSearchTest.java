@@ -1,18 +1,17 @@
 package io.deltaspan.engine.sssp;
 
-import java.util.ArrayList;
-import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.testing.SequentialDijkstra;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.MemoryArtifact;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.TestWorkers;
 import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -82,10 +81,17 @@ class LaneSearchTest {
     List<String> outcomes = new ArrayList<>();
     for (long budgetBytes = 1 << 20; budgetBytes > 100_000; budgetBytes = budgetBytes * 3 / 4) {
       TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
-      WaveRequest request = new WaveRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
+      WaveRequest request =
+          new WaveRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
       AssignedSnapshot assigned = snapshot.assignCells(3);
       WaveOutput output =
-          TestWorkers.runWorkers(3, 0, budgetBytes, new MemoryArtifact(), worker -> WaveRunner.runWave(worker, assigned, request)).getFirst();
+          TestWorkers.runWorkers(
+                  3,
+                  0,
+                  budgetBytes,
+                  new MemoryArtifact(),
+                  worker -> WaveRunner.runWave(worker, assigned, request))
+              .getFirst();
       TestJobs.verifyTotals(graph.weightFormat(), output.sources().getFirst(), expected);
       boolean usedLanes = loadGraphs(snapshot, 3, 1).getFirst().graph() != null;
       outcomes.add(!usedLanes ? "separate" : output.sources().size() == 64 ? "full" : "narrow");
