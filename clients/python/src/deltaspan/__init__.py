@@ -1,0 +1,52 @@
+"""Client of a deltaspan cluster. Start with :class:`Client`."""
+
+from deltaspan.client import Client
+from deltaspan.config import ClientConfig
+from deltaspan.errors import (
+    BusyError,
+    ConflictError,
+    DataLostError,
+    DeltaspanError,
+    DistanceOverflowError,
+    ForbiddenError,
+    InputLostError,
+    InsufficientCapacityError,
+    InvalidInputError,
+    JobCancelledError,
+    NotFoundError,
+    UnauthorizedError,
+    UnavailableError,
+    VerificationError,
+    WaitTimeoutError,
+)
+from deltaspan.models import ClusterStatus, Job, ServerExport, Snapshot
+from deltaspan.results import MstResult, ShortestPath, SsspResult
+from deltaspan.rows import Rows
+
+__all__ = [
+    "BusyError",
+    "Client",
+    "ClientConfig",
+    "ClusterStatus",
+    "ConflictError",
+    "DataLostError",
+    "DeltaspanError",
+    "DistanceOverflowError",
+    "ForbiddenError",
+    "InputLostError",
+    "InsufficientCapacityError",
+    "InvalidInputError",
+    "Job",
+    "JobCancelledError",
+    "MstResult",
+    "NotFoundError",
+    "Rows",
+    "ServerExport",
+    "ShortestPath",
+    "Snapshot",
+    "SsspResult",
+    "UnauthorizedError",
+    "UnavailableError",
+    "VerificationError",
+    "WaitTimeoutError",
+]

@@ -1,0 +1,235 @@
+"""The entry point: snapshots and jobs."""
+
+from __future__ import annotations
+
+import json
+import os
+import tempfile
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Literal, Self
+
+from deltaspan.config import ClientConfig
+from deltaspan.connector import Request
+from deltaspan.errors import ConflictError, InputLostError, InvalidInputError
+from deltaspan.inputs import Input, list_inputs, prepare_files
+from deltaspan.models import ClusterStatus, Job, Snapshot
+from deltaspan.results import MstResult, SsspResult
+from deltaspan.session import Session
+from deltaspan.transport import Transport, format_path, logger
+from deltaspan.upload import upload_files
+from deltaspan.values import VertexIds, Weight, format_ids, format_weight
+
+# A queued load loses its input whenever a holder fails, so it gets as many attempts as a step.
+_MAX_LOAD_ATTEMPTS = 100
+
+
+class Client:
+    """A thread-safe client that fails over between nodes and waits while the cluster is busy.
+
+    Args:
+        config: The cluster's ``client.json`` or its content. The default is
+            ``$DELTASPAN_CONFIG``, or else ``~/.deltaspan/client.json``.
+        retry_timeout: Seconds from a request's first failed attempt to ``UnavailableError``.
+        busy_timeout: Seconds from a request's first refusal to ``BusyError``.
+        show_progress: Whether to draw progress bars; by default on a terminal and in a notebook.
+    """
+
+    def __init__(
+        self,
+        config: ClientConfig | str | os.PathLike[str] | None = None,
+        *,
+        retry_timeout: float = 60,
+        busy_timeout: float = 600,
+        show_progress: bool | None = None,
+    ) -> None:
+        if not isinstance(config, ClientConfig):
+            config = ClientConfig.read_file(config)
+        self._transport = Transport(config, retry_timeout, busy_timeout)
+        self._session = Session(self._transport, show_progress)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the idle connections."""
+        self._transport.close()
+
+    def get_cluster_status(self) -> ClusterStatus:
+        return ClusterStatus.model_validate_json(self._transport.fetch_path("/v1/cluster"))
+
+    def load_snapshot(
+        self,
+        name: str,
+        data: Input | Iterable[Input],
+        *,
+        directed: bool | None = None,
+        columns: Mapping[str, str] | Sequence[str] | None = None,
+        id_type: Literal["auto", "integer", "text"] = "auto",
+        weight_type: Literal["auto", "float64"] = "auto",
+        weight_decimals: int | None = None,
+        server_side: bool = False,
+        wait_for_index: bool = False,
+    ) -> Snapshot:
+        """Store a graph as the snapshot ``name``, and return once it is durable.
+
+        Args:
+            data: A file in any format that the CLI loads, a directory of parts, a binary file
+                object, a pandas DataFrame, an Arrow-compatible table, or a list of those.
+            directed: Required unless the format states it.
+            columns: Column names by role, such as ``{"weight": "minutes"}``, or names or roles
+                in order, as for ``--columns``. Common names are recognized without it.
+            id_type: ``auto`` gives integer ids if all ids are plain digits, even in strings.
+            weight_type: ``auto`` keeps weights exact where it can.
+            weight_decimals: Rounds weights to this many decimals.
+            server_side: Read the paths in ``data`` from the nodes' import directories.
+            wait_for_index: Also wait for the index that accelerates shortest paths.
+        """
+        if isinstance(columns, Mapping):
+            columns = [f"{role}={column}" for role, column in columns.items()]
+        body = {
+            "name": name,
+            "directed": directed,
+            "columns": columns.split(",") if isinstance(columns, str) else columns,
+            "id_type": id_type,
+            "weight_type": weight_type,
+            "weight_decimals": weight_decimals,
+        }
+        if server_side:
+            files = [{"name": os.fspath(path)} for path in list_inputs(data)]
+            self._run_job("load", {**body, "files": files})
+        elif any(snapshot.snapshot == name for snapshot in self.list_snapshots()):
+            raise ConflictError(f"snapshot '{name}' already exists")
+        else:
+            self._upload_and_load(data, body)
+        snapshot = self.wait_for_index(name) if wait_for_index else self.get_snapshot(name)
+        for note in snapshot.notes:
+            logger.warning("snapshot '%s': %s", name, note)
+        return snapshot
+
+    def generate_snapshot(
+        self, name: str, model: Literal["transport", "kronecker"], *, scale: int, seed: int = 1
+    ) -> Snapshot:
+        """Generate a graph of about ``2**scale`` vertices on the nodes."""
+        self._run_job("generate", {"name": name, "model": model, "scale": scale, "seed": seed})
+        return self.get_snapshot(name)
+
+    def wait_for_index(self, snapshot: Snapshot | str) -> Snapshot:
+        """Wait until the snapshot's index is no longer being built."""
+        while True:
+            current = self.get_snapshot(_get_name(snapshot))
+            if current.index_state != "building" or current.index_job_id is None:
+                return current
+            self._session.wait_until_finished(current.index_job_id)
+
+    def list_snapshots(self) -> list[Snapshot]:
+        return list(map(Snapshot.model_validate, self._fetch_list("/v1/snapshots")))
+
+    def get_snapshot(self, name: str) -> Snapshot:
+        body = self._transport.fetch_path(format_path("snapshots", name))
+        return Snapshot.model_validate_json(body)
+
+    def delete_snapshot(self, snapshot: Snapshot | str) -> None:
+        """Delete a snapshot. Its jobs must be deleted first."""
+        path = format_path("snapshots", _get_name(snapshot))
+        self._transport.send_request(Request("DELETE", path))
+
+    def run_sssp(self, snapshot: Snapshot | str, sources: VertexIds) -> SsspResult:
+        """Compute the distances from each of ``sources`` to every vertex, and wait for them."""
+        return self.get_sssp_result(self.submit_sssp(snapshot, sources))
+
+    def submit_sssp(
+        self,
+        snapshot: Snapshot | str,
+        sources: VertexIds,
+        *,
+        delta: Weight | str | None = None,
+        use_index: bool = True,
+        idempotency_key: str | None = None,
+    ) -> Job:
+        """Submit a shortest-path job. ``delta`` and ``use_index`` change only its run time.
+
+        A submission that repeats an ``idempotency_key`` returns the first one's job.
+        """
+        body = {
+            "snapshot": _get_name(snapshot),
+            "sources": format_ids("sources", sources),
+            "delta": format_weight(delta),
+            "no_index": not use_index,
+        }
+        return self._session.submit_job("sssp", body, idempotency_key)
+
+    def get_sssp_result(self, job: Job | str, *, timeout: float | None = None) -> SsspResult:
+        """Wait for a shortest-path job, which any client may have submitted."""
+        return SsspResult(self._session, *self._wait_for_result(job, "sssp", timeout))
+
+    def run_mst(self, snapshot: Snapshot | str) -> MstResult:
+        """Compute the minimum spanning forest, and wait for it."""
+        return self.get_mst_result(self.submit_mst(snapshot))
+
+    def submit_mst(self, snapshot: Snapshot | str, *, idempotency_key: str | None = None) -> Job:
+        return self._session.submit_job("mst", {"snapshot": _get_name(snapshot)}, idempotency_key)
+
+    def get_mst_result(self, job: Job | str, *, timeout: float | None = None) -> MstResult:
+        """Wait for a spanning-forest job, which any client may have submitted."""
+        return MstResult(self._session, *self._wait_for_result(job, "mst", timeout))
+
+    def list_jobs(self) -> list[Job]:
+        """Return all jobs, without their summaries."""
+        return list(map(Job.model_validate, self._fetch_list("/v1/jobs")))
+
+    def get_job(self, job: Job | str) -> Job:
+        return self._session.fetch_job(_get_job_id(job))
+
+    def wait_for_job(self, job: Job | str, *, timeout: float | None = None) -> Job:
+        """Return the complete job, or raise its error. An interrupt does not cancel the job."""
+        return self._session.wait_until_complete(_get_job_id(job), timeout)
+
+    def cancel_job(self, job: Job | str) -> Job:
+        request = Request("POST", format_path("jobs", _get_job_id(job), "cancel"))
+        return Job.model_validate_json(self._transport.send_request(request))
+
+    def delete_job(self, job: Job | str) -> None:
+        """Delete a finished job and its result."""
+        self._transport.send_request(Request("DELETE", format_path("jobs", _get_job_id(job))))
+
+    def _fetch_list(self, path: str) -> list[Any]:
+        return list(json.loads(self._transport.fetch_path(path)))
+
+    def _run_job(self, kind: str, body: Mapping[str, Any]) -> None:
+        self.wait_for_job(self._session.submit_job(kind, body))
+
+    def _wait_for_result(
+        self, job: Job | str, kind: str, timeout: float | None
+    ) -> tuple[Job, Snapshot]:
+        job = self.wait_for_job(job, timeout=timeout)
+        if job.kind != kind:
+            raise InvalidInputError(f"job {job.job_id} is of kind {job.kind}, not {kind}")
+        return job, self.get_snapshot(job.snapshot)
+
+    def _upload_and_load(self, data: Input | Iterable[Input], body: Mapping[str, Any]) -> None:
+        """Copies slow a load down, so chunks are replicated only after some were lost."""
+        with tempfile.TemporaryDirectory(prefix="deltaspan-") as temporary_directory:
+            files = prepare_files(data, Path(temporary_directory))
+            for attempt in range(1, _MAX_LOAD_ATTEMPTS + 1):
+                nodes = self.get_cluster_status().nodes
+                addresses = [node.http_address for node in nodes if node.state == "up"]
+                try:
+                    entries = upload_files(self._session, files, addresses, attempt > 1)
+                    self._run_job("load", {**body, "files": entries})
+                    return
+                except InputLostError as error:
+                    if attempt == _MAX_LOAD_ATTEMPTS:
+                        raise
+                    logger.warning("%s; uploading the input again", error)
+
+
+def _get_name(snapshot: Snapshot | str) -> str:
+    return snapshot.snapshot if isinstance(snapshot, Snapshot) else snapshot
+
+
+def _get_job_id(job: Job | str) -> str:
+    return job.job_id if isinstance(job, Job) else job

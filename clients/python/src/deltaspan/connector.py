@@ -1,0 +1,114 @@
+"""Single request attempts to single nodes.
+
+A paused process still accepts connections, and no fixed timeout separates it from a node that is
+decoding a large cell. So a blocking call runs on its own thread while the caller probes the node's
+health endpoint, and the call is abandoned when a probe fails.
+"""
+
+import getpass
+import re
+import ssl
+import threading
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future, wait
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import urllib3
+from urllib3.exceptions import HTTPError
+
+from deltaspan.config import ClientConfig
+from deltaspan.errors import InvalidInputError
+
+MAX_CONNECTION_COUNT = 32
+_MAX_NODE_COUNT = 128
+_PROBE_INTERVAL_SECONDS = 1
+_SOCKET_TIMEOUT_SECONDS = 600
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    body: bytes | None = None
+    headers: Mapping[str, str] = field(default_factory=dict)
+    streamed: bool = False
+
+
+class NodeConnector:
+    def __init__(self, config: ClientConfig) -> None:
+        self._headers = {"Authorization": f"Bearer {config.token}", **_create_user_header()}
+        if config.certificate is None:
+            self._scheme = "http"
+            self._pools = urllib3.PoolManager(_MAX_NODE_COUNT, maxsize=MAX_CONNECTION_COUNT)
+        else:
+            self._scheme = "https"
+            # All nodes share one certificate, which names the cluster instead of a host.
+            self._pools = urllib3.PoolManager(
+                _MAX_NODE_COUNT,
+                maxsize=MAX_CONNECTION_COUNT,
+                ssl_context=_pin_certificate(config.certificate),
+                server_hostname="deltaspan",
+            )
+
+    def close(self) -> None:
+        self._pools.clear()
+
+    def send_attempt(
+        self, address: str, request: Request, probe_timeout: float
+    ) -> urllib3.BaseHTTPResponse:
+        """Return the response of any status. A network failure raises ``HTTPError``."""
+        return self.run_with_probes(
+            address, lambda: self._send(address, request, _SOCKET_TIMEOUT_SECONDS), probe_timeout
+        )
+
+    def run_with_probes(self, address: str, function: Callable[[], T], probe_timeout: float) -> T:
+        """Return ``function()``, unless the node at ``address`` stops responding first."""
+        future: Future[T] = Future()
+
+        def run_function() -> None:
+            try:
+                future.set_result(function())
+            except BaseException as error:
+                future.set_exception(error)
+
+        threading.Thread(target=run_function, name="deltaspan-request", daemon=True).start()
+        while not wait([future], _PROBE_INTERVAL_SECONDS).done:
+            try:
+                self._send(address, Request("GET", "/v1/health"), probe_timeout)
+            except HTTPError:
+                if not future.done():
+                    raise
+        return future.result()
+
+    def _send(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:
+        return self._pools.urlopen(
+            request.method,
+            f"{self._scheme}://{address}{request.path}",
+            body=request.body,
+            headers={**self._headers, **request.headers},
+            timeout=timeout,
+            retries=False,
+            redirect=False,
+            preload_content=not request.streamed,
+        )
+
+
+def _create_user_header() -> dict[str, str]:
+    try:
+        return {"Deltaspan-User": re.sub("[^!-~]", "_", getpass.getuser())}
+    except (KeyError, OSError):  # A container's uid may have no name.
+        return {}
+
+
+def _pin_certificate(certificate: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(cadata=certificate)
+    except (ssl.SSLError, ValueError) as error:
+        raise InvalidInputError(
+            '"certificate" of the client configuration is not a PEM certificate'
+        ) from error
+    return context

@@ -1,0 +1,131 @@
+"""Response bodies of the HTTP API. Unknown fields are ignored, so newer nodes may add some."""
+
+from datetime import datetime
+from typing import Any, Literal
+
+from pydantic import BaseModel, ConfigDict
+
+IdType = Literal["integer", "text"]
+WeightType = Literal["integer", "decimal", "float64"]
+
+
+class Model(BaseModel):
+    model_config = ConfigDict(frozen=True, defer_build=True)
+
+
+class ErrorResponse(Model):
+    code: str
+    message: str
+
+
+class Snapshot(Model):
+    """A stored graph. ``notes`` tell how the input was read."""
+
+    snapshot: str
+    vertex_count: int
+    edge_count: int
+    directed: bool
+    id_type: IdType
+    weight_type: WeightType
+    cell_count: int
+    size_bytes: int
+    index_state: str
+    index_job_id: str | None = None
+    user: str
+    created_at: datetime
+    notes: list[str]
+
+
+class JobProgress(Model):
+    phase: str
+    fraction: float
+    remaining_seconds: float | None = None
+
+
+class SourceSummary(Model):
+    source: str
+    reached_count: int
+    max_distance: str
+    distance_sum: str
+
+
+class JobSummary(Model):
+    """Ids and distances are strings here; the result classes convert them."""
+
+    sources: list[SourceSummary] = []
+    edge_count: int = 0
+    total_weight: str = "0"
+    component_count: int = 0
+    valid: bool | None = None
+    violations: list[str] = []
+
+
+class JobMetrics(Model):
+    superstep_count: int
+    bytes_sent: int
+    frame_count: int
+    relaxations_per_arc: float
+    work_imbalance: float
+    attempt_count: int
+    result_bytes: int
+    elapsed_seconds: float
+
+
+class Job(Model):
+    """The state of a job at the time of the request."""
+
+    job_id: str
+    kind: str
+    state: Literal["queued", "running", "complete", "failed", "cancelled"]
+    snapshot: str
+    user: str
+    submitted_at: datetime
+    progress: JobProgress | None = None
+    summary: JobSummary | None = None
+    metrics: JobMetrics
+    error: ErrorResponse | None = None
+
+    @property
+    def is_finished(self) -> bool:
+        return self.state not in ("queued", "running")
+
+
+class Node(Model):
+    id: int
+    machine: str
+    state: str
+    voter: bool
+    leader: bool
+    pid: int
+    http_address: str
+
+
+class ClusterStatus(Model):
+    """``write_refusal`` tells why loads and jobs are refused, if they are."""
+
+    nodes: list[Node]
+    under_replicated_count: int
+    write_refusal: str | None = None
+
+
+class CellPieces(Model):
+    cell: int
+    piece_count: int
+    http_addresses: list[str]
+    vertex_indexes: list[int] | None = None
+
+
+class ExportPlan(Model):
+    export: dict[str, Any]
+    cells: list[CellPieces]
+    piece_size_bytes: int
+
+
+class ServerExport(Model):
+    """A directory of part files on the nodes' shared file system."""
+
+    state: str
+    directory: str
+    part_count: int
+    finished_part_count: int
+    size_bytes: int

@@ -1,0 +1,215 @@
+"""Queries on the stored result of a complete job."""
+
+from __future__ import annotations
+
+import json
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any
+from urllib.parse import quote, urlencode
+
+from deltaspan import values
+from deltaspan.errors import InvalidInputError, VerificationError
+from deltaspan.models import Job, JobSummary, Snapshot
+from deltaspan.rows import Rows
+from deltaspan.session import Session
+from deltaspan.transport import format_path
+from deltaspan.values import VertexId, VertexIds, Weight
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import pyarrow as pa
+
+
+@dataclass(frozen=True)
+class ShortestPath:
+    """``vertices`` runs from the source to the target, and ``edge_ids`` has one entry less."""
+
+    distance: Weight
+    vertices: list[VertexId]
+    edge_ids: list[int]
+    _edges: list[dict[str, str]] = field(repr=False, compare=False)
+    _snapshot: Snapshot = field(repr=False, compare=False)
+
+    def to_pandas(self) -> pd.DataFrame:
+        """Return the rows of :meth:`to_arrow` as a DataFrame."""
+        return values.convert_to_pandas(self.to_arrow())
+
+    def to_arrow(self) -> pa.Table:
+        """Return ``edge_id, source, target, weight, distance`` in the direction of travel."""
+        import pyarrow as pa
+
+        columns = {"edge_id": pa.array(self.edge_ids, pa.int64())}
+        for name in ("source", "target"):
+            texts = [edge[name] for edge in self._edges]
+            columns[name] = values.create_id_array(texts, self._snapshot.id_type)
+        for name in ("weight", "distance"):
+            texts = [edge[name] for edge in self._edges]
+            columns[name] = values.create_weight_array(texts, self._snapshot.weight_type)
+        return pa.table(columns)
+
+
+class _Result:
+    def __init__(self, session: Session, job: Job, snapshot: Snapshot) -> None:
+        self.job = job
+        self.snapshot = snapshot
+        self._session = session
+        self._summary = job.summary or JobSummary()
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}(job_id={self.job_id!r}, snapshot={self.job.snapshot!r})"
+
+    @property
+    def job_id(self) -> str:
+        return self.job.job_id
+
+    def _run_verification(self, sources: list[str] | None) -> Job:
+        submitted = self._session.submit_job("verify", {"job_id": self.job_id, "sources": sources})
+        job = self._session.wait_until_complete(submitted.job_id)
+        summary = job.summary or JobSummary()
+        if not summary.valid:
+            violations = "; ".join(summary.violations)
+            error = VerificationError(f"the result of job {self.job_id} is wrong: {violations}")
+            error.job = job
+            raise error
+        return job
+
+
+class SsspResult(_Result):
+    """The distances from each source of a job to every vertex. They stay on the cluster."""
+
+    @property
+    def sources(self) -> list[VertexId]:
+        """The distinct sources, in the order of submission."""
+        return [values.parse_id(row.source, self.snapshot.id_type) for row in self._summary.sources]
+
+    def get_summary(self) -> pd.DataFrame:
+        """Return ``source, reached_count, max_distance, distance_sum``, one row per source."""
+        import pyarrow as pa
+
+        rows = self._summary.sources
+        weight_type = self.snapshot.weight_type
+        # A sum of integer distances can exceed 64 bits.
+        sum_type = "decimal" if weight_type == "integer" else weight_type
+        columns = {
+            "source": values.create_id_array([row.source for row in rows], self.snapshot.id_type),
+            "reached_count": [row.reached_count for row in rows],
+            "max_distance": values.create_weight_array(
+                [row.max_distance for row in rows], weight_type
+            ),
+            "distance_sum": values.create_weight_array(
+                [row.distance_sum for row in rows], sum_type
+            ),
+        }
+        return values.convert_to_pandas(pa.table(columns))
+
+    def get_distance(self, source: VertexId, vertex: VertexId) -> Weight | None:
+        """Return the distance, or None if ``vertex`` is unreachable."""
+        text = self._fetch_pair("distance", source, vertex).get("distance")
+        return None if text is None else values.parse_weight(text, self.snapshot.weight_type)
+
+    def get_path(self, source: VertexId, vertex: VertexId) -> ShortestPath | None:
+        """Return a shortest path, always the same one, or None if ``vertex`` is unreachable."""
+        response = self._fetch_pair("path", source, vertex)
+        if response.get("distance") is None:
+            return None
+        edges = response["edges"]
+        vertices = [response["source"], *(edge["target"] for edge in edges)]
+        return ShortestPath(
+            values.parse_weight(response["distance"], self.snapshot.weight_type),
+            [values.parse_id(text, self.snapshot.id_type) for text in vertices],
+            [int(edge["edge_id"]) for edge in edges],
+            edges,
+            self.snapshot,
+        )
+
+    def select_rows(
+        self,
+        *,
+        sources: VertexIds | None = None,
+        targets: VertexIds | None = None,
+        max_distance: Weight | str | None = None,
+        nearest: bool = False,
+    ) -> Rows:
+        """Select rows ``source, vertex, distance``; by default one per source and reached vertex.
+
+        The nodes apply the filters, which combine freely. ``max_distance`` is inclusive. Each of
+        ``targets`` gets its rows, with a null distance where it is unreachable or too far. With
+        ``nearest``, a vertex gets only the row of its nearest source.
+        """
+        filters = {
+            "sources": _format_source_filter(sources),
+            "targets": None if targets is None else values.format_ids("targets", targets),
+            "max_distance": values.format_weight(max_distance),
+            "nearest": nearest,
+        }
+        return Rows(self._session, self.job_id, filters)
+
+    def get_distance_table(
+        self, targets: VertexIds, *, sources: VertexIds | None = None
+    ) -> pd.DataFrame:
+        """Return a row per source and a column per target, in order; NA if unreachable."""
+        target_ids = list(dict.fromkeys(values.format_ids("targets", targets)))
+        source_ids = [row.source for row in self._summary.sources]
+        if sources is not None:
+            source_ids = list(dict.fromkeys(values.format_ids("sources", sources)))
+        rows = self.select_rows(sources=source_ids, targets=target_ids).to_pandas()
+        return rows.pivot(index="source", columns="vertex", values="distance").reindex(
+            index=[values.parse_id(text, self.snapshot.id_type) for text in source_ids],
+            columns=[values.parse_id(text, self.snapshot.id_type) for text in target_ids],
+        )
+
+    def get_vertices_within(self, source: VertexId, max_distance: Weight | str) -> pd.DataFrame:
+        """Return ``source, vertex, distance`` for each vertex at most ``max_distance`` away."""
+        return self.select_rows(sources=source, max_distance=max_distance).to_pandas()
+
+    def get_nearest_sources(self, targets: VertexIds | None = None) -> pd.DataFrame:
+        """Return ``source, vertex, distance`` with the nearest source of each reached vertex."""
+        return self.select_rows(targets=targets, nearest=True).to_pandas()
+
+    def verify_result(self, sources: VertexIds | None = None) -> Job:
+        """Check the distances by certificate on the cluster, or raise ``VerificationError``."""
+        return self._run_verification(_format_source_filter(sources))
+
+    def _fetch_pair(self, resource: str, source: VertexId, vertex: VertexId) -> Any:
+        pair = {
+            "source": values.format_id("source", source),
+            "vertex": values.format_id("vertex", vertex),
+        }
+        path = f"{format_path('jobs', self.job_id, resource)}?{urlencode(pair, quote_via=quote)}"
+        return json.loads(self._session.transport.fetch_path(path))
+
+
+def _format_source_filter(sources: VertexIds | None) -> list[str] | None:
+    """The API reads an empty list as all sources, which an emptied Series must not select."""
+    source_ids = None if sources is None else values.format_ids("sources", sources)
+    if source_ids == []:
+        raise InvalidInputError("sources is empty; pass None for all sources of the job")
+    return source_ids
+
+
+class MstResult(_Result):
+    """A minimum spanning forest. Its edges stay on the cluster."""
+
+    @property
+    def edge_count(self) -> int:
+        return self._summary.edge_count
+
+    @property
+    def component_count(self) -> int:
+        return self._summary.component_count
+
+    @property
+    def total_weight(self) -> Weight:
+        return values.parse_weight(self._summary.total_weight, self.snapshot.weight_type)
+
+    def select_rows(self) -> Rows:
+        """Select the rows ``edge_id, source, target, weight``, one per edge of the forest."""
+        return Rows(self._session, self.job_id, {})
+
+    def get_edges(self) -> pd.DataFrame:
+        """Return the rows of :meth:`select_rows`."""
+        return self.select_rows().to_pandas()
+
+    def verify_result(self) -> Job:
+        """Check the forest by certificate on the cluster, or raise ``VerificationError``."""
+        return self._run_verification(None)

@@ -1,0 +1,143 @@
+"""Downloads and exports of a result's rows."""
+
+from __future__ import annotations
+
+import os
+import uuid
+from collections.abc import Generator, Iterator, Mapping
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import IO, TYPE_CHECKING, Any, Literal, TypeAlias
+
+from deltaspan.connector import MAX_CONNECTION_COUNT
+from deltaspan.models import CellPieces, ExportPlan, ServerExport
+from deltaspan.parallel import map_in_order
+from deltaspan.session import POLL_MILLIS, Session
+from deltaspan.transport import create_post, format_path
+from deltaspan.values import convert_to_pandas
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import pyarrow as pa
+
+FileFormat: TypeAlias = Literal["csv", "parquet"]
+
+_WINDOW_BYTES = 256 << 20
+
+
+class Rows:
+    """A selection of a result's rows. Each method reads them from the cluster again."""
+
+    def __init__(self, session: Session, job_id: str, filters: Mapping[str, Any]) -> None:
+        self._session = session
+        self._job_path = format_path("jobs", job_id)
+        self._filters = filters
+
+    def to_pandas(self) -> pd.DataFrame:
+        """Download all rows into a DataFrame whose columns have Arrow types."""
+        return convert_to_pandas(self.to_arrow())
+
+    def to_arrow(self) -> pa.Table:
+        """Download all rows into an Arrow table."""
+        import pyarrow as pa
+
+        return pa.concat_tables(self.iter_tables())
+
+    def iter_tables(self) -> Generator[pa.Table, None, None]:
+        """Yield the rows in order, in bounded memory, as one or more Arrow tables."""
+        import pyarrow as pa
+        import pyarrow.parquet as pq
+
+        transport = self._session.transport
+        request = create_post(f"{self._job_path}/export-plan", self._create_export("parquet"))
+        plan = ExportPlan.model_validate_json(transport.send_request(request))
+
+        def fetch_piece(piece: tuple[CellPieces, int]) -> pa.Table:
+            cell, index = piece
+            body = {
+                "export": plan.export,
+                "cell": cell.cell,
+                "index": index,
+                "vertex_indexes": cell.vertex_indexes,
+            }
+            content = transport.send_request(
+                create_post(f"{self._job_path}/export-piece", body),
+                cell.http_addresses,
+                cell.cell + index,
+            )
+            file = pq.ParquetFile(pa.BufferReader(content), page_checksum_verification=True)
+            return file.read(use_threads=False)
+
+        pieces = ((cell, index) for cell in plan.cells for index in range(cell.piece_count))
+        piece_count = sum(cell.piece_count for cell in plan.cells)
+        window_size = _WINDOW_BYTES // max(1, plan.piece_size_bytes)
+        window_size = max(2, min(MAX_CONNECTION_COUNT, window_size))
+        with self._session.create_bar("download", piece_count, unit="piece") as bar:
+            for table in map_in_order(fetch_piece, pieces, window_size, window_size):
+                bar.update()
+                yield table
+
+    def export_file(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        file_format: FileFormat | None = None,
+        verbatim_ids: bool = False,
+    ) -> Path:
+        """Write the same bytes as ``deltaspan export``. ``path`` appears only when it is whole.
+
+        ``file_format`` defaults to Parquet for ``.parquet`` and ``.pq``, and otherwise to CSV.
+        ``verbatim_ids`` leaves text ids in CSV unescaped even if they look like formulas.
+        """
+        path = Path(path).expanduser()
+        if file_format is None:
+            file_format = "parquet" if path.suffix.lower() in (".parquet", ".pq") else "csv"
+        export = self._create_export(file_format, verbatim_ids)
+        request = create_post(f"{self._job_path}/export", export, streamed=True)
+        with (
+            _open_atomically(path) as file,
+            closing(self._session.transport.stream_response(request)) as blocks,
+            self._session.create_bar("export", None, unit="B", unit_scale=True) as bar,
+        ):
+            for block in blocks:
+                bar.update(file.write(block))
+        return path
+
+    def export_on_server(
+        self, name: str, *, file_format: FileFormat = "parquet", verbatim_ids: bool = False
+    ) -> ServerExport:
+        """Have all nodes write part files into the directory ``name`` of their export directory."""
+        request = create_post(
+            f"{self._job_path}/server-export?wait_millis={POLL_MILLIS}",
+            {"name": name, "export": self._create_export(file_format, verbatim_ids)},
+        )
+        with self._session.create_bar("export", None, unit="part") as bar:
+            while True:
+                body = self._session.transport.send_request(request)
+                export = ServerExport.model_validate_json(body)
+                bar.total = export.part_count
+                bar.update(export.finished_part_count - bar.n)
+                if export.state == "complete":
+                    return export
+
+    def _create_export(self, file_format: FileFormat, verbatim_ids: bool = False) -> dict[str, Any]:
+        return {**self._filters, "format": file_format, "verbatim_ids": verbatim_ids}
+
+
+@contextmanager
+def _open_atomically(path: Path) -> Iterator[IO[bytes]]:
+    """Write under a temporary name, then sync and rename. A device or pipe is written directly."""
+    if path.exists() and not path.is_file():
+        with path.open("wb") as device:
+            yield device
+        return
+    path = path.resolve()
+    partial_path = path.with_name(f".{path.name[:50]}.{uuid.uuid4().hex}.partial")
+    try:
+        with partial_path.open("xb") as file:
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
+        partial_path.replace(path)
+    finally:
+        partial_path.unlink(missing_ok=True)

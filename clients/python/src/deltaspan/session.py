@@ -1,0 +1,86 @@
+"""What a client shares with its results: the transport, progress bars and job waiting."""
+
+from __future__ import annotations
+
+import math
+import sys
+import time
+import uuid
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, NoReturn
+
+from tqdm.auto import tqdm
+
+from deltaspan.errors import WaitTimeoutError, create_error
+from deltaspan.models import ErrorResponse, Job
+from deltaspan.transport import Transport, create_post, format_path
+
+POLL_MILLIS = 900
+_BAR_DELAY_SECONDS = 0.5
+_JOB_BAR_FORMAT = "{l_bar}{bar}| [{elapsed}{postfix}]"
+
+
+@dataclass(frozen=True)
+class Session:
+    transport: Transport
+    show_progress: bool | None
+
+    def create_bar(self, description: str, total: float | None, **options: Any) -> tqdm[NoReturn]:
+        """Return a progress bar. By default it is visible on a terminal and in a notebook."""
+        is_visible = self.show_progress
+        if is_visible is None:
+            is_visible = "ipykernel" in sys.modules or bool(sys.stderr and sys.stderr.isatty())
+        return tqdm(
+            desc=description,
+            total=total,
+            disable=not is_visible,
+            delay=0 if self.show_progress else _BAR_DELAY_SECONDS,
+            miniters=0,
+            **options,
+        )
+
+    def submit_job(
+        self, kind: str, body: Mapping[str, Any], idempotency_key: str | None = None
+    ) -> Job:
+        request = create_post(format_path("jobs", kind), body, idempotency_key or str(uuid.uuid4()))
+        return Job.model_validate_json(self.transport.send_request(request))
+
+    def fetch_job(self, job_id: str, wait_millis: int = 0) -> Job:
+        path = f"{format_path('jobs', job_id)}?wait_millis={wait_millis}"
+        return Job.model_validate_json(self.transport.fetch_path(path))
+
+    def wait_until_finished(self, job_id: str, timeout: float | None = None) -> Job:
+        """Return the job once it is complete, failed or cancelled."""
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        with self.create_bar(f"job {job_id}", 1, bar_format=_JOB_BAR_FORMAT) as bar:
+            while True:
+                remaining_millis = max(0, 1000 * (deadline - time.monotonic()))
+                job = self.fetch_job(job_id, int(min(POLL_MILLIS, remaining_millis)))
+                _update_job_bar(bar, job)
+                if job.is_finished:
+                    return job
+                if time.monotonic() >= deadline:
+                    error = WaitTimeoutError(f"job {job_id} is {job.state} after {timeout} s")
+                    error.job = job
+                    raise error
+
+    def wait_until_complete(self, job_id: str, timeout: float | None = None) -> Job:
+        """Return the complete job, or raise the error with which it ended."""
+        job = self.wait_until_finished(job_id, timeout)
+        if job.state == "complete":
+            return job
+        cause = job.error or ErrorResponse(code="CANCELLED", message="it was cancelled")
+        raise create_error(cause.code, f"{job.kind} job {job_id}: {cause.message}", job)
+
+
+def _update_job_bar(bar: tqdm[NoReturn], job: Job) -> None:
+    status: str = job.state
+    fraction = 1.0 if job.state == "complete" else bar.n
+    if job.progress and not job.is_finished:
+        status, fraction = job.progress.phase, job.progress.fraction
+        if job.progress.remaining_seconds is not None:
+            status += f", {tqdm.format_interval(job.progress.remaining_seconds)} left"
+    bar.set_description(f"{job.kind} {job.job_id}", refresh=False)
+    bar.set_postfix_str(status, refresh=False)
+    bar.update(fraction - bar.n)

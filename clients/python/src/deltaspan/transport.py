@@ -1,0 +1,203 @@
+"""Repeats a request on one node after another until one answers or a timeout expires."""
+
+import json
+import logging
+import random
+import ssl
+import time
+from collections.abc import Generator, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+from urllib.parse import quote
+
+from pydantic import ValidationError
+from urllib3 import BaseHTTPResponse
+from urllib3.exceptions import HTTPError, NewConnectionError
+
+from deltaspan.config import ClientConfig
+from deltaspan.connector import NodeConnector, Request
+from deltaspan.errors import BusyError, UnavailableError, create_error
+from deltaspan.models import ErrorResponse
+
+logger = logging.getLogger("deltaspan")
+
+_SUSPICION_SECONDS = 20
+_MIN_PROBE_SECONDS = 2
+_MAX_PROBE_SECONDS = 10
+_MAX_BACKOFF_SECONDS = 0.5
+_BLOCK_SIZE_BYTES = 4 << 20
+
+
+def format_path(*segments: str) -> str:
+    return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
+
+
+def create_post(
+    path: str, body: Mapping[str, Any], idempotency_key: str | None = None, streamed: bool = False
+) -> Request:
+    headers = {"Content-Type": "application/json"}
+    if idempotency_key is not None:
+        headers["Idempotency-Key"] = idempotency_key
+    fields = {name: value for name, value in body.items() if value is not None}
+    return Request("POST", path, json.dumps(fields).encode(), headers, streamed)
+
+
+@dataclass
+class _Attempts:
+    """The failed attempts of one request. Times are those of ``time.monotonic``."""
+
+    first_failure_time: float | None = None
+    first_busy_time: float | None = None
+    round_count: int = 0
+    addresses_in_round: set[str] = field(default_factory=set)
+    may_have_executed: bool = False
+    node_error: str | None = None
+
+    @property
+    def probe_timeout(self) -> float:
+        return min(_MAX_PROBE_SECONDS, _MIN_PROBE_SECONDS * (self.round_count + 1))
+
+
+class Transport:
+    """Thread-safe. Every request must be idempotent."""
+
+    def __init__(self, config: ClientConfig, retry_timeout: float, busy_timeout: float) -> None:
+        self._connector = NodeConnector(config)
+        self._addresses = random.sample(config.addresses, len(config.addresses))
+        self._retry_timeout = retry_timeout
+        self._busy_timeout = busy_timeout
+        self._failure_time_by_address: dict[str, float] = {}
+        self._has_reached_cluster = False
+
+    def close(self) -> None:
+        self._connector.close()
+
+    def fetch_path(self, path: str) -> bytes:
+        return self.send_request(Request("GET", path))
+
+    def send_request(
+        self, request: Request, preferred_addresses: Sequence[str] = (), rotation: int = 0
+    ) -> bytes:
+        """Return the body. The responsive ``preferred_addresses`` come first, from ``rotation``."""
+        return self._open_response(request, _Attempts(), preferred_addresses, rotation)[1].data
+
+    def stream_response(self, request: Request) -> Generator[bytes, None, None]:
+        """Yield a body that is equal on all nodes; after a failure, skip what was yielded."""
+        yielded_size = 0
+        attempts = _Attempts()
+        while True:
+            address, response = self._open_response(request, attempts, (), 0)
+            read_block = partial(response.read, _BLOCK_SIZE_BYTES)
+            position = 0
+            try:
+                while block := self._connector.run_with_probes(
+                    address, read_block, attempts.probe_timeout
+                ):
+                    position += len(block)
+                    if position > yielded_size:
+                        yield block[yielded_size - position :]
+                        yielded_size = position
+                        attempts = _Attempts()
+                return
+            except HTTPError as error:
+                self._record_network_failure(attempts, address, error)
+            except GeneratorExit:
+                response.close()
+                raise
+
+    def forget_failures(self) -> None:
+        self._failure_time_by_address.clear()
+
+    def _open_response(
+        self, request: Request, attempts: _Attempts, preferred: Sequence[str], rotation: int
+    ) -> tuple[str, BaseHTTPResponse]:
+        while True:
+            address = self._select_address(attempts, preferred, rotation)
+            try:
+                response = self._connector.send_attempt(address, request, attempts.probe_timeout)
+                error = None if response.status < 300 else _read_error(response)
+            except HTTPError as network_error:
+                self._record_network_failure(attempts, address, network_error)
+                continue
+            self._has_reached_cluster = True
+            if error is None or (
+                request.method == "DELETE"
+                and error.code == "NOT_FOUND"
+                and attempts.may_have_executed
+            ):
+                self._failure_time_by_address.pop(address, None)
+                return address, response
+            if error.code == "BUSY":
+                self._wait_while_busy(request, attempts, response, error.message)
+                rotation += 1
+            elif error.code == "UNAVAILABLE":
+                attempts.may_have_executed = True
+                attempts.node_error = f"the cluster is unavailable: {error.message}"
+                self._record_failure(attempts, address, attempts.node_error)
+            else:
+                raise create_error(error.code, error.message)
+
+    def _select_address(self, attempts: _Attempts, preferred: Sequence[str], rotation: int) -> str:
+        suspicion_start = time.monotonic() - _SUSPICION_SECONDS
+        failure_times = self._failure_time_by_address.copy()
+        suspects = []
+        for group in (preferred, self._addresses):
+            untried = [address for address in group if address not in attempts.addresses_in_round]
+            responsive = [
+                address
+                for address in untried
+                if failure_times.get(address, suspicion_start) <= suspicion_start
+            ]
+            if responsive:
+                return responsive[rotation % len(responsive)]
+            suspects += untried
+        if suspects:
+            return random.choice(suspects)
+        attempts.addresses_in_round.clear()
+        attempts.round_count += 1
+        time.sleep(min(_MAX_BACKOFF_SECONDS, 0.05 * attempts.round_count))
+        return self._select_address(attempts, preferred, rotation)
+
+    def _record_network_failure(self, attempts: _Attempts, address: str, error: HTTPError) -> None:
+        attempts.may_have_executed |= not (
+            isinstance(error, NewConnectionError)
+            or any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args)
+        )
+        message = f"no node of the cluster is reachable ({address}: {error})"
+        self._record_failure(attempts, address, message)
+        is_misconfigured = not (self._has_reached_cluster or attempts.may_have_executed)
+        if is_misconfigured and attempts.addresses_in_round.issuperset(self._addresses):
+            raise UnavailableError(message) from None
+
+    def _record_failure(self, attempts: _Attempts, address: str, message: str) -> None:
+        logger.debug("attempt on %s failed: %s", address, message)
+        now = time.monotonic()
+        self._failure_time_by_address[address] = now
+        attempts.addresses_in_round.add(address)
+        if attempts.first_failure_time is None:
+            attempts.first_failure_time = now
+        if now - attempts.first_failure_time >= self._retry_timeout:
+            raise UnavailableError(attempts.node_error or message) from None
+
+    def _wait_while_busy(
+        self, request: Request, attempts: _Attempts, response: BaseHTTPResponse, message: str
+    ) -> None:
+        now = time.monotonic()
+        if attempts.first_busy_time is None:
+            attempts.first_busy_time = now
+            if "Idempotency-Key" in request.headers and self._busy_timeout > 0:
+                logger.warning("%s; retrying for up to %g s", message, self._busy_timeout)
+        remaining_seconds = attempts.first_busy_time + self._busy_timeout - now
+        if remaining_seconds <= 0:
+            raise BusyError(message)
+        attempts.first_failure_time = None
+        delay_seconds = float(response.headers.get("Retry-After", 1)) * random.uniform(1, 1.5)
+        time.sleep(min(delay_seconds, remaining_seconds))
+
+
+def _read_error(response: BaseHTTPResponse) -> ErrorResponse:
+    try:
+        return ErrorResponse.model_validate_json(response.data)
+    except ValidationError:
+        raise HTTPError(f"HTTP status {response.status} without an error code") from None

@@ -1,0 +1,84 @@
+"""Exact conversions between the API's strings, Python values, Arrow and pandas.
+
+pyarrow and pandas are imported on first use: they take most of a short script's run time.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+from decimal import Decimal
+from numbers import Integral
+from typing import TYPE_CHECKING, TypeAlias
+from uuid import UUID
+
+from deltaspan.errors import InvalidInputError
+from deltaspan.models import IdType, WeightType
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import pyarrow as pa
+
+VertexId: TypeAlias = int | str
+VertexIds: TypeAlias = VertexId | Iterable[VertexId]
+Weight: TypeAlias = int | Decimal | float
+
+_MAX_DECIMAL_PRECISION = 38
+
+
+def format_id(parameter: str, vertex_id: object) -> str:
+    """Refuses a float, which may already have lost digits of the id."""
+    if isinstance(vertex_id, bool) or not isinstance(vertex_id, str | Integral | Decimal | UUID):
+        raise InvalidInputError(
+            f"{parameter}: a vertex id must be an int or a str, not {vertex_id!r}"
+            f" ({type(vertex_id).__name__})"
+        )
+    return str(vertex_id)
+
+
+def format_ids(parameter: str, vertex_ids: VertexIds) -> list[str]:
+    """Accepts one id or any iterable of ids, such as a pandas Series or an Arrow array."""
+    if hasattr(vertex_ids, "columns"):
+        raise InvalidInputError(f"{parameter} must be one column of vertex ids, not a table")
+    if isinstance(vertex_ids, str | bytes) or not isinstance(vertex_ids, Iterable):
+        return [format_id(parameter, vertex_ids)]
+    values = vertex_ids.to_pylist() if hasattr(vertex_ids, "to_pylist") else vertex_ids
+    return [format_id(parameter, value) for value in values]
+
+
+def format_weight(weight: Weight | str | None) -> str | None:
+    """A float means its shortest decimal form, so 0.3 includes an exact distance of 0.3."""
+    return None if weight is None else str(weight)
+
+
+def parse_id(text: str, id_type: IdType) -> VertexId:
+    return int(text) if id_type == "integer" else text
+
+
+def parse_weight(text: str, weight_type: WeightType) -> Weight:
+    if weight_type == "integer":
+        return int(text)
+    return Decimal(text) if weight_type == "decimal" else float(text)
+
+
+def create_id_array(texts: Sequence[str], id_type: IdType) -> pa.Array:
+    import pyarrow as pa
+
+    return pa.array(texts, pa.string()).cast(pa.int64() if id_type == "integer" else pa.string())
+
+
+def create_weight_array(texts: Sequence[str], weight_type: WeightType) -> pa.Array:
+    import pyarrow as pa
+
+    arrow_type = pa.int64() if weight_type == "integer" else pa.float64()
+    if weight_type == "decimal":
+        scale = max((len(text.partition(".")[2]) for text in texts), default=0)
+        arrow_type = pa.decimal128(_MAX_DECIMAL_PRECISION, scale)
+    return pa.array([parse_weight(text, weight_type) for text in texts], arrow_type)
+
+
+def convert_to_pandas(table: pa.Table) -> pd.DataFrame:
+    """Keeps the Arrow types. NumPy's would turn an int64 column with a null into float64."""
+    import pandas as pd
+
+    frame: pd.DataFrame = table.to_pandas(types_mapper=pd.ArrowDtype)
+    return frame

@@ -1,0 +1,161 @@
+"""Responses that a healthy cluster does not give on demand, from a scripted HTTP server."""
+
+import json
+import socket
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+
+import deltaspan
+
+JOB = {
+    "job_id": "j1",
+    "kind": "mst",
+    "state": "complete",
+    "snapshot": "roads",
+    "user": "root",
+    "submitted_at": "2025-01-01T00:00:00Z",
+    "metrics": dict.fromkeys(deltaspan.models.JobMetrics.model_fields, 0),
+}
+SNAPSHOT = {
+    **dict.fromkeys(["vertex_count", "edge_count", "cell_count", "size_bytes"], 1),
+    "snapshot": "roads",
+    "directed": True,
+    "id_type": "integer",
+    "weight_type": "integer",
+    "index_state": "none",
+    "user": "root",
+    "created_at": "2025-01-01T00:00:00Z",
+    "notes": [],
+}
+
+
+def format_response(status, body):
+    content = json.dumps(body)
+    headers = f"Connection: close\r\nRetry-After: 0\r\nContent-Length: {len(content)}"
+    return f"HTTP/1.1 {status} X\r\n{headers}\r\n\r\n{content}".encode()
+
+
+def format_error(status, code):
+    return format_response(status, {"code": code, "message": f"scripted {code}"})
+
+
+def format_stream(content, is_whole):
+    header = b"HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+    return header + b"%x\r\n%s\r\n" % (len(content), content) + (b"0\r\n\r\n" if is_whole else b"")
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    """Sends the server's ``responses`` in order, and repeats the last."""
+
+    def do_GET(self):
+        if self.path == "/v1/health":
+            self.wfile.write(format_response(200, {}))
+            return
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.idempotency_keys.append(self.headers.get("Idempotency-Key"))
+        responses = self.server.responses
+        self.wfile.write(responses.pop(0) if len(responses) > 1 else responses[0])
+
+    def do_POST(self):
+        self.do_GET()
+
+    def do_DELETE(self):
+        self.do_GET()
+
+
+@pytest.fixture
+def server():
+    with HTTPServer(("127.0.0.1", 0), ScriptedHandler) as server:
+        server.idempotency_keys = []
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def create_client(server, *responses, **options):
+    server.responses = list(responses)
+    config = deltaspan.ClientConfig(addresses=[f"127.0.0.1:{server.server_port}"], token="secret")
+    return deltaspan.Client(config, **options)
+
+
+def create_result(server, *responses, **options):
+    setup_responses = [format_response(200, JOB), format_response(200, SNAPSHOT)]
+    return create_client(server, *setup_responses, *responses, **options).get_mst_result("j1")
+
+
+def test_keeps_idempotency_key_through_all_retries(server):
+    whole = format_response(200, JOB)
+    failures = [format_error(429, "BUSY"), format_error(503, "UNAVAILABLE"), b"", whole[:-5]]
+    client = create_client(server, *failures, format_response(502, "proxy error"), whole)
+    assert client.submit_mst("roads").job_id == "j1"
+    assert server.idempotency_keys == [server.idempotency_keys[0]] * 6
+    client.submit_mst("roads")
+    assert len(set(server.idempotency_keys) - {None}) == 2
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "error_class"),
+    [
+        (429, "BUSY", deltaspan.BusyError),
+        (503, "UNAVAILABLE", deltaspan.UnavailableError),
+        (507, "INSUFFICIENT_CAPACITY", deltaspan.InsufficientCapacityError),
+        (500, "NEW_CODE", deltaspan.DeltaspanError),
+    ],
+)
+def test_raises_persistent_error(server, status, code, error_class):
+    client = create_client(server, format_error(status, code), retry_timeout=0.1, busy_timeout=0.1)
+    with pytest.raises(error_class, match=f"scripted {code}") as raised:
+        client.submit_mst("roads")
+    assert raised.value.code == code
+
+
+def test_accepts_deletion_whose_response_was_lost(server):
+    client = create_client(server, b"", format_error(404, "NOT_FOUND"))
+    client.delete_job("j1")
+    with pytest.raises(deltaspan.NotFoundError):
+        client.delete_job("j1")
+
+
+def test_resumes_truncated_export(server, tmp_path):
+    content = bytes(range(251)) * 60_000
+    truncated = [format_stream(content[:size], False) for size in (9 << 20, 5 << 20)]
+    result = create_result(server, *truncated, format_stream(content, True))
+    is_identical = result.select_rows().export_file(tmp_path / "rows.csv").read_bytes() == content
+    assert is_identical
+
+
+def test_failed_export_keeps_existing_file(server, tmp_path):
+    path = tmp_path / "rows.csv"
+    path.write_text("previous")
+    result = create_result(server, format_stream(bytes(5 << 20), False), retry_timeout=0.1)
+    with pytest.raises(deltaspan.UnavailableError):
+        result.select_rows().export_file(path)
+    assert (list(tmp_path.iterdir()), path.read_text()) == ([path], "previous")
+
+
+def test_raises_when_verification_fails(server):
+    job = {**JOB, "kind": "verify", "summary": {"valid": False, "violations": ["edge 7"]}}
+    with pytest.raises(deltaspan.VerificationError, match="edge 7"):
+        create_result(server, format_response(200, job)).verify_result()
+
+
+def test_fails_without_retries_if_nothing_listens():
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        config = deltaspan.ClientConfig(addresses=[address], token="secret")
+        with pytest.raises(deltaspan.UnavailableError, match=address):
+            deltaspan.Client(config, retry_timeout=float("inf")).list_jobs()
+
+
+def test_reports_bad_configuration_without_token(tmp_path):
+    path = tmp_path / "client.json"
+    with pytest.raises(deltaspan.InvalidInputError, match="DELTASPAN_CONFIG"):
+        deltaspan.Client(path)
+    path.write_text('{"token": "secret"}')
+    with pytest.raises(deltaspan.InvalidInputError, match="addresses") as raised:
+        deltaspan.Client(path)
+    assert "secret" not in str(raised.value)
+    assert "secret" not in repr(deltaspan.ClientConfig(addresses=["a:1"], token="secret"))
