@@ -21,6 +21,8 @@ Besides the standard graphs, these were used, with 4 M vertices, hashed 63-bit i
 | cities | 4 nearest neighbors of points around 2,000 centers of Zipf sizes |
 | wild, wild sparse | 8-neighbor lattice, and a grid with 70% of its edges; weights log-uniform over 12 orders of magnitude |
 
+[load-cost.md](load-cost.md) has later changes to the refinement and to the gathered graph.
+
 ## Design
 
 **One breadth-first contraction instead of many matching levels.** Pairwise merging needs about seven

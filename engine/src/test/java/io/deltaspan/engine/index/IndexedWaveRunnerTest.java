@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,18 +83,22 @@ class IndexedWaveRunnerTest {
 
   /** The worker counts give one searcher per worker, and fewer searchers than workers. */
   @ParameterizedTest
-  @ValueSource(ints = {20, 150})
-  void matchesDijkstraThroughUpperLevel(int workerCount) {
+  @CsvSource({"20, true, 1, 3", "150, false, 0, 2"})
+  void matchesDijkstraThroughUpperLevels(
+      int workerCount, boolean directed, long orderSeed, int minLevelCount) {
     SplittableRandom random = new SplittableRandom(workerCount);
-    TestGraph graph = scaleWeights(createGrid(48, workerCount == 20, random), 3, random);
+    TestGraph graph = scaleWeights(createGrid(6, 384, directed, random), 3, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 128, NO_HUBS, 0);
     MemoryArtifact index = new MemoryArtifact();
-    buildIndex(snapshot.assignCells(workerCount), workerCount, index);
+    buildIndex(snapshot.assignCells(workerCount), workerCount, chooseBudget(orderSeed), index);
 
-    assertThat(IndexSummary.load(index, 128).levels)
-        .extracting(level -> level.groups().countGroups())
-        .containsExactly(16, 1);
-    verifyJob(graph, snapshot, drawSources(graph, 140, random), workerCount, 0);
+    assertThat(IndexSummary.load(index, 128).levels).hasSizeGreaterThanOrEqualTo(minLevelCount);
+    verifyJob(graph, snapshot, drawSources(graph, 140, random), workerCount, orderSeed);
+  }
+
+  /** A small budget makes groups small, and therefore levels many. */
+  private static long chooseBudget(long orderSeed) {
+    return orderSeed % 2 == 0 ? 1L << 31 : 100_000;
   }
 
   @Test
@@ -167,10 +172,15 @@ class IndexedWaveRunnerTest {
 
   /** A square grid of unit weights; if directed, each edge has a random direction or both. */
   private static TestGraph createGrid(int side, boolean directed, SplittableRandom random) {
+    return createGrid(side, side, directed, random);
+  }
+
+  private static TestGraph createGrid(
+      int side, int rowCount, boolean directed, SplittableRandom random) {
     LongArrayList triples = new LongArrayList();
-    for (int vertex = 0; vertex < side * side; vertex++) {
+    for (int vertex = 0; vertex < side * rowCount; vertex++) {
       for (int step : new int[] {1, side}) {
-        if (step == 1 ? (vertex + 1) % side != 0 : vertex + side < side * side) {
+        if (step == 1 ? (vertex + 1) % side != 0 : vertex + side < side * rowCount) {
           int directions = directed ? 1 + random.nextInt(3) : 1;
           if ((directions & 1) != 0) {
             triples.addAll(LongArrayList.of(vertex, vertex + step, 1));
@@ -226,10 +236,9 @@ class IndexedWaveRunnerTest {
         Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toArray(long[][]::new);
     MemoryArtifact index = new MemoryArtifact();
     int builderCount = Math.max(2, workerCount - 1);
-    // A small budget makes groups small, and therefore levels many.
-    long budgetBytes = orderSeed % 2 == 0 ? 1L << 31 : 100_000;
     IndexOutput indexOutput =
-        buildIndex(snapshot.assignCells(builderCount), builderCount, budgetBytes, index);
+        buildIndex(
+            snapshot.assignCells(builderCount), builderCount, chooseBudget(orderSeed), index);
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     WaveRequest request = new WaveRequest(findAddresses(snapshot, sourceIds), 0, null, 0);
     MemoryArtifact wave = new MemoryArtifact();
