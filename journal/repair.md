@@ -33,3 +33,13 @@ Rendezvous hashing would put a result beside its repaired cell without coordinat
 share of what it held, and the imbalance persists. Choosing the node with the fewest stored bytes refills it; results
 follow their cell by an explicit preference. The cost: one empty node receives all of a repair, at the speed of its one
 link. Neither variant was timed.
+
+## New nodes
+A node without any copy of a snapshot receives an equal share, taken from the fullest holders. Moving copies whenever a
+node is below its share would never settle after a load, whose random placement is uneven, and each move evicts a cached
+cell. If the leader changes during the transfer, the node keeps what it has received by then.
+
+## Stale connections
+After a power loss the peers' connections look open, and the first write gets a reset that counted against the restarted
+machine. Retrying the replica write would not cover the exchange, which cannot resend. A step instead opens new
+connections to every participant whose process has changed since the node's last step.

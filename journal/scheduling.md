@@ -23,9 +23,7 @@ in-memory network, real fsyncs and steps that only write seven small parts, on a
 Committing the next intent together with the previous step would save one commit per step. It was not built, because it
 would save milliseconds of a wave that takes seconds.
 
-What still grows with the square of the node count is the assignment: each participant receives the list of all
-participants and every placement of the snapshot, as JSON. It is encoded once but sent to each node by the leader. The
-next step is to cache placements on the nodes by version and to send the rest over a tree.
+The assignment grew with the square of the node count; [thousand-nodes.md](thousand-nodes.md) has the remedy.
 
 ## Turns
 Users go round robin, and so do the jobs of one user. First come, first served within a user would be better for
@@ -33,6 +31,22 @@ their mean completion time, but several analysts often share one account, and a 
 whole depot run. Turns are counted in steps, not in seconds, so a user with long steps gets more time.
 
 A step that does not fit beside the running one blocks those behind it. Letting smaller steps pass would starve it.
+
+## Small jobs
+With one query step at a time, a one-source job waits for a wave and for every analyst before it. Refusing jobs whose
+estimated wait exceeds 3 s would meet the target but break scripts that queue a few dozen. Small jobs instead run beside
+the wave, eight at a time and four per user. `bin/benchmark --scale 26 --seed 5 --nodes 8 --jobs analysts`, one run on a
+shared host at a load average of 65 to 125:
+
+| | Median s | Worst s |
+|---|---|---|
+| Start of 79 one-source jobs | 0.33 | 2.55 |
+| Their completion (0.55 s alone) | 1.8 | 6.1 |
+| 32 refusals | 0.16 | 0.53 |
+| The depot run beside them (6.0 s alone) | 10.7 | 12.2 |
+
+The previous scheduler was not timed. The first version of this one started a job several times at once, each attempt
+fencing the last, because "one step of a kind at a time" had also been the only check that the job was not running.
 
 ## Bounds
 An attempt limit alone fails jobs too early when failures are instant, and a time limit alone fails them during a long

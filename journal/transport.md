@@ -51,9 +51,13 @@ One node of 32 workers, without sockets, took 0.5 to 0.7 ms per empty superstep 
   one root, since several would add a hop.
 - Yielding before parking shortens small supersteps for little CPU time. Pure spinning was not measured.
 
+The grid and the later window sizes are in [thousand-nodes.md](thousand-nodes.md).
+
+A test of a healed link failed in 4 of 48 runs under load. The link carried data again, but the acknowledgment waited
+for the receiver's next tick, and the sender's eighth tick came first. The first message after a gap is now acknowledged
+at once.
+
 ## Not done
 
-- Dense steps connect every pair of nodes; there is no two-level grid yet.
 - Incoming frames are new arrays; only outgoing buffers are pooled.
-- Requests that wait for a handler thread are bounded only by the callers' own windows.
 - Nothing was measured on an idle host or between machines.
