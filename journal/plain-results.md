@@ -8,7 +8,7 @@ it. A float64 snapshot has no index, so its depot run would have stored 200 GB p
 |---|---|---|---|
 | All distances, bit-packed | 1.5; float64 6.0 | Packing | Unpacking |
 | Each vertex's tight arc (estimated, not built) | About 0.4 | A pass over all arcs, with care for zero-weight cycles | The cell's incoming arcs, and a pass in tree order |
-| Boundary vertices and hubs (chosen) | 0.016 with integers | None | A search of the cell |
+| Boundary vertices and hubs (chosen) | 0.016; float64 0.065 | None | A search of the cell |
 
 The chosen form is the one that an indexed result already has, with Δ-stepping in place of the sweep. It repeats the
 job's additions in their order, so it is bit-exact for float64, and a read verifies the checksum of all distances that

@@ -92,4 +92,5 @@ The topology of `kronecker-22` with other weights, in ns per vertex and source, 
 Wrong guess: that lanes pay only where pruning removes most arcs, which was the first rule. They pay for all these
 weights, and lose by a factor of 8 where paths have many hops. The rule is therefore topological: half of the edges,
 before and after pruning, touch a hub or leave their cell. After pruning that share is 79% on `kronecker-26` and 2.5% on
-`transport-22`. A graph that fails the rule is no longer pruned at all.
+`transport-22`. A graph that fails the rule is no longer pruned at all. The share before pruning was later raised to three
+quarters, for the `medium-hubs` workload ([scale-failures.md](scale-failures.md)).

@@ -48,10 +48,13 @@ final class LandmarkPruning {
   private static final long MAX_POTENTIAL = 1L << 60;
 
   /**
-   * Lanes pay if at least this share of the edges, before and after pruning, touch a hub or leave
-   * their cell. Otherwise paths have many hops, and the sources reach a vertex at different times.
+   * Lanes pay if at least this share of the edges that pruning keeps touch a hub or leave their
+   * cell. Otherwise paths have many hops, and the sources reach a vertex at different times.
    */
   private static final double MIN_NONLOCAL_SHARE = 0.5;
+
+  /** Before pruning the share is 0.94 on Kronecker graphs, and 0.64 on a grid with many hubs. */
+  private static final double MIN_UNPRUNED_NONLOCAL_SHARE = 0.75;
 
   private static final int SAMPLE_STRIDE = 61;
 
@@ -152,7 +155,7 @@ final class LandmarkPruning {
       }
     }
     counts = exchange.allReduce(counts, Exchange.Reducer.SUM);
-    return counts[1] >= MIN_NONLOCAL_SHARE * counts[0];
+    return counts[1] >= MIN_UNPRUNED_NONLOCAL_SHARE * counts[0];
   }
 
   /**

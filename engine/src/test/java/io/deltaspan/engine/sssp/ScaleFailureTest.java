@@ -89,9 +89,10 @@ class ScaleFailureTest {
     assertThat(getRelaxationsPerArc(counters)).isLessThan(1.3);
     assertThat(getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET)))
         .isGreaterThan(getImbalance(counters));
-    assertThat(getImbalance(scenario.runSearch(0, Remedy.LOOKAHEAD))).isGreaterThan(1.5);
+    assertThat(getImbalance(scenario.runSearch(0, Remedy.LOOKAHEAD)))
+        .isGreaterThan(getImbalance(counters));
     assertThat(getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET, Remedy.LOOKAHEAD)))
-        .isGreaterThan(2);
+        .isGreaterThan(1.5);
   }
 
   private static double getImbalance(WorkCounters counters) {
