@@ -28,7 +28,7 @@ Cells must be written in order, and one cell of a depot run can be a gigabyte. W
 behind the first would block after a few megabytes: the export would run at the speed of one node, and the blocked
 requests would hold memory on the others. So a cell is fetched whole, overflowing into a temporary file, and a failed
 transfer is simply repeated. 16 sources of `transport-22` (67 M rows) reached a synced file at 28.5 M rows/s (one run).
-The cost is that large cells are written twice. Splitting a cell's request by source would avoid that; it was not tried.
+The cost was that large cells were written twice; [bounded pieces](exports.md) have replaced this design.
 
 ## Start-up
 

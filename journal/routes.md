@@ -1,0 +1,46 @@
+# Routes: recovering a path from stored distances
+
+A result stores distances, not parents. A route must be the same for every node count, Δ and index, must end on
+zero-weight cycles, and may cross a hundred cells.
+
+## The rule
+
+| Option | Outcome |
+|---|---|
+| Store a parent per vertex and source | Rejected without a trial: it costs more than the distances, which are themselves not stored |
+| Lowest edge id among tight edges | Loops on a zero-weight cycle whose edges have the lowest ids |
+| Fewest hops from the source, then lowest edge id | Needs hop counts, which is a second search of the whole graph |
+| Lowest edge id among edges from a smaller distance; otherwise fewest hops within the region of equal distance | Chosen. It needs only the neighborhood of the route |
+
+Float64 sums absorb small weights, so "equal distance" and not "zero weight" defines the second case. The oracle builds
+the whole parent tree forwards and the engine searches backwards; 4,800 routes on 400 random graphs agree.
+
+A large connected region of zero-weight edges is searched breadth-first by one node. That is the cost of this rule, and
+the search is refused beyond a memory limit.
+
+## Round trips
+
+One call per edge would be 9,000 calls for the routes below. Passing the walk from node to node would need a second
+algorithm for regions of equal distance that span cells. Instead one node runs the only algorithm on a cache of candidate
+arcs, and a cell answers a miss with everything that the walk can reach inside it. Prefetching then affects only the time.
+
+The edges into a hub lie in every cell. All cells are asked, but one decodes its distances only if its smallest distance
+plus the edge's weight can be tight: a route over a hub of a transport graph with 48 cells decoded 2 of them. The first such route still
+decodes every cell's edges, which is the 99th percentile of `path` (0.98 s against a median of 43 ms on `transport-25`).
+
+## Decoding cells ahead
+
+Cells were decoded one after another, as the walk reached them. Now, from the third cell on, a chain of calls follows the
+neighbor with the smallest minimum distance and starts each cell's decoding. Routes over HTTP on a 6,000 by 2,000 grid
+without hubs, 8 nodes on an idle 32-core AMD EPYC, in order after a restart; three alternating runs, in seconds:
+
+| Route | Before (5cb46f4) | With prefetching (9621582) |
+|---|---|---|
+| First, 8,978 edges; includes JIT compilation | 2.88 to 3.17 | 2.42 to 2.52 |
+| Other diagonal, 9,056 edges | 2.01 to 2.09 | 1.20 to 1.41 |
+| 8,247 edges, cells partly cached | 0.60 to 0.68 | 0.40 to 0.52 |
+| 5,800 edges | 0.37 to 0.42 | 0.25 to 0.27 |
+| The first again | 0.15 to 0.24 | 0.15 to 0.20 |
+
+The expected gain was fourfold; it is a third. The guess leaves the true route often: on a similar grid it raised the
+decoded cells from 74 to 129. A first comparison on a host at a load average of 150 to 240 showed nothing either way.
