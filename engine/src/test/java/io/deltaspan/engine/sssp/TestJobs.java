@@ -71,10 +71,14 @@ public final class TestJobs {
     WorkCounters counters = WorkCounters.ZERO;
     WaveOutput output = null;
     for (int first = 0; first < sourceIds.length; first += output.sources().size()) {
-      // A slow previous wave makes the later waves as narrow as they can be.
+      // A slow previous wave makes the later waves as narrow as they can be, unless many remain.
+      long previousWaveMillis = sourceIds.length - first > 32 ? 1 : 3_600_000;
       WaveRequest request =
           new WaveRequest(
-              Arrays.copyOfRange(addresses, first, addresses.length), delta, output, 3_600_000);
+              Arrays.copyOfRange(addresses, first, addresses.length),
+              delta,
+              output,
+              previousWaveMillis);
       MemoryArtifact wave = new MemoryArtifact();
       output =
           TestWorkers.runWorkers(
