@@ -64,9 +64,9 @@ def restart_nodes(cluster):
 
 @pytest.fixture(scope="module")
 def result(client):
-    """Two million rows, whose CSV is larger than the socket buffers."""
+    """Five million rows, whose Parquet file is larger than the socket buffers."""
     snapshot = client.load_snapshot("failover", io.BytesIO(format_csv(EDGES)), directed=False)
-    return client.run_sssp(client.wait_for_index(snapshot), range(0, 10_000, 50))
+    return client.run_sssp(client.wait_for_index(snapshot), range(0, 10_000, 20))
 
 
 def test_lost_response_creates_no_second_job(client, result, injector):
@@ -98,8 +98,8 @@ def test_leaves_paused_node(client, result, injector):
 def test_downloads_survive_killed_nodes(result, injector, tmp_path):
     rows = result.select_rows()
     expected_table = rows.to_arrow()
-    assert expected_table.num_rows == 2_000_000
-    expected_csv = rows.export_file(tmp_path / "expected.csv").read_bytes()
+    assert expected_table.num_rows == 5_000_000
+    expected_bytes = rows.export_file(tmp_path / "expected.parquet").read_bytes()
 
     def kill_and_drop_response(pid):
         kill_process(pid)
@@ -110,7 +110,7 @@ def test_downloads_survive_killed_nodes(result, injector, tmp_path):
 
     injector.requests.clear()
     injector.inject_fault("/export", kill_process)
-    is_identical = rows.export_file(tmp_path / "actual.csv").read_bytes() == expected_csv
+    is_identical = rows.export_file(tmp_path / "actual.parquet").read_bytes() == expected_bytes
     assert is_identical
     assert injector.count_requests("/export") >= 2
 
@@ -131,6 +131,12 @@ def test_refuses_other_certificate(cluster, tmp_path):
     client = deltaspan.Client(config.model_copy(update={"certificate": other_certificate}))
     with pytest.raises(deltaspan.UnavailableError, match="certificate verify failed"):
         client.list_jobs()
+
+
+def test_reports_missing_certificate(cluster):
+    config = deltaspan.ClientConfig.read_file(cluster.config_path)
+    with pytest.raises(deltaspan.UnavailableError, match="the node uses TLS"):
+        deltaspan.Client(config.model_copy(update={"certificate": None})).list_jobs()
 
 
 def test_refuses_wrong_token(cluster):

@@ -1,6 +1,8 @@
 """Queries and exports agree with sequential oracles, and keep values exact."""
 
+import filecmp
 import io
+import multiprocessing
 from decimal import Decimal
 
 import duckdb
@@ -64,6 +66,24 @@ def test_returns_distance_and_path(result):
         assert distance == DISTANCES[0][target] == DISTANCES[0][source] + weight
 
 
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_processes_receive_their_own_responses(result):
+    def check_distances(source):
+        for vertex in range(30):
+            assert result.get_distance(source, vertex) == DISTANCES[source][vertex]
+
+    result.get_distance(0, 0)
+    context = multiprocessing.get_context("fork")
+    processes = [
+        context.Process(target=check_distances, args=[source], daemon=True) for source in SOURCES
+    ]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join(120)
+    assert [process.exitcode for process in processes] == [0] * len(SOURCES)
+
+
 def test_distinguishes_unreachable_from_empty_path(result):
     assert result.get_distance(0, UNREACHABLE_VERTEX) is None
     assert result.get_path(0, UNREACHABLE_VERTEX) is None
@@ -117,6 +137,14 @@ def test_exports_same_bytes_as_cli(cluster, result, tmp_path, name):
     cluster.run_command("export", result.job_id, "--output", cli_path)
     assert result.select_rows().export_file(tmp_path / name).read_bytes() == cli_path.read_bytes()
     assert sorted(duckdb.sql(f"from '{cli_path}'").fetchall()) == EXPECTED_ROWS
+
+
+def test_joins_csv_pieces_like_cli(cluster, client, result, tmp_path):
+    large_result = client.run_sssp(result.snapshot, range(700))
+    rows = large_result.select_rows()
+    assert len(list(rows.iter_tables())) > 1
+    cluster.run_command("export", large_result.job_id, "--output", tmp_path / "cli.csv")
+    assert filecmp.cmp(rows.export_file(tmp_path / "rows.csv"), tmp_path / "cli.csv", shallow=False)
 
 
 def test_exports_on_server(result):

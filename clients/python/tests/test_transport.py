@@ -122,12 +122,14 @@ def test_resumes_truncated_export(server, tmp_path):
     content = bytes(range(251)) * 60_000
     truncated = [format_stream(content[:size], False) for size in (9 << 20, 5 << 20)]
     result = create_result(server, *truncated, format_stream(content, True))
-    is_identical = result.select_rows().export_file(tmp_path / "rows.csv").read_bytes() == content
+    is_identical = (
+        result.select_rows().export_file(tmp_path / "rows.parquet").read_bytes() == content
+    )
     assert is_identical
 
 
 def test_failed_export_keeps_existing_file(server, tmp_path):
-    path = tmp_path / "rows.csv"
+    path = tmp_path / "rows.parquet"
     path.write_text("previous")
     result = create_result(server, format_stream(bytes(5 << 20), False), retry_timeout=0.1)
     with pytest.raises(deltaspan.UnavailableError):

@@ -6,13 +6,14 @@ health endpoint, and the call is abandoned when a probe fails.
 """
 
 import getpass
+import os
 import re
 import ssl
 import threading
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import urllib3
 from urllib3.exceptions import HTTPError
@@ -40,21 +41,23 @@ class Request:
 class NodeConnector:
     def __init__(self, config: ClientConfig) -> None:
         self._headers = {"Authorization": f"Bearer {config.token}", **_create_user_header()}
-        if config.certificate is None:
-            self._scheme = "http"
-            self._pools = urllib3.PoolManager(_MAX_NODE_COUNT, maxsize=MAX_CONNECTION_COUNT)
-        else:
-            self._scheme = "https"
+        self._scheme = "http" if config.certificate is None else "https"
+        self._pool_options: dict[str, Any] = {"maxsize": MAX_CONNECTION_COUNT}
+        if config.certificate is not None:
             # All nodes share one certificate, which names the cluster instead of a host.
-            self._pools = urllib3.PoolManager(
-                _MAX_NODE_COUNT,
-                maxsize=MAX_CONNECTION_COUNT,
-                ssl_context=_pin_certificate(config.certificate),
-                server_hostname="deltaspan",
-            )
+            self._pool_options["ssl_context"] = _pin_certificate(config.certificate)
+            self._pool_options["server_hostname"] = "deltaspan"
+        self._pools_by_pid: dict[int, urllib3.PoolManager] = {}
 
     def close(self) -> None:
-        self._pools.clear()
+        self._get_pools().clear()
+
+    def _get_pools(self) -> urllib3.PoolManager:
+        """A forked process that used its parent's connections would read another's responses."""
+        pid = os.getpid()
+        if pid not in self._pools_by_pid:
+            self._pools_by_pid[pid] = urllib3.PoolManager(_MAX_NODE_COUNT, **self._pool_options)
+        return self._pools_by_pid[pid]
 
     def send_attempt(
         self, address: str, request: Request, probe_timeout: float
@@ -84,7 +87,7 @@ class NodeConnector:
         return future.result()
 
     def _send(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:
-        return self._pools.urlopen(
+        return self._get_pools().urlopen(
             request.method,
             f"{self._scheme}://{address}{request.path}",
             body=request.body,

@@ -152,10 +152,11 @@ class SsspResult(_Result):
         source_ids = [row.source for row in self._summary.sources]
         if sources is not None:
             source_ids = list(dict.fromkeys(values.format_ids("sources", sources)))
-        rows = self.select_rows(sources=source_ids, targets=target_ids).to_pandas()
-        return rows.pivot(index="source", columns="vertex", values="distance").reindex(
-            index=[values.parse_id(text, self.snapshot.id_type) for text in source_ids],
-            columns=[values.parse_id(text, self.snapshot.id_type) for text in target_ids],
+        rows = self.select_rows(sources=source_ids, targets=target_ids).to_arrow()
+        return _pivot_distances(
+            rows,
+            values.create_id_array(source_ids, self.snapshot.id_type),
+            values.create_id_array(target_ids, self.snapshot.id_type),
         )
 
     def get_vertices_within(self, source: VertexId, max_distance: Weight | str) -> pd.DataFrame:
@@ -177,6 +178,23 @@ class SsspResult(_Result):
         }
         path = f"{format_path('jobs', self.job_id, resource)}?{urlencode(pair, quote_via=quote)}"
         return json.loads(self._session.transport.fetch_path(path))
+
+
+def _pivot_distances(rows: pa.Table, sources: pa.Array, targets: pa.Array) -> pd.DataFrame:
+    """``rows`` has one row per pair. ``DataFrame.pivot`` is several times slower on Arrow types."""
+    import pandas as pd
+    import pyarrow.compute as pc
+
+    source_count = len(sources)
+    column_starts = pc.multiply(pc.index_in(rows["vertex"], targets).cast("int64"), source_count)
+    order = pc.sort_indices(pc.add(column_starts, pc.index_in(rows["source"], sources)))
+    distances = rows["distance"].take(order)
+    columns = {
+        target: pd.arrays.ArrowExtensionArray(distances.slice(index * source_count, source_count))
+        for index, target in enumerate(targets.to_pylist())
+    }
+    frame = pd.DataFrame(columns, pd.Index(sources.to_pylist(), name="source"), copy=False)
+    return frame.rename_axis(columns="target")
 
 
 def _format_source_filter(sources: VertexIds | None) -> list[str] | None:

@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import os
 import uuid
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from contextlib import closing, contextmanager
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any, Literal, TypeAlias
+from typing import IO, TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
 
 from deltaspan.connector import MAX_CONNECTION_COUNT
 from deltaspan.models import CellPieces, ExportPlan, ServerExport
@@ -22,7 +22,9 @@ if TYPE_CHECKING:
 
 FileFormat: TypeAlias = Literal["csv", "parquet"]
 
-_WINDOW_BYTES = 256 << 20
+T = TypeVar("T")
+
+_WINDOW_BYTES = 512 << 20
 
 
 class Rows:
@@ -48,34 +50,11 @@ class Rows:
         import pyarrow as pa
         import pyarrow.parquet as pq
 
-        transport = self._session.transport
-        request = create_post(f"{self._job_path}/export-plan", self._create_export("parquet"))
-        plan = ExportPlan.model_validate_json(transport.send_request(request))
-
-        def fetch_piece(piece: tuple[CellPieces, int]) -> pa.Table:
-            cell, index = piece
-            body = {
-                "export": plan.export,
-                "cell": cell.cell,
-                "index": index,
-                "vertex_indexes": cell.vertex_indexes,
-            }
-            content = transport.send_request(
-                create_post(f"{self._job_path}/export-piece", body),
-                cell.http_addresses,
-                cell.cell + index,
-            )
+        def decode_piece(content: bytes) -> pa.Table:
             file = pq.ParquetFile(pa.BufferReader(content), page_checksum_verification=True)
             return file.read(use_threads=False)
 
-        pieces = ((cell, index) for cell in plan.cells for index in range(cell.piece_count))
-        piece_count = sum(cell.piece_count for cell in plan.cells)
-        window_size = _WINDOW_BYTES // max(1, plan.piece_size_bytes)
-        window_size = max(2, min(MAX_CONNECTION_COUNT, window_size))
-        with self._session.create_bar("download", piece_count, unit="piece") as bar:
-            for table in map_in_order(fetch_piece, pieces, window_size, window_size):
-                bar.update()
-                yield table
+        return self._fetch_pieces(self._create_export("parquet"), decode_piece)
 
     def export_file(
         self,
@@ -93,14 +72,11 @@ class Rows:
         if file_format is None:
             file_format = "parquet" if path.suffix.lower() in (".parquet", ".pq") else "csv"
         export = self._create_export(file_format, verbatim_ids)
-        request = create_post(f"{self._job_path}/export", export, streamed=True)
-        with (
-            _open_atomically(path) as file,
-            closing(self._session.transport.stream_response(request)) as blocks,
-            self._session.create_bar("export", None, unit="B", unit_scale=True) as bar,
-        ):
-            for block in blocks:
-                bar.update(file.write(block))
+        with _open_atomically(path) as file:
+            if file_format == "csv":
+                self._write_csv(export, file)
+            else:
+                self._write_stream(export, file)
         return path
 
     def export_on_server(
@@ -119,6 +95,52 @@ class Rows:
                 bar.update(export.finished_part_count - bar.n)
                 if export.state == "complete":
                     return export
+
+    def _fetch_pieces(
+        self, export: Mapping[str, Any], decode_piece: Callable[[bytes], T]
+    ) -> Generator[T, None, None]:
+        """Fetch and decode the pieces in parallel, each from a node that stores its cell."""
+        transport = self._session.transport
+        request = create_post(f"{self._job_path}/export-plan", export)
+        plan = ExportPlan.model_validate_json(transport.send_request(request))
+
+        def fetch_piece(piece: tuple[CellPieces, int]) -> T:
+            cell, index = piece
+            body = {
+                "export": plan.export,
+                "cell": cell.cell,
+                "index": index,
+                "vertex_indexes": cell.vertex_indexes,
+            }
+            request = create_post(f"{self._job_path}/export-piece", body)
+            return decode_piece(
+                transport.send_request(request, cell.http_addresses, cell.cell + index)
+            )
+
+        pieces = ((cell, index) for cell in plan.cells for index in range(cell.piece_count))
+        piece_count = sum(cell.piece_count for cell in plan.cells)
+        window_size = _WINDOW_BYTES // max(1, plan.piece_size_bytes)
+        window_size = max(2, min(MAX_CONNECTION_COUNT, window_size))
+        with self._session.create_bar("download", piece_count, unit="piece") as bar:
+            for decoded in map_in_order(fetch_piece, pieces, window_size, window_size):
+                bar.update()
+                yield decoded
+
+    def _write_csv(self, export: Mapping[str, Any], file: IO[bytes]) -> None:
+        with closing(self._fetch_pieces(export, bytes)) as pieces:
+            for index, content in enumerate(pieces):
+                header_size = 0 if index == 0 else content.index(b"\n") + 1
+                file.write(memoryview(content)[header_size:])
+
+    def _write_stream(self, export: Mapping[str, Any], file: IO[bytes]) -> None:
+        """Joining Parquet pieces means rewriting their footers, which is left to one node."""
+        request = create_post(f"{self._job_path}/export", export, streamed=True)
+        with (
+            closing(self._session.transport.stream_response(request)) as blocks,
+            self._session.create_bar("export", None, unit="B", unit_scale=True) as bar,
+        ):
+            for block in blocks:
+                bar.update(file.write(block))
 
     def _create_export(self, file_format: FileFormat, verbatim_ids: bool = False) -> dict[str, Any]:
         return {**self._filters, "format": file_format, "verbatim_ids": verbatim_ids}

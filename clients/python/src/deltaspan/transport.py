@@ -8,6 +8,7 @@ import time
 from collections.abc import Generator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from http.client import BadStatusLine
 from typing import Any
 from urllib.parse import quote
 
@@ -27,6 +28,7 @@ _MIN_PROBE_SECONDS = 2
 _MAX_PROBE_SECONDS = 10
 _MAX_BACKOFF_SECONDS = 0.5
 _BLOCK_SIZE_BYTES = 4 << 20
+_TLS_ALERT_PREFIX = "\x15\x03"
 
 
 def format_path(*segments: str) -> str:
@@ -160,11 +162,9 @@ class Transport:
         return self._select_address(attempts, preferred, rotation)
 
     def _record_network_failure(self, attempts: _Attempts, address: str, error: HTTPError) -> None:
-        attempts.may_have_executed |= not (
-            isinstance(error, NewConnectionError)
-            or any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args)
-        )
-        message = f"no node of the cluster is reachable ({address}: {error})"
+        rejection = _describe_rejection(error)
+        attempts.may_have_executed |= rejection is None
+        message = f"no node of the cluster is reachable ({address}: {rejection or error})"
         self._record_failure(attempts, address, message)
         is_misconfigured = not (self._has_reached_cluster or attempts.may_have_executed)
         if is_misconfigured and attempts.addresses_in_round.issuperset(self._addresses):
@@ -194,6 +194,18 @@ class Transport:
         attempts.first_failure_time = None
         delay_seconds = float(response.headers.get("Retry-After", 1)) * random.uniform(1, 1.5)
         time.sleep(min(delay_seconds, remaining_seconds))
+
+
+def _describe_rejection(error: HTTPError) -> str | None:
+    """Return the cause if the node cannot have received the request."""
+    if isinstance(error, NewConnectionError):
+        return str(error.__cause__ or error)
+    for cause in error.args:
+        if isinstance(cause, ssl.SSLCertVerificationError):
+            return str(cause)
+        if isinstance(cause, BadStatusLine) and cause.args[0].startswith(_TLS_ALERT_PREFIX):
+            return 'the node uses TLS, but the client configuration has no "certificate"'
+    return None
 
 
 def _read_error(response: BaseHTTPResponse) -> ErrorResponse:
