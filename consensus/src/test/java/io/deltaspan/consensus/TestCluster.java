@@ -88,7 +88,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   static String getAddress(int index) {
-    return "node" + index + ":7000";
+    return "host" + index + ":7000";
   }
 
   static List<String> getAddresses(int... indexes) {

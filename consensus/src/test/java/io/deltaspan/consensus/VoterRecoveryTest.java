@@ -145,7 +145,7 @@ final class VoterRecoveryTest {
     cluster.killNodes(VOTERS);
     cluster.restoreDisk(2, cluster.backUpDisk(0));
     cluster.startNodes(0, 1, 2);
-    awaitFailure(0, "found those of [node0:7000, node1:7000]");
+    awaitFailure(0, "found those of [host0:7000, host1:7000]");
   }
 
   @Test

@@ -37,7 +37,7 @@ public record ControlTimings(
           Duration.ofSeconds(30),
           Duration.ofMinutes(1));
 
-  /** Lengthens the timeouts that a busy node could exceed, and the interval of the probes. */
+  /** Lengthens the timeouts that a busy node could exceed, the probe interval and exclusions. */
   public ControlTimings scaleBy(int factor) {
     return new ControlTimings(
         probeInterval.multipliedBy(factor),
@@ -47,7 +47,7 @@ public record ControlTimings(
         blockedTimeout,
         stallTimeout,
         maxRetryDelay,
-        exclusionDuration,
+        exclusionDuration.multipliedBy(factor),
         inventoryInterval.multipliedBy(factor));
   }
 }

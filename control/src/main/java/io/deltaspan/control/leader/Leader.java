@@ -37,7 +37,7 @@ final class Leader implements AutoCloseable {
     this.context = context;
     catalog = context.catalog();
     AttemptFences fences = new AttemptFences(context.term());
-    LinkFailures linkFailures = new LinkFailures(context.timings().exclusionDuration());
+    LinkFailures linkFailures = new LinkFailures(() -> context.timings().exclusionDuration());
     membership = new Membership(context, fences);
     inventories = new Inventories(context, membership);
     planner = new StepPlanner(catalog, inventories, linkFailures);

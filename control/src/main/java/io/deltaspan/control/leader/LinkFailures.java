@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -26,16 +27,20 @@ final class LinkFailures {
    */
   private static final int MAX_DURATION_FACTOR = 16;
 
-  private final long firstDurationNanos;
+  /** From this many machines, one machine too few costs less than one more failed attempt. */
+  private static final int BOTH_ENDS_MACHINE_COUNT = 50;
+
+  private final Supplier<Duration> exclusionDuration;
   private final LinkedHashMap<Link, Report> reports = new LinkedHashMap<>();
 
-  LinkFailures(Duration exclusionDuration) {
-    firstDurationNanos = exclusionDuration.toNanos();
+  LinkFailures(Supplier<Duration> exclusionDuration) {
+    this.exclusionDuration = exclusionDuration;
   }
 
   synchronized void recordFailure(int reporterId, int peerId, long nowNanos) {
     Link link = new Link(reporterId, peerId);
     Report previous = reports.get(link);
+    long firstDurationNanos = exclusionDuration.get().toNanos();
     long durationNanos = firstDurationNanos;
     if (previous != null) {
       boolean expired = nowNanos - previous.timeNanos() > previous.durationNanos();
@@ -68,9 +73,11 @@ final class LinkFailures {
     Set<String> excludedMachines = new HashSet<>();
     int spareCount = Member.countMachines(candidates) - minimumMachineCount;
     while (!machinePairs.isEmpty() && excludedMachines.size() < spareCount) {
-      String machine = selectEnd(machinePairs);
-      excludedMachines.add(machine);
-      machinePairs.removeIf(pair -> pair.contains(machine));
+      List<String> suspects = listSuspectEnds(machinePairs);
+      boolean excludesBoth =
+          minimumMachineCount + spareCount - excludedMachines.size() >= BOTH_ENDS_MACHINE_COUNT;
+      excludedMachines.addAll(excludesBoth ? suspects : suspects.subList(0, 1));
+      machinePairs.removeIf(pair -> pair.stream().anyMatch(excludedMachines::contains));
     }
     return candidates.stream()
         .filter(member -> !excludedMachines.contains(member.entry().getMachine()))
@@ -84,12 +91,14 @@ final class LinkFailures {
         && report.timeNanos() - peer.liveSinceNanos() > 0;
   }
 
-  /** Selects the end of the newest link that is on more links, and on a tie the accused peer. */
-  private static String selectEnd(List<List<String>> machinePairs) {
+  /** Returns the end of the newest link that is on more links; on a tie both, the peer first. */
+  private static List<String> listSuspectEnds(List<List<String>> machinePairs) {
     String peer = machinePairs.getFirst().getFirst();
     String reporter = machinePairs.getFirst().getLast();
     long peerDegree = machinePairs.stream().filter(pair -> pair.contains(peer)).count();
     long reporterDegree = machinePairs.stream().filter(pair -> pair.contains(reporter)).count();
-    return reporterDegree > peerDegree ? reporter : peer;
+    return reporterDegree == peerDegree
+        ? List.of(peer, reporter)
+        : List.of(reporterDegree > peerDegree ? reporter : peer);
   }
 }

@@ -49,6 +49,7 @@ final class Membership {
 
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration SCALE_STEP_INTERVAL = Duration.ofSeconds(1);
 
   /** The most that one tick advances the clock, so that the leader's own pause is not silence. */
   private static final long MAX_TICK_NANOS = 5 * TICK.toNanos();
@@ -71,6 +72,8 @@ final class Membership {
   private volatile List<NodeRecord> nodeRecords = List.of();
   private long nodeListSequence;
   private long clockNanos;
+  private int timeoutScale = 1;
+  private long scaleChangedAtNanos;
   private long tickedAtNanos = System.nanoTime();
 
   Membership(LeaderContext context, AttemptFences fences) {
@@ -122,12 +125,16 @@ final class Membership {
   private void probeNodes() {
     List<String> voterAddresses = context.log().getVoterAddresses();
     long tombstoneCount = context.catalog().countTombstones();
+    boolean isBuilding =
+        context.catalog().listUnfinishedJobs().stream()
+            .anyMatch(entry -> entry.job().request().kind().isBuild());
     List<Runnable> sends = new ArrayList<>();
     synchronized (this) {
       advanceClock();
       updatePeers();
       checkMachines();
       publishMembers();
+      updateTimeoutScale(isBuilding);
       Directory directory =
           new Directory(
               new NodeProtocol.Epoch(context.term(), nodeListSequence),
@@ -221,7 +228,6 @@ final class Membership {
       nodeRecords =
           latest.values().stream().map(member -> member.entry().toRecord(member.live())).toList();
       nodeListSequence++;
-      context.endpoint().setTimeoutScale(TimeoutScale.computeScale(latest.values()));
     }
     if (!decided && peers.values().stream().allMatch(peer -> peer.detector.isDecided())) {
       decided = true;
@@ -230,6 +236,23 @@ final class Membership {
     if (changed) {
       context.changes().notifyChange();
     }
+  }
+
+  /**
+   * Raises the scale at once, and lowers it in steps. Each step probes all nodes, since a probe
+   * interval of the previous scale could exceed the new timeout.
+   */
+  private void updateTimeoutScale(boolean isBuilding) {
+    int targetScale = TimeoutScale.computeScale(members.values(), isBuilding);
+    if (targetScale >= timeoutScale) {
+      timeoutScale = targetScale;
+      scaleChangedAtNanos = clockNanos;
+    } else if (clockNanos - scaleChangedAtNanos > SCALE_STEP_INTERVAL.toNanos()) {
+      timeoutScale--;
+      scaleChangedAtNanos = clockNanos;
+      peers.values().forEach(peer -> peer.nextProbeNanos = 0);
+    }
+    context.endpoint().setTimeoutScale(timeoutScale);
   }
 
   private boolean isLeader(Peer peer) {

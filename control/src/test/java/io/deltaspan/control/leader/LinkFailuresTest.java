@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LinkFailuresTest {
-  private final LinkFailures failures = new LinkFailures(Duration.ofNanos(100));
+  private final LinkFailures failures = new LinkFailures(() -> Duration.ofNanos(100));
   private final List<Member> members = TestMembers.createUp(1, 2, 3, 4, 5, 12);
 
   @Test
@@ -26,6 +26,15 @@ class LinkFailuresTest {
     failures.recordFailure(1, 2, 10);
     failures.recordFailure(1, 3, 11);
     assertThat(selectIds(20)).containsExactly(2, 3, 4, 5, 12);
+  }
+
+  @Test
+  void excludesBothEndsOfASingleLinkInALargeCluster() {
+    IntStream.range(100, 160).mapToObj(TestMembers::createOnOwnMachine).forEach(members::add);
+    failures.recordFailure(100, 101, 10);
+    failures.recordFailure(110, 112, 11);
+    failures.recordFailure(111, 112, 12);
+    assertThat(selectIds(20)).doesNotContain(100, 101, 112).hasSize(members.size() - 3);
   }
 
   @Test

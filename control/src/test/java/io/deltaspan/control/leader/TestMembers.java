@@ -14,8 +14,17 @@ final class TestMembers {
   private TestMembers() {}
 
   static Member createMember(int id, NodeEntry.Lifecycle lifecycle, boolean live, boolean overdue) {
+    return createMember(id, id % 10, lifecycle, live, overdue);
+  }
+
+  static Member createOnOwnMachine(int id) {
+    return createMember(id, id, NodeEntry.Lifecycle.ACTIVE, true, false);
+  }
+
+  private static Member createMember(
+      int id, int machineIndex, NodeEntry.Lifecycle lifecycle, boolean live, boolean overdue) {
     NodeEntry.Registration registration =
-        TestRequests.createRegistration("disk" + id, "machine" + id % 10, "address" + id);
+        TestRequests.createRegistration("disk" + id, "machine" + machineIndex, "address" + id);
     return new Member(
         new NodeEntry(id, registration, lifecycle), live, overdue, false, 0, 1L << 30, 0);
   }

@@ -16,6 +16,22 @@ class TimeoutScaleTest {
             IntStream.range(1, nodesOnOneProcessor).map(index -> 10 * index).toArray());
     members.add(TestMembers.createDown(0, true));
     members.addAll(TestMembers.createUp(1, 2));
-    assertThat(TimeoutScale.computeScale(members)).isEqualTo(expectedScale);
+    assertThat(TimeoutScale.computeScale(members, false)).isEqualTo(expectedScale);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "64,true,1",
+    "100,true,2",
+    "100,false,1",
+    "400,true,8",
+    "400,false,2",
+    "1000,true,16"
+  })
+  void growsWithMachineCountAndDuringBuilds(
+      int machineCount, boolean isBuilding, int expectedScale) {
+    List<Member> members =
+        IntStream.range(0, machineCount).mapToObj(TestMembers::createOnOwnMachine).toList();
+    assertThat(TimeoutScale.computeScale(members, isBuilding)).isEqualTo(expectedScale);
   }
 }

@@ -13,11 +13,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SharedContentTest {
-  private static final int NODE_COUNT = 200;
+  private static final int CLUSTER_SIZE = 200;
 
   private final MemoryNetwork network = new MemoryNetwork();
   private final List<String> addresses =
-      IntStream.range(0, NODE_COUNT).mapToObj(index -> "node-" + index).toList();
+      IntStream.range(0, CLUSTER_SIZE).mapToObj(index -> "node-" + index).toList();
   private final List<RpcEndpoint> endpoints =
       addresses.stream().map(network::openEndpoint).toList();
   private final List<SharedContent> nodes =
@@ -33,7 +33,7 @@ class SharedContentTest {
     fetchContent(reference, 0);
     assertThat(fetchCounts.values()).allMatch(count -> count <= 64);
     assertThat(fetchCounts.values().stream().mapToInt(Integer::intValue).sum())
-        .isEqualTo(NODE_COUNT - 1);
+        .isEqualTo(CLUSTER_SIZE - 1);
 
     fetchCounts.clear();
     fetchContent(reference, 0);
@@ -50,11 +50,11 @@ class SharedContentTest {
   private SharedContent.Reference publishContent() {
     new SplittableRandom(1).nextBytes(content);
     network.setDeliveryHook((address, _) -> fetchCounts.merge(address, 1, Integer::sum));
-    return nodes.get(3).publishContent(content, NODE_COUNT);
+    return nodes.get(3).publishContent(content, CLUSTER_SIZE);
   }
 
   private void fetchContent(SharedContent.Reference reference, int firstIndex) {
-    IntStream.range(firstIndex, NODE_COUNT)
+    IntStream.range(firstIndex, CLUSTER_SIZE)
         .parallel()
         .forEach(
             index ->
