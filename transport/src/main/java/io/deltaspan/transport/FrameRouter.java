@@ -1,5 +1,6 @@
 package io.deltaspan.transport;
 
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -10,7 +11,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * along its destination's column, so a dense superstep needs about {@code 2 * sqrt(members)}
  * connections and as many writes. Relaying doubles the bytes, so a pair of nodes changes to a
  * direct connection once its traffic repays the handshake: bulk transfers, and cell neighbors that
- * exchange frames again and again. Small frames of a dense superstep always take the grid.
+ * exchange frames again and again. Small frames of a dense superstep always take the grid. In a
+ * large group only a limited number of peers get a direct connection, the earliest to earn one.
  *
  * <p>Small frames wait so that they travel in bundles: at the source for its last worker, and at
  * the relay for the barrier's release. No sender waits for their credit, so this cannot deadlock.
@@ -26,6 +28,8 @@ final class FrameRouter {
 
   /** For each member, the sum of the weights of the messages sent to it. */
   private final AtomicLongArray trafficWeights;
+
+  private final BitSet directPeers = new BitSet();
 
   private final AtomicLong earliestRelayedSuperstep = new AtomicLong(Long.MAX_VALUE);
   private volatile long releasedSuperstep = -1;
@@ -59,9 +63,17 @@ final class FrameRouter {
     int distance = Math.floorMod(member - topology.getLocalMember(), topology.getMemberCount());
     long threshold =
         tuning.directWeight() + (long) tuning.directWeight() * distance / topology.getMemberCount();
-    return weight > 0 && trafficWeights.addAndGet(member, weight) >= threshold
-        ? member
-        : topology.findRelay(member);
+    boolean hasEarnedConnection =
+        weight > 0 && trafficWeights.addAndGet(member, weight) >= threshold;
+    return hasEarnedConnection && admitDirectPeer(member) ? member : topology.findRelay(member);
+  }
+
+  private synchronized boolean admitDirectPeer(int member) {
+    if (directPeers.cardinality()
+        < ExchangeTuning.computeDirectPeerLimit(topology.getMemberCount())) {
+      directPeers.set(member);
+    }
+    return directPeers.get(member);
   }
 
   /** Precedes each worker's arrival at the barrier. */

@@ -168,6 +168,8 @@ final class Network implements AutoCloseable {
             .group(connection.loop)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .disableResolver()
+            // The connection's own timer limits the wait, and follows the timeout scale.
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
             .handler(
                 createInitializer(
                     tlsContexts == null ? null : tlsContexts.client(), _ -> connection))
