@@ -44,3 +44,10 @@ without hubs, 8 nodes on an idle 32-core AMD EPYC, in order after a restart; thr
 
 The expected gain was fourfold; it is a third. The guess leaves the true route often: on a similar grid it raised the
 decoded cells from 74 to 129. A first comparison on a host at a load average of 150 to 240 showed nothing either way.
+
+## Retained arcs
+
+A cell cannot tell whether an arc from a ghost or a hub is tight, and the first version retained all of those. On a
+power-law graph of one million edges, 0.4% of them with zero weight, the zero-weight region joins hundreds of hubs, and 2
+of 198 routes exceeded the limit of 235,929 arcs of a 900 MiB node. The tracer now drops an arc once it knows that it is not
+tight, and asks for at most 16 hubs at a time, so that the search can end before it has read a whole frontier.

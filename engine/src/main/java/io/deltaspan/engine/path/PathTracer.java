@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The arcs come from the cells ({@link CellTracer}), which return the whole stretch of a route
  * inside them at once. The walk therefore costs two round trips per cell, not per edge: one for the
  * arcs, and one for the distances of tails in other cells. The arcs that enter a hub are spread
- * over all cells, which are asked in parallel.
+ * over all cells, which are asked in parallel. Only tight arcs are retained: in a power-law graph,
+ * the other candidates of a few hundred hubs are a large share of all edges.
  */
 public final class PathTracer {
   /** The path's length, {@code UNREACHABLE} without one, and its arcs from the source on. */
@@ -44,12 +45,15 @@ public final class PathTracer {
 
   private static final Comparator<PathArc> BY_EDGE_ID = Comparator.comparingLong(PathArc::edgeId);
 
+  /** Bounds the hubs whose candidates are in memory at once. */
+  private static final int MAX_BATCH_HUB_COUNT = 16;
+
   private final SnapshotLayout layout;
   private final PathCells cells;
   private final long source;
   private final long maxArcCount;
-  private final Long2ObjectOpenHashMap<List<PathArc>> candidates = new Long2ObjectOpenHashMap<>();
-  private final Long2LongOpenHashMap foreignDistances = new Long2LongOpenHashMap();
+  private final Long2ObjectOpenHashMap<List<PathArc>> tightArcsOfHead =
+      new Long2ObjectOpenHashMap<>();
   private long arcCount;
 
   /** A search that needs to hold more than {@code maxArcCount} arcs is refused. */
@@ -61,8 +65,7 @@ public final class PathTracer {
   }
 
   public Route traceRoute(long target) {
-    readDistances(LongStream.of(target));
-    long length = foreignDistances.get(target);
+    long length = readDistances(LongStream.of(target)).get(target);
     List<PathArc> reversed = new ArrayList<>();
     long vertex = target;
     for (long distance = length; length != WeightFormat.UNREACHABLE && vertex != source; ) {
@@ -77,10 +80,12 @@ public final class PathTracer {
   private List<PathArc> findDescent(long start, long distance) {
     Long2ObjectOpenHashMap<PathArc> leavingArcs = new Long2ObjectOpenHashMap<>(2);
     for (long[] frontier = {start}; frontier.length > 0; ) {
-      fetchCandidates(frontier, distance);
       LongArrayList nextFrontier = new LongArrayList();
-      for (long vertex : frontier) {
-        List<PathArc> tightArcs = listTightArcs(vertex, distance);
+      for (int index = 0; index < frontier.length; index++) {
+        if (!tightArcsOfHead.containsKey(frontier[index])) {
+          fetchTightArcs(selectBatch(frontier, index), distance);
+        }
+        List<PathArc> tightArcs = tightArcsOfHead.get(frontier[index]);
         PathArc descending = findDescendingArc(tightArcs, distance);
         if (descending != null) {
           return followArcs(descending, start, leavingArcs);
@@ -110,16 +115,19 @@ public final class PathTracer {
     return arcs.reversed();
   }
 
-  private List<PathArc> listTightArcs(long head, long distance) {
-    return candidates.get(head).stream()
-        .map(
-            arc ->
-                arc.tailDistance() == PathArc.UNKNOWN
-                    ? arc.withTailDistance(foreignDistances.get(arc.tail()))
-                    : arc)
-        .filter(arc -> isTight(layout.weightFormat(), arc.tailDistance(), arc.weight(), distance))
-        .sorted(BY_EDGE_ID)
-        .toList();
+  /** Returns the next vertices of {@code frontier}, from {@code start}, whose arcs are missing. */
+  private long[] selectBatch(long[] frontier, int start) {
+    LongArrayList batch = new LongArrayList();
+    int hubCount = 0;
+    for (int index = start; index < frontier.length && hubCount < MAX_BATCH_HUB_COUNT; index++) {
+      if (!tightArcsOfHead.containsKey(frontier[index])) {
+        batch.add(frontier[index]);
+        if (HubAddresses.findHubIndex(layout, frontier[index]) != HubAddresses.NOT_A_HUB) {
+          hubCount++;
+        }
+      }
+    }
+    return batch.toLongArray();
   }
 
   static boolean isTight(WeightFormat format, long tailDistance, long weight, long headDistance) {
@@ -134,20 +142,50 @@ public final class PathTracer {
         .orElse(null);
   }
 
-  /** Makes the candidates of {@code vertices}, and their tails' distances, available. */
-  private void fetchCandidates(long[] vertices, long distance) {
-    long[] missing =
-        Arrays.stream(vertices).filter(head -> !candidates.containsKey(head)).toArray();
-    if (missing.length == 0) {
-      return;
-    }
+  /**
+   * Stores the tight arcs of {@code heads}, all at {@code distance}, and of prefetched vertices.
+   */
+  private void fetchTightArcs(long[] heads, long distance) {
+    List<PathArc> candidates = fetchCandidates(heads, distance);
+    checkArcCount(arcCount + candidates.size());
+    Long2LongOpenHashMap distances =
+        readDistances(
+            candidates.stream()
+                .filter(arc -> arc.tailDistance() == PathArc.UNKNOWN)
+                .mapToLong(PathArc::tail));
+    Arrays.stream(heads).forEach(head -> distances.put(head, distance));
+    // Each prefetched head is the tail of an arc whose distance its cell knew.
+    candidates.stream()
+        .filter(arc -> arc.tailDistance() != PathArc.UNKNOWN)
+        .forEach(arc -> distances.put(arc.tail(), arc.tailDistance()));
+    // A cell may repeat the candidates of vertices that it returned before.
+    List<PathArc> tightArcs =
+        candidates.stream()
+            .filter(arc -> !tightArcsOfHead.containsKey(arc.head()))
+            .map(arc -> arc.withTailDistance(distances.get(arc.tail())))
+            .filter(
+                arc ->
+                    isTight(
+                        layout.weightFormat(),
+                        arc.tailDistance(),
+                        arc.weight(),
+                        distances.get(arc.head())))
+            .sorted(BY_EDGE_ID)
+            .toList();
+    arcCount += tightArcs.size();
+    Arrays.stream(heads).forEach(head -> tightArcsOfHead.put(head, new ArrayList<>(2)));
+    tightArcs.forEach(
+        arc -> tightArcsOfHead.computeIfAbsent(arc.head(), _ -> new ArrayList<>(2)).add(arc));
+  }
+
+  private List<PathArc> fetchCandidates(long[] heads, long distance) {
     List<CompletableFuture<List<PathArc>>> responses = new ArrayList<>();
     groupByCell(
-            Arrays.stream(missing)
+            Arrays.stream(heads)
                 .filter(head -> HubAddresses.findHubIndex(layout, head) == HubAddresses.NOT_A_HUB))
         .forEach((cell, indexes) -> responses.add(cells.traceVertices(cell, indexes.toIntArray())));
     int[] hubIndexes =
-        Arrays.stream(missing)
+        Arrays.stream(heads)
             .mapToInt(head -> HubAddresses.findHubIndex(layout, head))
             .filter(hubIndex -> hubIndex != HubAddresses.NOT_A_HUB)
             .toArray();
@@ -156,24 +194,11 @@ public final class PathTracer {
     for (int cell = 0; hubIndexes.length > 0 && cell < layout.countCells(); cell++) {
       responses.add(cells.traceHubs(cell, hubIndexes, hubDistances));
     }
-    // A cell may repeat the candidates of vertices that it returned before.
-    List<PathArc> arcs =
-        responses.stream()
-            .flatMap(response -> Futures.awaitResult(response).stream())
-            .filter(arc -> !candidates.containsKey(arc.head()))
-            .toList();
-    countArcs(arcs.size());
-    Arrays.stream(missing).forEach(head -> candidates.put(head, new ArrayList<>(2)));
-    arcs.forEach(arc -> candidates.computeIfAbsent(arc.head(), _ -> new ArrayList<>(2)).add(arc));
-    readDistances(
-        arcs.stream()
-            .filter(arc -> arc.tailDistance() == PathArc.UNKNOWN)
-            .mapToLong(PathArc::tail));
+    return responses.stream().flatMap(response -> Futures.awaitResult(response).stream()).toList();
   }
 
-  private void countArcs(int addedCount) {
-    arcCount += addedCount;
-    if (arcCount > maxArcCount) {
+  private void checkArcCount(long count) {
+    if (count > maxArcCount) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "the path search needs more than %d edges, the limit for this node's memory; the path is that long, or crosses a region of zero-weight edges of that size"
@@ -181,9 +206,9 @@ public final class PathTracer {
     }
   }
 
-  private void readDistances(LongStream vertices) {
-    Map<Integer, IntArrayList> indexesOfCell =
-        groupByCell(vertices.filter(vertex -> !foreignDistances.containsKey(vertex)).distinct());
+  private Long2LongOpenHashMap readDistances(LongStream vertices) {
+    Map<Integer, IntArrayList> indexesOfCell = groupByCell(vertices.distinct());
+    Long2LongOpenHashMap distanceOfVertex = new Long2LongOpenHashMap();
     Map<Integer, CompletableFuture<long[]>> responses = new HashMap<>();
     indexesOfCell.forEach(
         (cell, indexes) -> responses.put(cell, cells.readDistances(cell, indexes.toIntArray())));
@@ -191,9 +216,10 @@ public final class PathTracer {
         (cell, indexes) -> {
           long[] distances = Futures.awaitResult(Objects.requireNonNull(responses.get(cell)));
           for (int index = 0; index < distances.length; index++) {
-            foreignDistances.put(VertexAddress.pack(cell, indexes.getInt(index)), distances[index]);
+            distanceOfVertex.put(VertexAddress.pack(cell, indexes.getInt(index)), distances[index]);
           }
         });
+    return distanceOfVertex;
   }
 
   private static Map<Integer, IntArrayList> groupByCell(LongStream addresses) {

@@ -215,6 +215,23 @@ class PathTracerTest {
         .hasMessageContaining("more than 99 edges");
   }
 
+  @Test
+  void retainsOnlyTightArcsInZeroWeightRegionOfHubs() {
+    // Hubs 0 to 99 form a clique, in which only the edges of hub 0 have zero weight.
+    LongStream clique =
+        LongStream.range(0, 100)
+            .flatMap(
+                tail ->
+                    LongStream.range(tail + 1, 100)
+                        .flatMap(head -> LongStream.of(tail, head, tail == 0 ? 0 : 1)));
+    TestGraph graph =
+        TestGraph.fromTriples(
+            false, LongStream.concat(clique, LongStream.of(100, 99, 7)).toArray());
+    assertThat(createCells(graph, 10, 50, 0, 100).traceSteps(0, 2500))
+        .extracting(Step::edgeId)
+        .containsExactly(4950L, 98L);
+  }
+
   private static TestGraph createChain(int vertexCount, long weight) {
     return TestGraph.fromTriples(
         false,
