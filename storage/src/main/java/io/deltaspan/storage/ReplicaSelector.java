@@ -7,10 +7,36 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Chooses the nodes of a blob's replicas, by machine. */
 public final class ReplicaSelector {
+  /** Up to this many nodes, a writer's replicas may be on any of them. */
+  private static final int MAX_UNRESTRICTED_NODE_COUNT = 256;
+
+  private static final int PARTNERS_PER_COPY = 8;
+
   private ReplicaSelector() {}
+
+  /**
+   * Returns the preferred nodes of a new part: its writer and, in a large cluster, two of the
+   * writer's 16 partners. That bounds the connections of every step that writes beside these parts.
+   * Partners lie at fixed strides in {@code candidates}, so every node has equally many writers.
+   */
+  public static int[] listPreferredIds(List<StorageNode> candidates, int writerId, int partIndex) {
+    int nodeCount = candidates.size();
+    if (nodeCount <= MAX_UNRESTRICTED_NODE_COUNT) {
+      return new int[] {writerId};
+    }
+    int writerIndex = candidates.stream().map(StorageNode::id).toList().indexOf(writerId);
+    int stride = (int) Math.ceil(Math.sqrt(nodeCount));
+    int choice = Hashing.selectBucket(partIndex, PARTNERS_PER_COPY * PARTNERS_PER_COPY);
+    int firstOffset = 1 + choice % PARTNERS_PER_COPY;
+    int secondOffset = 1 + PARTNERS_PER_COPY + choice / PARTNERS_PER_COPY;
+    return IntStream.of(0, firstOffset, secondOffset)
+        .map(offset -> candidates.get((writerIndex + offset * stride) % nodeCount).id())
+        .toArray();
+  }
 
   /**
    * Returns {@code replicaCount} of {@code candidates} on distinct machines: first those in {@code

@@ -21,6 +21,25 @@ class ReplicaSelectorTest {
   }
 
   @Test
+  void aWriterInALargeClusterHasSixteenPartnersAndEveryNodeAsManyWriters() {
+    List<StorageNode> nodes =
+        IntStream.range(0, 399).mapToObj(id -> new StorageNode(id, "m" + id, "a" + id)).toList();
+    int[] writerCounts = new int[nodes.size()];
+    for (StorageNode writer : nodes) {
+      int[] holderIds =
+          IntStream.range(0, 200)
+              .flatMap(
+                  part -> IntStream.of(ReplicaSelector.listPreferredIds(nodes, writer.id(), part)))
+              .distinct()
+              .toArray();
+      assertThat(holderIds).hasSize(17).startsWith(writer.id());
+      IntStream.of(holderIds).forEach(id -> writerCounts[id]++);
+    }
+    assertThat(writerCounts).containsOnly(17);
+    assertThat(ReplicaSelector.listPreferredIds(NODES, 3, 0)).containsExactly(3);
+  }
+
+  @Test
   void tooFewMachinesIsAnError() {
     assertThatThrownBy(() -> ReplicaSelector.selectNodes(NODES.subList(0, 4), new int[0], 1, 3))
         .hasMessage("3 replicas need as many machines, but 2 are live");

@@ -109,7 +109,7 @@ final class StepContext {
     SnapshotRecord snapshot = assignment.snapshot();
     int[] preferredIds =
         snapshot == null
-            ? new int[] {localNodeId}
+            ? ReplicaSelector.listPreferredIds(participants, localNodeId, partIndex)
             : getHolderIds(snapshot.load().artifactId(), partIndex);
     long key =
         (snapshot == null ? assignment.artifactId() : snapshot.load().artifactId()) << 32
