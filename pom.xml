@@ -43,6 +43,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- commons-compress needs this version; Maven would choose a nearer, older one. -->
+      <dependency>
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.20.0</version>
+      </dependency>
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>

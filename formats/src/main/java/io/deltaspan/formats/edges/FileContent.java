@@ -38,7 +38,7 @@ public interface FileContent {
         return count == 0 && length > 0 ? -1 : count;
       }
 
-      // A gzip stream looks for a further member only if bytes are available.
+      // Lets a buffered stream fill a large read in one call.
       @Override
       public int available() {
         return (int) Math.min(Integer.MAX_VALUE, getSizeBytes() - position);

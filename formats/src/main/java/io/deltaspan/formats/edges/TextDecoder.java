@@ -1,6 +1,5 @@
 package io.deltaspan.formats.edges;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.io.BufferedInputStream;
@@ -14,7 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Turns gzip, zstd and UTF-16 files, which can only be read from their start, into plain text. */
 public final class TextDecoder {
@@ -63,11 +62,18 @@ public final class TextDecoder {
 
   private static InputStream openDecompressed(FileContent file) throws IOException {
     byte[] head = file.readRange(0, SIGNATURE_BYTES);
+    if (hasSignature(head, ZSTD)) {
+      return new ZstdFileStream(file);
+    }
     InputStream input = new BufferedInputStream(file.openStream(), BUFFER_BYTES);
     if (hasSignature(head, GZIP)) {
-      return new GZIPInputStream(input, 64 << 10);
+      // The JDK's reader takes a truncated or damaged header of a later member for the end.
+      return GzipCompressorInputStream.builder()
+          .setInputStream(input)
+          .setDecompressConcatenated(true)
+          .get();
     }
-    return hasSignature(head, ZSTD) ? new ZstdInputStreamNoFinalizer(input) : input;
+    return input;
   }
 
   private static boolean hasSignature(byte[] head, Pattern signature) {

@@ -9,11 +9,14 @@ import io.deltaspan.transport.LocalWorkers;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EncodedInputTest extends LoadFixture {
+  private static final String DAMAGE_ERROR =
+      "INVALID_INPUT a: the compressed file is truncated or damaged";
   private static final String TEXT = "from\tto\tkm\r\nK\u00f6ln\tWien\t0.5\r\n";
 
   private static byte[] encode(String encoding, String text) throws IOException {
@@ -65,12 +70,45 @@ class EncodedInputTest extends LoadFixture {
   @ParameterizedTest
   @ValueSource(strings = {"gzip", "zstd"})
   void refusesEveryTruncation(String encoding) throws IOException {
-    byte[] bytes = encode(encoding, "0,1,1\n1,2,1\n");
+    byte[] member = encode(encoding, "0,1,1\n1,2,1\n");
+    byte[] bytes = concatenate(member, member);
     for (int length = 4; length < bytes.length; length++) {
-      assertThat(load(upload("a", Arrays.copyOf(bytes, length))).error())
-          .as("%d of %d bytes", length, bytes.length)
-          .startsWith("INVALID_INPUT a: the compressed file is truncated or damaged");
+      // A file that ends with a whole member is valid.
+      if (length != member.length) {
+        assertThat(load(upload("a", Arrays.copyOf(bytes, length))).error())
+            .as("%d of %d bytes", length, bytes.length)
+            .startsWith(DAMAGE_ERROR);
+      }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd"})
+  void refusesTrailingGarbage(String encoding) throws IOException {
+    for (String garbage : List.of("\n", "2,3,1\n", "\0".repeat(512))) {
+      byte[] bytes =
+          concatenate(encode(encoding, "0,1,1\n"), garbage.getBytes(StandardCharsets.UTF_8));
+      assertThat(load(upload("a", bytes)).error()).startsWith(DAMAGE_ERROR);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd"})
+  void readsFileLargerThanTheDecodersBuffers(String encoding) throws IOException {
+    String text =
+        new SplittableRandom(1)
+            .longs(300_000, 0, 1L << 60)
+            .mapToObj(id -> "0," + id + ",1\n")
+            .collect(Collectors.joining());
+    byte[] bytes = encode(encoding, text);
+    assertThat(bytes).hasSizeGreaterThan(2 << 20);
+    assertThat(load(upload("a", bytes)).edges())
+        .hasSize(300_000)
+        .isEqualTo(load(upload("b", text)).edges());
+  }
+
+  private static byte[] concatenate(byte[] first, byte[] second) {
+    return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
   }
 
   @ParameterizedTest
