@@ -152,6 +152,9 @@ public final class NodeServer implements AutoCloseable {
             exporter,
             new ServerExporter(
                 config.exportDirectory(), results, exporter, caller, node::getKnownNodes));
+    var _ =
+        timer.scheduleWithFixedDelay(
+            resultRoutes.serverExporter()::deleteAbandonedExports, 0, 1, TimeUnit.HOURS);
     ApiRoutes routes =
         new ApiRoutes(
             node,

@@ -10,9 +10,12 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -32,6 +35,12 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   private static final String MANIFEST_NAME = "_manifest.json";
   private static final String MARKER_NAME = "_SUCCESS";
   private static final int FORMAT_VERSION = 1;
+  private static final Pattern STAGING_NAME =
+      Pattern.compile(
+          "\\." + NAME.pattern() + "\\.[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}\\.partial");
+
+  /** An unfinished export can be resumed for this long after its last write. */
+  static final Duration STAGING_RETENTION = Duration.ofHours(24);
 
   /** The content of {@code _manifest.json}; {@code parts} are in the order of the export's rows. */
   record Manifest(int formatVersion, String jobId, String fingerprint, List<Part> parts) {}
@@ -80,6 +89,37 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     DurableFiles.createDirectories(getStagingPath());
   }
 
+  /**
+   * Deletes the staging directories in {@code root} that were last written more than {@link
+   * #STAGING_RETENTION} ago. Any number of nodes may do so at once.
+   */
+  static void deleteAbandonedStaging(Path root) throws IOException {
+    long expiryMillis = Instant.now().minus(STAGING_RETENTION).toEpochMilli();
+    for (Path staging : listFiles(root)) {
+      if (STAGING_NAME.matcher(staging.toFile().getName()).matches()
+          && Files.isDirectory(staging, LinkOption.NOFOLLOW_LINKS)
+          && staging.toFile().lastModified() < expiryMillis) {
+        deleteStaging(root, staging);
+      }
+    }
+  }
+
+  /**
+   * Renames {@code staging} first, so that a concurrent commit fails rather than publishes a
+   * directory that is losing parts. If this is interrupted, the new name expires in its turn.
+   */
+  private static void deleteStaging(Path root, Path staging) throws IOException {
+    Path renamed =
+        new ExportDirectory(root, "deleted", UUID.randomUUID().toString()).getStagingPath();
+    try {
+      Files.move(staging, renamed, StandardCopyOption.ATOMIC_MOVE);
+      deleteFiles(renamed, _ -> true);
+      Files.delete(renamed);
+    } catch (NoSuchFileException _) {
+      // Another node has deleted or committed it.
+    }
+  }
+
   /** Writes a part unless an earlier attempt has. */
   Part writePart(String partName, ContentWriter writer) throws IOException {
     if (!Files.isDirectory(getStagingPath())) {
@@ -99,8 +139,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   void commitParts(String jobId, List<Part> parts) throws IOException {
     Path staging = getStagingPath();
     if (findManifest().isPresent()) {
-      deleteStagedFiles(_ -> true);
-      Files.deleteIfExists(staging);
+      deleteStaging(root, staging);
       return;
     }
     if (!hasParts(staging, parts)) {
@@ -110,7 +149,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     byte[] manifest = Json.encode(new Manifest(FORMAT_VERSION, jobId, fingerprint, parts));
     writeFile(MANIFEST_NAME, output -> output.write(manifest));
     writeFile(MARKER_NAME, _ -> {});
-    deleteStagedFiles(file -> file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX));
+    deleteFiles(staging, file -> file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX));
     DurableFiles.syncDirectory(staging);
     Files.move(staging, getPath(), StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncDirectory(root);
@@ -132,11 +171,17 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     }
   }
 
-  private void deleteStagedFiles(Predicate<Path> filter) throws IOException {
-    try (Stream<Path> files = Files.list(getStagingPath())) {
-      for (Path file : files.filter(filter).toList()) {
+  private static void deleteFiles(Path directory, Predicate<Path> filter) throws IOException {
+    for (Path file : listFiles(directory)) {
+      if (filter.test(file)) {
         Files.deleteIfExists(file);
       }
+    }
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
     }
   }
 

@@ -14,6 +14,8 @@ import io.deltaspan.formats.TableFormat;
 import io.deltaspan.formats.TableJoiner;
 import io.deltaspan.transport.RpcMethod;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +33,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Server-side exports: the node that gets the request has the holders of each cell write part files
@@ -38,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * request on any node resumes the export.
  */
 public final class ServerExporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerExporter.class);
   private static final int PIECES_PER_PART = 16;
 
   /** A part has the pieces from {@code firstPiece} to {@code endIndex}, exclusive. */
@@ -75,6 +80,17 @@ public final class ServerExporter {
     this.caller = caller;
     this.knownNodes = knownNodes;
     caller.endpoint().register(WRITE_PART, this::writePart);
+  }
+
+  /** Deletes what unfinished exports have left in the export directory, once it has expired. */
+  public void deleteAbandonedExports() {
+    try {
+      if (root != null && Files.isDirectory(root)) {
+        ExportDirectory.deleteAbandonedStaging(root);
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      LOGGER.warn("cannot delete the abandoned exports in {}", root, failure);
+    }
   }
 
   /** Starts or resumes the export unless it is running, and waits for at most {@code timeout}. */

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,5 +71,32 @@ class ExportDirectoryTest {
   @ValueSource(strings = {"", "..", "../a", "a/b", "/a", ".hidden", "a\n"})
   void refusesNameThatIsNotOneVisibleFileName(String name) {
     assertThatThrownBy(() -> new ExportDirectory(root, name, "a")).hasMessageContaining("name");
+  }
+
+  @Test
+  void deletesOnlyExpiredStagingDirectories() throws IOException {
+    String fingerprint = new UUID(1, 2).toString();
+    ExportDirectory finished = new ExportDirectory(root, "finished", fingerprint);
+    finished.commitParts("job", List.of(writePart(finished, "part-0")));
+    ExportDirectory abandoned = new ExportDirectory(root, "abandoned.v2", fingerprint);
+    ExportDirectory.Part abandonedPart = writePart(abandoned, "part-0");
+    ExportDirectory resumed = new ExportDirectory(root, "resumed", fingerprint);
+    ExportDirectory.Part resumedPart = writePart(resumed, "part-0");
+    Files.createDirectory(root.resolve(".notes.v1.partial"));
+    FileTime expired =
+        FileTime.from(Instant.now().minus(ExportDirectory.STAGING_RETENTION).minusSeconds(60));
+    for (String name : root.toFile().list()) {
+      Files.setLastModifiedTime(root.resolve(name), expired);
+    }
+    List<ExportDirectory.Part> resumedParts = List.of(resumedPart, writePart(resumed, "part-1"));
+
+    ExportDirectory.deleteAbandonedStaging(root);
+
+    resumed.commitParts("job", resumedParts);
+    assertThatThrownBy(() -> abandoned.commitParts("job", List.of(abandonedPart)))
+        .hasMessageContaining("missing");
+    assertThat(finished.findManifest()).isPresent();
+    assertThat(root.toFile().list())
+        .containsExactlyInAnyOrder("finished", "resumed", ".notes.v1.partial");
   }
 }
