@@ -55,6 +55,29 @@ whole, so the staging directory is already a durable record of progress: any nod
 the same bytes. Node-local export directories were rejected: a lost node would take finished parts with it, and no
 directory could honestly carry the marker.
 
+A staging directory cannot be deleted when a run fails, since it is what the next request resumes, and a lost node could not
+delete it anyway. It expires 24 hours after its last write. It is renamed before its files are deleted, so that a
+concurrent commit fails instead of publishing a directory that is losing parts.
+
+## CSV to one client
+
+CSV reached 11 M rows/s at `transport-25` on an idle host, against 88 M for Parquet. A flight recording of a 1.5 GB export
+(`transport-24`, 4 sources, 67 M rows, 8 nodes of 4 threads) put the cause in the client, not in the encoder:
+all nodes together used 10 CPU-seconds, and `dd` wrote and synced the file in 1.4 s. The client fetched 1 GiB of
+pieces at once, each into a new array. It spent 1.1 s in pauses that copied them, and 4 s of system time, which falls
+with the memory that it touches.
+
+The CLI's whole run, start-up included, alternately, at a load average of about 20. The window was set through the heap size.
+
+| Window | Buffers | Seconds | System CPU, s |
+|---|---|---|---|
+| 1 GiB (before) | New | 3.06, 3.09 | 3.9, 4.0 |
+| 256 MiB | New | 2.22, 2.20 | 2.4, 2.4 |
+| 1 GiB | Reused | 2.28, 2.66 | 3.5, 3.0 |
+| 512 MiB | Reused | 2.18, 2.07 | 2.3, 2.4 |
+| 256 MiB (chosen) | Reused | 2.15, 1.80 | 2.2, 1.9 |
+| 128 MiB | Reused | 2.21, 2.24 | 1.9, 1.8 |
+
 ## Text ids in CSV
 
 Ids must come back unchanged, and must not run in a spreadsheet. Quoting does not stop a formula. The usual apostrophe

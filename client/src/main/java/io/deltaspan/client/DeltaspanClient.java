@@ -47,7 +47,8 @@ public final class DeltaspanClient {
    */
   private static final int MAX_LOAD_ATTEMPTS = 100;
 
-  private static final long MAX_EXPORT_MEMORY_BYTES = 1L << 30;
+  /** More delays the first write, and is memory that the client must first fault in. */
+  private static final long MAX_EXPORT_MEMORY_BYTES = 256L << 20;
 
   private final FailoverTransport transport;
 

@@ -10,8 +10,8 @@ import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.formats.TableFormat;
 import io.deltaspan.formats.TableJoiner;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,27 +30,10 @@ final class ExportDownloader {
   private static final int MAX_BUSY_COUNT = 60;
   private static final Duration BUSY_DELAY = Duration.ofMillis(500);
 
-  /** A truncated body is an error only to a reader that knows its length. */
-  private static final HttpCall.ResponseReader<byte[]> PIECE_READER =
-      new HttpCall.ResponseReader<>() {
-        @Override
-        public byte[] readResponse(InputStream input) throws IOException {
-          throw new IOException("the piece has no Content-Length");
-        }
-
-        @Override
-        public byte[] readResponse(InputStream input, long sizeBytes) throws IOException {
-          byte[] content = new byte[Math.toIntExact(sizeBytes)];
-          if (input.readNBytes(content, 0, content.length) < content.length) {
-            throw new IOException("the piece was cut off before its " + sizeBytes + " bytes");
-          }
-          return content;
-        }
-      };
-
   private final FailoverTransport transport;
   private final String jobPath;
   private final long memoryBytes;
+  private final PieceReader pieceReader = new PieceReader();
   private final LoadBalancer balancer = new LoadBalancer();
   private final AtomicLong largestPieceBytes = new AtomicLong();
 
@@ -83,7 +66,8 @@ final class ExportDownloader {
               executor.submit(
                   () -> fetchPiece(piece, addressesOfCell.getOrDefault(piece.cell(), List.of()))),
           table -> {
-            joiner.appendTable(table);
+            joiner.appendTable(table.array(), table.limit());
+            pieceReader.releaseBuffer(table);
             listener.reportProgress("export", writtenCount.incrementAndGet() / pieceCount);
           });
       joiner.finishFile();
@@ -93,13 +77,14 @@ final class ExportDownloader {
   }
 
   /** An export that has begun waits for a busy node. */
-  private byte[] fetchPiece(ExportPiece piece, List<String> holders) throws InterruptedException {
+  private ByteBuffer fetchPiece(ExportPiece piece, List<String> holders)
+      throws InterruptedException {
     for (int busyCount = 0; ; busyCount++) {
       List<String> addresses = balancer.startCall(holders);
       try {
-        byte[] content =
-            transport.send(createCall("/export-piece", piece, PIECE_READER), addresses, busyCount);
-        largestPieceBytes.accumulateAndGet(content.length, Math::max);
+        ByteBuffer content =
+            transport.send(createCall("/export-piece", piece, pieceReader), addresses, busyCount);
+        largestPieceBytes.accumulateAndGet(content.limit(), Math::max);
         return content;
       } catch (DeltaspanException failure) {
         if (failure.getCode() != ErrorCode.BUSY || busyCount == MAX_BUSY_COUNT) {

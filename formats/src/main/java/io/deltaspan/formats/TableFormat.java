@@ -63,7 +63,7 @@ public enum TableFormat {
     }
 
     @Override
-    public void appendTable(byte[] table) throws IOException {
+    public void appendTable(byte[] table, int tableBytes) throws IOException {
       int start = 0;
       if (hasHeader) {
         do {
@@ -71,7 +71,7 @@ public enum TableFormat {
         } while (table[start - 1] != '\n');
       }
       hasHeader = true;
-      writeRange(output, table, start, table.length);
+      writeRange(output, table, start, tableBytes);
     }
 
     @Override

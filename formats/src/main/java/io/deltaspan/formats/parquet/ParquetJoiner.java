@@ -34,8 +34,8 @@ public final class ParquetJoiner implements TableJoiner {
   }
 
   @Override
-  public void appendTable(byte[] table) throws IOException {
-    int footerEnd = table.length - 2 * Integer.BYTES;
+  public void appendTable(byte[] table, int tableBytes) throws IOException {
+    int footerEnd = tableBytes - 2 * Integer.BYTES;
     int footerLength = new ByteReader(table, footerEnd, Integer.BYTES).getInt();
     int footerStart = footerEnd - footerLength;
     fileMetadata = ThriftStruct.read(new ByteReader(table, footerStart, footerLength));
