@@ -198,7 +198,7 @@ def _pivot_distances(rows: pa.Table, sources: pa.Array, targets: pa.Array) -> pd
 
 
 def _format_source_filter(sources: VertexIds | None) -> list[str] | None:
-    """The API reads an empty list as all sources, which an emptied Series must not select."""
+    """An emptied Series must not select all sources, as it would in a verification."""
     source_ids = None if sources is None else values.format_ids("sources", sources)
     if source_ids == []:
         raise InvalidInputError("sources is empty; pass None for all sources of the job")

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects rows of a result, and their format.
  *
- * @param sources only these of the job's sources
+ * @param sources only these of the job's sources; an empty list is an error
  * @param targets only these vertices; each gets its rows even where it is unreachable
  * @param maxDistance treats larger distances as unreachable
  * @param nearest one row per vertex, with its nearest source; ties go to the job's earlier source

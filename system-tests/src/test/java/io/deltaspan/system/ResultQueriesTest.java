@@ -276,6 +276,9 @@ class ResultQueriesTest {
       value = {
         "export        | {'format': 'xlsx'}",
         "export        | {'sources': [null]}",
+        "export        | {'sources': []}",
+        "export-plan   | {'sources': []}",
+        "server-export | {'name': 'no-sources', 'export': {'sources': []}}",
         "export        | {'max_distance': '-1'}",
         "export-piece  | {}",
         "export-piece  | {'export': {}, 'cell': 9999}",

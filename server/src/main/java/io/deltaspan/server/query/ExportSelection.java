@@ -38,8 +38,12 @@ record ExportSelection(
     TableFormat format = TableFormat.parse(request.format());
     boolean verbatimIds = Boolean.TRUE.equals(request.verbatimIds());
     boolean nearest = Boolean.TRUE.equals(request.nearest());
+    if (request.sources() != null && request.sources().isEmpty()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "sources is empty; omit it to export all sources of the job");
+    }
     boolean filtered =
-        (request.sources() != null && !request.sources().isEmpty())
+        request.sources() != null
             || request.targets() != null
             || request.maxDistance() != null
             || nearest;
