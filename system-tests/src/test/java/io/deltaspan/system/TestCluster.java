@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -39,10 +40,12 @@ final class TestCluster implements AutoCloseable {
     TemporaryCluster.deleteRecursively(directory);
     getImportDirectory().toFile().mkdirs();
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    Stream<Object> defaults =
-        Stream.of(
-            "--memory-per-node=768m", "--threads-per-node=2", "--import-dir", getImportDirectory());
-    startNodes(Stream.concat(defaults, Stream.of(options)).toArray());
+    List<Object> defaults =
+        new ArrayList<>(List.of("--threads-per-node=2", "--import-dir", getImportDirectory()));
+    if (Stream.of(options).noneMatch(option -> option.toString().startsWith("--memory-per-node"))) {
+      defaults.add("--memory-per-node=768m");
+    }
+    startNodes(concatenate(defaults, options));
   }
 
   /** Returns the cluster of this JVM's tests that do not disturb nodes. */

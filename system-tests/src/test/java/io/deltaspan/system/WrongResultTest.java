@@ -10,56 +10,99 @@ import io.deltaspan.storage.BlobStore;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 
 /** Stores a wrong result under valid checksums, so that only the certificate check can find it. */
 @Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class WrongResultTest {
+  private final TestCluster cluster =
+      new TestCluster("wrong-result", "--nodes=3", "--fault-tolerance=1");
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
   @Test
   void verifyExitsWithOneOnSpanningTreeThatIsNotMinimal() {
-    try (TestCluster cluster =
-        new TestCluster("wrong-result", "--nodes=3", "--fault-tolerance=1")) {
-      // The tree has the edges of weight 1 and 2.
-      String name = cluster.loadText("0,1,1\n1,2,2\n0,2,3\n", "--undirected", "--wait-for-index");
-      Job tree = cluster.runJob("mst", name);
-      assertThat(cluster.runJob("verify", tree.jobId()).summary().valid()).isTrue();
+    // The tree has the edges of weight 1 and 2.
+    String name = cluster.loadText("0,1,1\n1,2,2\n0,2,3\n", "--undirected", "--wait-for-index");
+    Job tree = cluster.runJob("mst", name);
+    assertThat(cluster.runJob("verify", tree.jobId()).summary().valid()).isTrue();
 
-      // The restart also empties the nodes' caches of decoded parts.
-      cluster.getLauncher().kill();
-      List<BlobStore> stores =
-          cluster.getLauncher().getNodes().stream()
-              .map(node -> new BlobStore(node.getDataDirectory().resolve("blobs")))
-              .toList();
-      // A verification stores nothing, so the tree is the latest artifact.
-      long artifactId =
-          stores.stream()
-              .flatMap(store -> store.listBlobs().stream())
-              .mapToLong(BlobId::artifactId)
-              .max()
-              .orElseThrow();
-      BlobId part = new BlobId(artifactId, 0);
-      List<BlobStore> replicas = stores.stream().filter(store -> store.containsBlob(part)).toList();
-      assertThat(replicas).hasSize(2);
-      for (BlobStore store : replicas) {
-        BitSet edges = ForestPart.decode(store.readRange(part, 0, Integer.MAX_VALUE));
-        assertThat(edges.cardinality()).isEqualTo(2);
-        int treeEdgeIndex = edges.nextSetBit(0);
-        edges.set(edges.nextClearBit(0));
-        edges.clear(treeEdgeIndex);
-        store.writeBlob(part, ForestPart.encode(edges));
+    replaceLatestPart(
+        parts -> {
+          BitSet edges = ForestPart.decode(parts.getLast());
+          assertThat(edges.cardinality()).isEqualTo(2);
+          int treeEdgeIndex = edges.nextSetBit(0);
+          edges.set(edges.nextClearBit(0));
+          edges.clear(treeEdgeIndex);
+          return ForestPart.encode(edges);
+        });
+
+    assertThat(cluster.exportLines(tree)).hasSize(3).contains("2,0,2,3");
+    assertThat(listViolations(tree))
+        .anyMatch(violation -> violation.contains("summary"))
+        .anyMatch(violation -> violation.contains("edge"));
+  }
+
+  @Test
+  void violationsNameVerticesByTheirTextIds() {
+    // The last id has the characters that are special in a regular expression's replacement.
+    String name =
+        cluster.loadText(
+            "u,v,w\nNLRTM,vertex 7,1\nvertex 7,$1\\x,2\n", "--undirected", "--wait-for-index");
+    cluster.runJob("sssp", name, "--source=NLRTM");
+    Job job = cluster.runJob("sssp", name, "--source=$1\\x");
+
+    replaceLatestPart(parts -> parts.get(parts.size() - 2));
+
+    assertThat(listViolations(job))
+        .anyMatch(
+            violation -> violation.endsWith("vertex $1\\x has distance 3, but it is the source"))
+        .anyMatch(violation -> violation.contains("vertex NLRTM has distance 0"))
+        .anyMatch(violation -> violation.contains("the summary of source $1\\x"));
+  }
+
+  /**
+   * Replaces part 0 of the latest artifact by a function of part 0 of all artifacts, oldest first.
+   * The restart also empties the nodes' caches of decoded parts.
+   */
+  private void replaceLatestPart(Function<List<byte[]>, byte[]> replacement) {
+    cluster.getLauncher().kill();
+    List<BlobStore> stores =
+        cluster.getLauncher().getNodes().stream()
+            .map(node -> new BlobStore(node.getDataDirectory().resolve("blobs")))
+            .toList();
+    SortedMap<Long, byte[]> parts = new TreeMap<>();
+    for (BlobStore store : stores) {
+      for (BlobId blob : store.listBlobs()) {
+        if (blob.equals(new BlobId(blob.artifactId(), 0))) {
+          parts.put(blob.artifactId(), store.readRange(blob, 0, Integer.MAX_VALUE));
+        }
       }
-      cluster.startNodes();
-
-      assertThat(cluster.exportLines(tree)).hasSize(3).contains("2,0,2,3");
-      CommandResult result = cluster.run("verify", tree.jobId(), "--json");
-      assertThat(result.exitCode()).as(result.error()).isEqualTo(1);
-      Job verification = Json.decode(result.output().getBytes(StandardCharsets.UTF_8), Job.class);
-      assertThat(verification.state()).isEqualTo("complete");
-      assertThat(verification.summary().valid()).isFalse();
-      assertThat(verification.summary().violations())
-          .anyMatch(violation -> violation.contains("summary"))
-          .anyMatch(violation -> violation.contains("edge"));
     }
+    BlobId part = new BlobId(parts.lastKey(), 0);
+    byte[] content = replacement.apply(List.copyOf(parts.values()));
+    List<BlobStore> replicas = stores.stream().filter(store -> store.containsBlob(part)).toList();
+    assertThat(replicas).hasSize(2);
+    replicas.forEach(store -> store.writeBlob(part, content));
+    cluster.startNodes();
+  }
+
+  private List<String> listViolations(Job job) {
+    CommandResult result = cluster.run("verify", job.jobId(), "--json");
+    assertThat(result.exitCode()).as(result.error()).isEqualTo(1);
+    Job verification = Json.decode(result.output().getBytes(StandardCharsets.UTF_8), Job.class);
+    assertThat(verification.state()).as(result.output()).isEqualTo("complete");
+    assertThat(verification.summary().valid()).isFalse();
+    return verification.summary().violations();
   }
 }

@@ -1,0 +1,42 @@
+package io.deltaspan.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.Job;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A graph that exceeds the cluster's memory gets a refusal, and ends no node. */
+@Timeout(300)
+class MemoryLimitTest {
+  private static final int LEAF_COUNT = 1_000_000;
+
+  @Test
+  void refusesStarUntilMemorySuffices() {
+    try (TestCluster cluster =
+        new TestCluster(
+            "memory-limit", "--nodes=1", "--fault-tolerance=0", "--memory-per-node=96m")) {
+      Path star =
+          cluster.writeFile(
+              IntStream.rangeClosed(1, LEAF_COUNT)
+                  .mapToObj(leaf -> "0," + leaf + ",1\n")
+                  .collect(Collectors.joining()));
+      CommandResult refusal = cluster.run("load", star, "--name=star", "--directed");
+      refusal.requireFailure(1, "raise the memory per node");
+      assertThat(refusal.error()).containsPattern("needs at least \\d+ .* but .*\\d+");
+      cluster.run("snapshot", "show", "star").requireFailure(2, "star");
+      assertThat(cluster.runJob("mst", cluster.loadText("0,1,1", "--directed")).state())
+          .isEqualTo("complete");
+
+      cluster.getLauncher().kill();
+      cluster.startNodes("--memory-per-node=768m");
+      Job job = cluster.runJob("sssp", cluster.loadFile(star, "--directed"), "--source=0");
+      assertThat(job.summary().sources())
+          .containsExactly(
+              new Job.SourceSummary("0", LEAF_COUNT + 1, "1", Integer.toString(LEAF_COUNT)));
+    }
+  }
+}
