@@ -15,8 +15,25 @@ gzip and zstd can only be read from the start. One worker per file decodes, and 
 upload stores. That takes 2.2 s (gzip) and 1.5 s (zstd) of one thread for 656 MB of text, and is the largest gap left.
 The first version sent a block as one record. The exchange keeps a record until the next one to the same worker, and
 then waits for credit, so the sender held a block per worker and stalled on each; it now sends 64 KiB records. The gain
-could not be separated from the host's noise. The JDK's gzip reader takes a cut inside the header of a later member for
-the end of the file; every other truncation is refused.
+could not be separated from the host's noise.
+
+Both first decoders read some truncated files as complete, and tests that cut a file of one member at every byte missed it:
+
+| Decoder | Silently accepted | Replaced by |
+|---|---|---|
+| The JDK's `GZIPInputStream` | A cut inside the header of a later member, and trailing garbage | Commons Compress |
+| zstd-jni's input stream | A cut in a later frame (seen one byte into the second) | A loop over the library's `ZstdDecompressCtx`, which reports each frame's end |
+
+The zstd fault was unknown until a test cut a file of two members at every byte. The decoding times above are those of the
+first decoders. Zero padding after a gzip member, which `gzip` itself ignores, is refused too, since a crash can leave zeros
+in place of data. A cut exactly between two members cannot be detected.
+
+## Declared vertices
+
+The vertex count of a `p` line or a size line was ignored, so isolated vertices were missing from the counts of vertices and
+components, and were refused as sources. They are now registered in the vertex dictionary after the edges, each worker
+sending a slice of the range. Adding self-loops in the reader was rejected without a trial: they would count as edges and need
+edge ids. The count is checked against the memory budget first, because one short line can declare any number.
 
 ## Parquet
 

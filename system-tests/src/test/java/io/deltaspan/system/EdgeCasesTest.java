@@ -3,7 +3,9 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -162,5 +164,65 @@ class EdgeCasesTest {
     Job job = cluster.runJob("sssp", cluster.loadText(rows, "--directed"), "--source=0");
     assertThat(job.summary().sources())
         .containsExactly(new Job.SourceSummary("0", 100_001, "100000", "5000050000"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          p sp 5 2~a 0 1 5~a 2 3 7      | 5      | 4
+          p sp 300000 2~a 1 2 5~a 3 4 7 | 300000 | 300000
+          %%MatrixMarket matrix coordinate integer symmetric~5 5 2~2 1 5~4 3 7 | 5 | 5
+          """)
+  void keepsDeclaredIsolatedVertices(String rows, long vertexCount, String isolatedId) {
+    String name = cluster.loadText(rows.replace('~', '\n'), "--undirected", "--wait-for-index");
+    assertThat(
+            cluster
+                .run("snapshot", "show", name, "--json")
+                .decodeJson(Snapshot.class)
+                .vertexCount())
+        .isEqualTo(vertexCount);
+    Job forest = cluster.runJob("mst", name);
+    assertThat(forest.summary().componentCount()).isEqualTo(vertexCount - 2);
+    assertThat(cluster.exportLines(forest)).hasSize(3);
+    Job search = cluster.runJob("sssp", name, "--source", isolatedId, "--source=1");
+    assertThat(cluster.exportLines(search, "--source", isolatedId).stream().skip(1))
+        .containsExactly(isolatedId + "," + isolatedId + ",0");
+    assertThat(cluster.run("distance", search.jobId(), 1, isolatedId).listLines())
+        .containsExactly("unreachable");
+    for (Job job : List.of(forest, search)) {
+      assertThat(cluster.runJob("verify", job.jobId()).summary().valid()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"999999999999999, 1, MiB", "99999999999999999999, 2, line 1"})
+  void refusesExcessiveDeclaredVertexCount(String vertexCount, int exitCode, String fragment) {
+    Path file = cluster.writeFile("p sp " + vertexCount + " 1\na 1 2 1\n");
+    cluster
+        .run("load", file, "--name", TestCluster.createName())
+        .requireFailure(exitCode, fragment);
+  }
+
+  @Test
+  void returnsLargeSparseIdsUnchanged() {
+    String name = cluster.loadText("0,4294967296,1\n4294967296,9007199254740993,1\n", "--directed");
+    Snapshot snapshot = cluster.run("snapshot", "show", name, "--json").decodeJson(Snapshot.class);
+    assertThat(snapshot.vertexCount()).isEqualTo(3);
+    assertThat(snapshot.sizeBytes()).isLessThan(10_000);
+    Job job = cluster.runJob("sssp", name, "--source=0");
+    assertThat(cluster.exportLines(job).stream().skip(1))
+        .containsExactlyInAnyOrder("0,0,0", "0,4294967296,1", "0,9007199254740993,2");
+    assertThat(cluster.exportLines(cluster.runJob("mst", name)))
+        .contains("1,4294967296,9007199254740993,1");
+    // A JSON string, which a reader that parses numbers as doubles leaves intact.
+    assertThat(
+            cluster
+                .run("path", job.jobId(), 0, "9007199254740993", "--json")
+                .requireSuccess()
+                .output())
+        .contains("\"9007199254740993\"")
+        .doesNotContainPattern("[^\"]9007199254740993");
   }
 }

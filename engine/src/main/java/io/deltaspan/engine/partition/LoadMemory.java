@@ -58,10 +58,14 @@ public record LoadMemory(int workerCount, long budgetBytes) {
     if (workerBytes > budgetBytes) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
-          ("a load of %d edges needs at least %d MiB for each of the %d worker"
+          ("a load of %d edges%s needs at least %d MiB for each of the %d worker"
                   + " threads, but one has %d MiB; add nodes or raise the memory per node")
               .formatted(
-                  edgeCount, Math.ceilDiv(workerBytes, 1 << 20), workerCount, budgetBytes >> 20));
+                  edgeCount,
+                  vertexCount == 0 ? "" : " and " + vertexCount + " vertices",
+                  Math.ceilDiv(workerBytes, 1 << 20),
+                  workerCount,
+                  budgetBytes >> 20));
     }
   }
 

@@ -5,6 +5,7 @@ import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.VertexRange;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
@@ -42,19 +43,24 @@ public final class SnapshotBuilder {
       boolean directed,
       WeightFormat weightFormat,
       PartitionOptions options) {
-    return buildSnapshot(worker, batches, directed, weightFormat, options, _ -> {});
+    return buildSnapshot(
+        worker, batches, VertexRange.EMPTY, directed, weightFormat, options, _ -> {});
   }
 
-  /** Also passes each cell that this worker writes to {@code cellListener}. */
+  /**
+   * Also creates {@code declaredVertices}, which need no edge, and passes each cell that this
+   * worker writes to {@code cellListener}.
+   */
   public static SnapshotLayout buildSnapshot(
       Worker worker,
       List<EdgeBatch> batches,
+      VertexRange declaredVertices,
       boolean directed,
       WeightFormat weightFormat,
       PartitionOptions options,
       Consumer<Cell> cellListener) {
     Exchange exchange = worker.getExchange();
-    RoutedGraph graph = routeGraph(worker, batches, weightFormat, options);
+    RoutedGraph graph = routeGraph(worker, batches, declaredVertices, weightFormat, options);
     int cellCount = graph.cellCount();
     DirectoryBuilder directory = new DirectoryBuilder(worker, graph.vertexCount());
     long[] vertexCounts = new long[cellCount];
@@ -91,7 +97,11 @@ public final class SnapshotBuilder {
   }
 
   private static RoutedGraph routeGraph(
-      Worker worker, List<EdgeBatch> batches, WeightFormat weightFormat, PartitionOptions options) {
+      Worker worker,
+      List<EdgeBatch> batches,
+      VertexRange declaredVertices,
+      WeightFormat weightFormat,
+      PartitionOptions options) {
     Exchange exchange = worker.getExchange();
 
     LoadMemory memory = LoadMemory.collectBudgets(worker);
@@ -99,6 +109,7 @@ public final class SnapshotBuilder {
         InputGraph.readBatches(
             exchange,
             batches,
+            declaredVertices,
             memory,
             done -> worker.reportProgress("numbering vertices", 0.2 * done));
     HubTable hubs = new HubTable(exchange, input, options.hubThreshold());

@@ -1,8 +1,10 @@
 package io.deltaspan.engine.partition;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.VertexRange;
 import io.deltaspan.transport.Exchange;
 
 /** One worker's hash partition of the vertex ids. It assigns handles and counts degrees. */
@@ -28,13 +30,7 @@ final class VertexDictionary {
             exchange,
             endpoints.getKeyCount(),
             key -> Hashing.selectBucket(ids[key], workerCount),
-            (key, output) -> {
-              int multiplicity = endpoints.getMultiplicity(key);
-              output.putVarLong(ids[key] << 1 | (multiplicity > 1 ? 1 : 0));
-              if (multiplicity > 1) {
-                output.putVarLong(multiplicity);
-              }
-            },
+            (key, output) -> writeRequest(output, ids[key], endpoints.getMultiplicity(key)),
             this::registerVertices);
     for (int key = 0; key < handles.length; key++) {
       handles[key] = codec.pack(Hashing.selectBucket(ids[key], workerCount), (int) handles[key]);
@@ -46,8 +42,33 @@ final class VertexDictionary {
         EdgeChunk.packColumn(edges.edgeIds()));
   }
 
+  /** Collective, after all edges: adds the missing ids of {@code range}, in chunks per worker. */
+  void declareVertices(VertexRange range, int chunkVertexCount) {
+    int workerCount = exchange.getWorkerCount();
+    for (long offset = 0;
+        offset < range.vertexCount();
+        offset += (long) chunkVertexCount * workerCount) {
+      long ownOffset = offset + (long) chunkVertexCount * exchange.getRank();
+      long firstId = range.firstId() + ownOffset;
+      var _ =
+          Collectives.queryOwners(
+              exchange,
+              Math.clamp(range.vertexCount() - ownOffset, 0, chunkVertexCount),
+              index -> Hashing.selectBucket(firstId + index, workerCount),
+              (index, output) -> writeRequest(output, firstId + index, 0),
+              this::registerVertices);
+    }
+  }
+
   VertexTable getTable() {
     return table;
+  }
+
+  private static void writeRequest(ByteWriter output, long id, int multiplicity) {
+    output.putVarLong(id << 1 | (multiplicity == 1 ? 0 : 1));
+    if (multiplicity != 1) {
+      output.putVarLong(multiplicity);
+    }
   }
 
   private int registerVertices(ByteReader requests, long[] indexes) {

@@ -24,7 +24,7 @@ final class VertexTable {
 
   /**
    * Adds {@code multiplicities} to the degrees of the first {@code count} ids, and sets {@code
-   * indexes}.
+   * indexes}. A degree is at least 1.
    */
   void addVertices(long[] ids, int[] multiplicities, int count, long[] indexes) {
     reserveSlots(vertexCount + (long) count);
@@ -39,7 +39,7 @@ final class VertexTable {
         slots[slot + 1] = vertexCount++;
       }
       long degree =
-          Math.min(MAX_DEGREE, (slots[slot + 1] >>> INDEX_BITS) + multiplicities[request]);
+          Math.clamp((slots[slot + 1] >>> INDEX_BITS) + multiplicities[request], 1, MAX_DEGREE);
       indexes[request] = getIndex(slot);
       slots[slot + 1] = degree << INDEX_BITS | indexes[request];
     }

@@ -41,7 +41,7 @@ public final class EndpointColumns {
     targets = new LongArrayList(capacity);
   }
 
-  LongArrayList getColumn(ColumnRole role) {
+  public LongArrayList getColumn(ColumnRole role) {
     return role == ColumnRole.SOURCE ? sources : targets;
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
  * @param header the column names, or an empty list
  * @param dataOffset the byte offset of the first line after the preamble and the header
  * @param preambleLineCount the lines before {@code dataOffset}
+ * @param declaredVertexCount the vertex count that the preamble states, or {@link #UNDECLARED}
  * @param declaredEdgeCount the edge count that the preamble states, or {@link #UNDECLARED}
  * @param notes what the user should know about lines and columns that were skipped
  */
@@ -20,6 +21,7 @@ public record FileLayout(
     boolean decimalComma,
     int dataOffset,
     int preambleLineCount,
+    long declaredVertexCount,
     long declaredEdgeCount,
     List<String> notes) {
   public static final long UNDECLARED = -1;

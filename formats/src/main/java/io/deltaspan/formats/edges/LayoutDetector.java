@@ -14,6 +14,9 @@ public final class LayoutDetector {
   /** The bytes at the start of a file that must include its header and first row. */
   public static final int HEAD_SIZE_BYTES = 256 << 10;
 
+  /** Far beyond any cluster's memory, yet the bytes of so many vertices fit a long. */
+  private static final int MAX_VERTEX_COUNT_DIGITS = 15;
+
   private static final Map<String, String> UNSUPPORTED_SIGNATURES =
       Map.of(
           "\u001f\u008b",
@@ -28,7 +31,7 @@ public final class LayoutDetector {
           "xz; decompress it, or use gzip or zstd");
   private static final Pattern DIMACS_COMMENT = Pattern.compile("(?s)\\s*[cC](\\s.*)?");
   private static final Pattern DIMACS_PROBLEM =
-      Pattern.compile("(?i)\\s*p\\s+\\w+\\s+[0-9]+\\s+([0-9]{1,18})\\s*");
+      Pattern.compile("(?i)\\s*p\\s+\\w+\\s+([0-9]+)\\s+([0-9]{1,18})\\s*");
   private static final Pattern DIMACS_ARC =
       Pattern.compile("(?i)\\s*a\\s+[-0-9]\\S*\\s+\\S+\\s+\\S+\\s*");
   private static final Pattern MATRIX_BANNER =
@@ -74,7 +77,7 @@ public final class LayoutDetector {
     return content.stream()
         .findFirst()
         .filter(_ -> !columns.isOptionGiven())
-        .flatMap(LayoutDetector::detectDimacs)
+        .flatMap(first -> detectDimacs(fileName, first))
         .orElseGet(() -> new TableDetector(fileName, lines, columns).detectLayout());
   }
 
@@ -100,7 +103,7 @@ public final class LayoutDetector {
             });
   }
 
-  private static Optional<FileLayout> detectDimacs(HeadLine first) {
+  private static Optional<FileLayout> detectDimacs(String fileName, HeadLine first) {
     Matcher problem = DIMACS_PROBLEM.matcher(first.text());
     if (problem.matches()) {
       return Optional.of(
@@ -108,11 +111,17 @@ public final class LayoutDetector {
               Dialect.DIMACS,
               first.endOffset(),
               first.index() + 1,
-              Long.parseLong(problem.group(1))));
+              parseVertexCount(fileName, first, problem.group(1)),
+              Long.parseLong(problem.group(2))));
     }
     return DIMACS_ARC.matcher(first.text()).matches()
         ? Optional.of(
-            createLayout(Dialect.DIMACS, first.startOffset(), first.index(), FileLayout.UNDECLARED))
+            createLayout(
+                Dialect.DIMACS,
+                first.startOffset(),
+                first.index(),
+                FileLayout.UNDECLARED,
+                FileLayout.UNDECLARED))
         : Optional.empty();
   }
 
@@ -135,11 +144,27 @@ public final class LayoutDetector {
             ? Dialect.GENERAL_MATRIX
             : Dialect.SYMMETRIC_MATRIX;
     return createLayout(
-        dialect, sizeLine.endOffset(), sizeLine.index() + 1, Long.parseLong(size.group(2)));
+        dialect,
+        sizeLine.endOffset(),
+        sizeLine.index() + 1,
+        parseVertexCount(fileName, sizeLine, size.group(1)),
+        Long.parseLong(size.group(2)));
+  }
+
+  private static long parseVertexCount(String fileName, HeadLine line, String digits) {
+    if (digits.length() > MAX_VERTEX_COUNT_DIGITS) {
+      throw line.createError(
+          fileName, "the vertex count has more than " + MAX_VERTEX_COUNT_DIGITS + " digits");
+    }
+    return Long.parseLong(digits);
   }
 
   private static FileLayout createLayout(
-      Dialect dialect, int dataOffset, int preambleLineCount, long declaredEdgeCount) {
+      Dialect dialect,
+      int dataOffset,
+      int preambleLineCount,
+      long declaredVertexCount,
+      long declaredEdgeCount) {
     return new FileLayout(
         dialect,
         Separator.WHITESPACE,
@@ -148,6 +173,7 @@ public final class LayoutDetector {
         false,
         dataOffset,
         preambleLineCount,
+        declaredVertexCount,
         declaredEdgeCount,
         List.of());
   }

@@ -94,6 +94,7 @@ public final class ParquetReader implements AutoCloseable {
               false,
               0,
               0,
+              FileLayout.UNDECLARED,
               reader.getFileMetaData().numRows(),
               columns.describeIgnored(file.getName(), names, roles).stream().toList());
         });

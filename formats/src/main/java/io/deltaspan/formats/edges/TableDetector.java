@@ -83,6 +83,7 @@ final class TableDetector {
           0,
           0,
           FileLayout.UNDECLARED,
+          FileLayout.UNDECLARED,
           List.of());
     }
     for (int i = 0; i < content.size(); i++) {
@@ -202,6 +203,7 @@ final class TableDetector {
         hasDecimalComma(first, roles.indexOf(ColumnRole.WEIGHT)),
         isHeader ? first.line().endOffset() : first.line().startOffset(),
         preambleLineCount,
+        FileLayout.UNDECLARED,
         FileLayout.UNDECLARED,
         createNotes(first, header, roles));
   }

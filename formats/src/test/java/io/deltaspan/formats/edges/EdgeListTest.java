@@ -206,7 +206,8 @@ class EdgeListTest {
               random.nextBoolean(),
               0,
               0,
-              -1,
+              FileLayout.UNDECLARED,
+              FileLayout.UNDECLARED,
               List.of());
       StringBuilder line =
           new StringBuilder(

@@ -14,6 +14,7 @@ import io.deltaspan.formats.edges.ParsedChunk;
 import io.deltaspan.formats.edges.WeightOptions;
 import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.graph.VertexRange;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.server.load.Agreement.Proposal;
 import io.deltaspan.transport.Exchange;
@@ -89,6 +90,8 @@ public final class InputReader {
                 worker,
                 input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList())
             : null;
+    VertexRange declaredVertices =
+        new DeclaredVertices(exchange, input).selectRange(names != null, notes);
     List<EdgeBatch> batches = new ArrayList<>();
     input
         .getOwnChunks()
@@ -101,7 +104,7 @@ public final class InputReader {
             });
     input.getOwnChunks().clear();
     EdgeBalancer.balanceEdges(exchange, batches);
-    return new LoadedEdges(batches, format, directed, names, List.copyOf(notes));
+    return new LoadedEdges(batches, declaredVertices, format, directed, names, List.copyOf(notes));
   }
 
   private static ParsedInput parseFiles(
@@ -143,7 +146,8 @@ public final class InputReader {
       long firstRowIndex = rowOffsets[exchange.getRank() + i * workerCount];
       Arrays.setAll(batches.get(i).edgeIds(), row -> firstRowIndex + row);
     }
-    return new LoadedEdges(batches, WeightFormat.INTEGER, false, null, List.of());
+    return new LoadedEdges(
+        batches, VertexRange.EMPTY, WeightFormat.INTEGER, false, null, List.of());
   }
 
   /** Adds all workers' {@code counts}, and returns the sum before each index, then the total. */

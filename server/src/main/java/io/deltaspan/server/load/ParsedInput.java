@@ -49,6 +49,17 @@ final class ParsedInput {
     return plan.getChunks().size();
   }
 
+  FileLayout getLayout(Chunk chunk) {
+    return plan.getLayout(chunk.fileIndex());
+  }
+
+  /** Returns the largest vertex count that a file declares, or {@link FileLayout#UNDECLARED}. */
+  long getDeclaredVertexCount() {
+    return IntStream.range(0, plan.getFileCount())
+        .mapToLong(fileIndex -> plan.getLayout(fileIndex).declaredVertexCount())
+        .reduce(FileLayout.UNDECLARED, Math::max);
+  }
+
   long getRowCount() {
     return rowOffsets[rowOffsets.length - 1];
   }
@@ -66,7 +77,7 @@ final class ParsedInput {
 
   /** Names the file and the line, or the row of a Parquet file, at {@code lineIndex} of a chunk. */
   String describeLine(Chunk chunk, int lineIndex) {
-    FileLayout layout = plan.getLayout(chunk.fileIndex());
+    FileLayout layout = getLayout(chunk);
     String name = plan.getFile(chunk.fileIndex()).getName();
     long number =
         1

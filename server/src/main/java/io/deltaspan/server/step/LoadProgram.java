@@ -56,6 +56,7 @@ final class LoadProgram implements StepProgram {
         SnapshotBuilder.buildSnapshot(
             worker,
             edges.batches(),
+            edges.declaredVertices(),
             edges.directed(),
             edges.weightFormat(),
             Remedy.collectEnabled(worker.getExchange()).contains(Remedy.HUB_DELEGATION)

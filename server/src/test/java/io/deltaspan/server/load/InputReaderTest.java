@@ -8,6 +8,7 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.LoadRequest.InputFile;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.formats.generate.GraphGenerator;
+import io.deltaspan.graph.VertexRange;
 import io.deltaspan.graph.WeightFormat;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InputReaderTest extends LoadFixture {
   @Test
@@ -164,6 +167,42 @@ class InputReaderTest extends LoadFixture {
         .endsWith("a, line 1: the file declares 2 edges, but has 1");
     assertThat(load.apply("1 2 3\n").error()).endsWith("pass --directed or --undirected");
     assertThat(load.apply("source,target,weight\n").error()).endsWith("a contains no edges");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          p sp 5 2~a 2 3 1~a 3 4 1 | 1 | 5 |
+          p sp 5 2~a 1 2 1~a 2 5 1 | 1 | 5 |
+          p sp 5 2~a 1 2 1~a 4 0 1 | 0 | 5 |
+          p sp 5 2~a 0 2 1~a 2 5 1 | 0 | 0 | its ids range from 0 to 5
+          p sp 3 2~a 7 8 1~a 8 9 1 | 0 | 0 | its ids range from 7 to 9
+          a 1 2 1~a 2 9 1          | 0 | 0 |
+          %%MatrixMarket matrix coordinate real general~7 7 1~2 3 1 | 1 | 7 |
+          """)
+  void findsDeclaredVertices(String rows, long firstId, long vertexCount, String expectedNote) {
+    List<InputFile> files =
+        List.of(upload("a", rows.replace('~', '\n'), 15), upload("b", "0,99,1"));
+    Outcome outcome =
+        runWorkers(
+            worker -> {
+              LoadedEdges edges =
+                  readEdges(worker, new LoadRequest("g", true, files, null, null, null, null));
+              assertThat(edges.declaredVertices()).isEqualTo(new VertexRange(firstId, vertexCount));
+              return edges;
+            });
+    assertThat(outcome.error()).isEmpty();
+    assertThat(outcome.notes())
+        .hasSize(expectedNote == null ? 0 : 1)
+        .allMatch(note -> note.contains(expectedNote));
+  }
+
+  @Test
+  void notesThatTextIdsCannotBeDeclared() {
+    assertThat(load(upload("a", "p sp 5 1\na 1 2 1"), upload("b", "u,v,w\nx,y,1")).notes())
+        .anyMatch(note -> note.contains("declares 5 vertices, but the vertex ids are text"));
   }
 
   @Test
