@@ -11,7 +11,6 @@ import io.deltaspan.formats.TableFormat;
 import io.deltaspan.formats.TableJoiner;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -66,7 +65,7 @@ final class ExportDownloader {
               executor.submit(
                   () -> fetchPiece(piece, addressesOfCell.getOrDefault(piece.cell(), List.of()))),
           table -> {
-            joiner.appendTable(table.array(), table.limit());
+            joiner.appendTable(table.buffer(), table.sizeBytes());
             pieceReader.releaseBuffer(table);
             listener.reportProgress("export", writtenCount.incrementAndGet() / pieceCount);
           });
@@ -77,14 +76,14 @@ final class ExportDownloader {
   }
 
   /** An export that has begun waits for a busy node. */
-  private ByteBuffer fetchPiece(ExportPiece piece, List<String> holders)
+  private PieceReader.Piece fetchPiece(ExportPiece piece, List<String> holders)
       throws InterruptedException {
     for (int busyCount = 0; ; busyCount++) {
       List<String> addresses = balancer.startCall(holders);
       try {
-        ByteBuffer content =
+        PieceReader.Piece content =
             transport.send(createCall("/export-piece", piece, pieceReader), addresses, busyCount);
-        largestPieceBytes.accumulateAndGet(content.limit(), Math::max);
+        largestPieceBytes.accumulateAndGet(content.sizeBytes(), Math::max);
         return content;
       } catch (DeltaspanException failure) {
         if (failure.getCode() != ErrorCode.BUSY || busyCount == MAX_BUSY_COUNT) {
