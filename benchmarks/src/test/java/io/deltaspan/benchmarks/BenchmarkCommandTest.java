@@ -67,7 +67,9 @@ class BenchmarkCommandTest {
                         + directory)
                     .split(" "));
     assertThat(exitCode).isZero();
-    assertThat(parseSuperstepCount("adaptive-delta")).isGreaterThan(4 * parseSuperstepCount("-"));
+    int adaptiveCount = parseSuperstepCount("-");
+    assertThat(adaptiveCount).isLessThan(1000);
+    assertThat(parseSuperstepCount("adaptive-delta")).isGreaterThan(10 * adaptiveCount);
   }
 
   /** Returns the supersteps in the table's row with a delta of 1 and {@code disabledRemedy}. */

@@ -16,10 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ForestBalanceTest {
   private static final int WORKER_COUNT = 64;
   private static final int SIDE_LENGTH = 128;
-
-  /** A component's owner receives up to 60 bytes per worker, which must be below half of this. */
-  private static final long MIN_MEASURED_ROUND_BYTES = 8 << 10;
-
+  private static final long MIN_MEASURED_ROUND_BYTES = 4 << 10;
   private static final int NO_HUBS = Integer.MAX_VALUE;
   private static final double LIMIT = 2;
 
@@ -29,7 +26,7 @@ class ForestBalanceTest {
     TestGraph graph = workload.createGraph(SIDE_LENGTH, 1);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, WORKER_COUNT, NO_HUBS, 1);
     assertThat(measureImbalance(graph, snapshot)).isBetween(1.0, LIMIT);
-    assertThat(measureImbalance(graph, snapshot, Remedy.COMBINED_CANDIDATES)).isGreaterThan(LIMIT);
+    assertThat(measureImbalance(graph, snapshot, Remedy.COMBINED_CANDIDATES)).isGreaterThan(4);
     assertThat(measureImbalance(graph, snapshot, Remedy.DEDUPLICATED_QUERIES)).isGreaterThan(LIMIT);
   }
 

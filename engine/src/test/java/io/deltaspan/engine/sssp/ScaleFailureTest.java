@@ -87,12 +87,12 @@ class ScaleFailureTest {
     WorkCounters counters = scenario.runSearch(0);
     assertThat(getImbalance(counters)).isLessThan(1.5);
     assertThat(getRelaxationsPerArc(counters)).isLessThan(1.3);
-    assertThat(getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET)))
-        .isGreaterThan(getImbalance(counters));
-    assertThat(getImbalance(scenario.runSearch(0, Remedy.LOOKAHEAD)))
-        .isGreaterThan(getImbalance(counters));
+    double withoutBudget = getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET));
+    double withoutLookahead = getImbalance(scenario.runSearch(0, Remedy.LOOKAHEAD));
+    assertThat(withoutBudget).isGreaterThan(getImbalance(counters));
+    assertThat(withoutLookahead).isGreaterThan(1.5);
     assertThat(getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET, Remedy.LOOKAHEAD)))
-        .isGreaterThan(1.5);
+        .isGreaterThan(Math.max(withoutBudget, withoutLookahead));
   }
 
   private static double getImbalance(WorkCounters counters) {
