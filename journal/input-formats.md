@@ -24,8 +24,9 @@ Both first decoders read some truncated files as complete, and tests that cut a 
 | The JDK's `GZIPInputStream` | A cut inside the header of a later member, and trailing garbage | Commons Compress |
 | zstd-jni's input stream | A cut in a later frame (seen one byte into the second) | A loop over the library's `ZstdDecompressCtx`, which reports each frame's end |
 
-The zstd fault was unknown until a test cut a file of two members at every byte. The decoding times above are those of the
-first decoders. Zero padding after a gzip member, which `gzip` itself ignores, is refused too, since a crash can leave zeros
+The zstd fault was unknown until a test cut a file of two members at every byte. The new decoders are no slower: 158 MB of text took
+0.75 s against 0.78 (gzip) and 0.57 s against 0.64 (zstd), best of three on a busy host.
+Zero padding after a gzip member, which `gzip` itself ignores, is refused too, since a crash can leave zeros
 in place of data. A cut exactly between two members cannot be detected.
 
 ## Declared vertices
