@@ -1,0 +1,68 @@
+# Journal
+
+One file per design decision: the problem, every option with its numbers, and the wrong guesses. Entries describe the
+commits that they name; [the manual](../README.md#documentation) describes the current product.
+
+## Foundation
+
+- [Workers, steps and cells](architecture.md)
+- [Baseline](baseline.md)
+- [Generating the standard graphs](graph-generator.md)
+
+## Loading
+
+- [Parsing edge lists in parallel](edge-list-parsing.md)
+- [Parquet, compressed files and copies of uploads](input-formats.md)
+- [Text vertex ids](text-ids.md)
+- [Partitioning without coordinates](partitioning.md)
+- [The load's time and memory](load-cost.md)
+
+## Shortest paths
+
+- [The search inside a cell](search-kernel.md)
+- [Choosing Δ](adaptive-delta.md)
+- [Balancing a plain wave](work-budget.md)
+- [Reproducing F1 and F2](scale-failures.md)
+- [Storing a plain wave](plain-results.md)
+- [Pruning small-world graphs](landmark-pruning.md)
+- [Sources as lanes on power-law graphs](source-lanes.md)
+
+## The index
+
+- [Running sources through the index](cell-index.md)
+- [Contracting one cell](index-contraction.md)
+- [Searching the index's core](core-search.md)
+- [More levels for the index](index-levels.md)
+- [One JVM in a hundred boxed its vectors](vector-boxing.md)
+
+## Spanning trees and verification
+
+- [Borůvka: where the edges are decided](boruvka.md)
+- [Certificate checks](certificate-checks.md)
+
+## Cluster
+
+- [Transport: barrier, flow control and failure detection](transport.md)
+- [The catalog: fencing, tombstones and placements](catalog.md)
+- [Scheduling steps](scheduling.md)
+- [Failure detection and routing around faults](failure-detection.md)
+- [Inventories and repair](repair.md)
+- [Voters that restart with old or empty disks](voter-rejoin.md)
+- [A node's start and its first job](node-warm-up.md)
+- [A thousand nodes](thousand-nodes.md)
+- [Finishing a load on 400 machines](large-cluster-timeouts.md)
+- [Runs on separate machines](separate-machines.md)
+
+## Fault tests
+
+- [Fault testing on real processes](fault-testing.md)
+- [Independent check of the promises](independent-check.md)
+
+## Interfaces
+
+- [The client: paused nodes, bulk transfers and start-up time](client.md)
+- [The Python client: libraries, types and transfers](python-client.md)
+- [Routes: recovering a path from stored distances](routes.md)
+- [Exports and subset queries](exports.md)
+- [Named tokens](tokens.md)
+- [Job traces](job-traces.md)

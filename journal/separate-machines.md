@@ -1,0 +1,35 @@
+# Runs on separate machines
+
+The current figures are in [docs/performance.md](../docs/performance.md). These are the earlier runs and what each found.
+Machines have 2 cores and 8 GB unless noted. Times are in seconds, and every finished run's summaries agreed.
+
+| Commit | Cluster | Graph | Load | Index | Depots | Finding |
+|---|---|---|---|---|---|---|
+| de48592 | 64 machines | `transport-28` | 133 | 42 | 28.3, 14.4 | The first run costs twice the second: [warm-up](index-levels.md#the-first-job) |
+| de48592 | The same, 384 nodes | `transport-26` | Over 240, 20 attempts | | | 147,000 connections, and busy nodes missed 4 s timeouts: [the grid](thousand-nodes.md) |
+| 6bd899a | 25 of 8 cores, 1,000 nodes | `transport-26` | 139 | 24 | 18.4, 6.5, 5.3 | Losing two machines took six attempts, as 80 nodes timed out one by one |
+| ac135fb | 100 machines | `transport-29` | 159 | 221 | 21.8, 13.3 | One JVM [boxed its vectors](vector-boxing.md); a one-source job started several times at once |
+| 5cb46f4 | 400 machines | `transport-31` | Never finished | | | [Links stalled](large-cluster-timeouts.md) |
+
+The index's 180 s tail on 100 machines was first blamed on its upper levels, which have few workers. The garbage
+collection logs of all nodes showed one outlier instead.
+
+The rehearsal had the same share per machine as `transport-31`. Its memory (3.7 GB resident) and disk (1.2 GB) carried over:
+4.1 and 1.3 GB. It could not show the network's behavior above 256 machines, so the large cluster, meant to be held for one
+scripted run, was held for 40 minutes and four tries. A rehearsal with the full machine count and a small graph would have
+missed it too, since pairs connect directly only when they have much data.
+
+## One host, for comparison
+
+`transport-26`, 8 nodes of 4 workers; the seeds differ.
+
+| Commit | Load | Index | Depots | 16 plain sources | Tree | GAPBS per source |
+|---|---|---|---|---|---|---|
+| de48592 | 68 | 25 | 8.9, 4.8, 5.1 | 52.5, 20.0, 22.8 | 1.8, 1.2, 1.4 | 6.7, 4.7, 4.5 |
+| 870acca | 48 | 24 | 4.2, 3.1, 3.5 | 13.7, 11.7, 13.9 | 1.9, 1.5, 1.3 | 7.7, 4.2, 3.8 |
+
+The tree did not gain here, although it takes 0.6 s when no other job precedes it. The guess, not tested, is that the
+plain search evicts its decoded cells or leaves garbage to collect.
+
+On `transport-22` with seed 31, alternately, a first run of 500 depots took 31.4, 25.4 and 25.0 s at `baseline` and 2.26, 2.02
+and 1.94 s at 1d659ac, the first version with the finished index.
