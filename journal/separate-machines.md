@@ -7,7 +7,7 @@ Machines have 2 cores and 8 GB unless noted. Times are in seconds, and every fin
 |---|---|---|---|---|---|---|
 | de48592 | 64 machines | `transport-28` | 133 | 42 | 28.3, 14.4 | The first run costs twice the second: [warm-up](index-levels.md#the-first-job) |
 | de48592 | The same, 384 nodes | `transport-26` | Over 240, 20 attempts | | | 147,000 connections, and busy nodes missed 4 s timeouts: [the grid](thousand-nodes.md) |
-| 6bd899a | 25 of 8 cores, 1,000 nodes | `transport-26` | 139 | 24 | 18.4, 6.5, 5.3 | Losing two machines took six attempts, as 80 nodes timed out one by one |
+| 6bd899a | 25 of 8 cores, 1,000 nodes | `transport-26` | 139 | 24 | 18.4, 6.5, 5.3 | Losing two machines took 26.5 s and six attempts, as 80 nodes timed out one by one |
 | ac135fb | 100 machines | `transport-29` | 159 | 221 | 21.8, 13.3 | One JVM [boxed its vectors](vector-boxing.md); a one-source job started several times at once |
 | 5cb46f4 | 400 machines | `transport-31` | Never finished | | | [Links stalled](large-cluster-timeouts.md) |
 
