@@ -115,3 +115,79 @@ command took 1.1 to 1.4 s more on the client machine.
 
 Every `verify` reported valid, and all four depot runs had equal summaries, as had the three trees. After the faults of
 round 3, the tree and a sample of the depots were verified again. The tree was not timed with a kill.
+
+# Second check: the features added since
+
+Again written from the documents by someone who wrote none of the product, with a new client, oracles and checker that
+are not in the repository. It ran on **one shared host**, pinned to 12 cores, so SIGKILL kept the page cache and no missing
+fsync could show. It found no wrong answer, no lost snapshot or job, and no stall, and one wrong refusal.
+
+## Further promises and checks
+
+| Promise | Check on the record |
+|---|---|
+| P1 to P5, linearizable reads, idempotency keys | As above; forests are compared edge by edge |
+| Every input format gives the same snapshot | Loads of CSV, gzip, zstd and Parquet, cut at random offsets, have the oracle's counts, distances and forest |
+| Three upload copies survive two machines; the CLI and Python upload again | `INPUT_LOST` is accepted only for an HTTP load with `copies=1` |
+| Text ids return as they were read | Ids such as `01`, `-5#0`, `Zürich, "3"` and `港 4` in every output |
+| The index, lanes and boundary-only results are exact, float64 too | Jobs of 1 to 70 sources run side by side, a third with `no_index` |
+| A route is shortest and follows the edge-id rule | Each edge exists and is tight, and has the lowest id where rule 1 applies. Rule 2's choice is not checked |
+| Filters and `nearest` combine; ties go to the earlier source | Row count and an order-independent digest, for six ways to export. Row order is checked only by equal bytes |
+| HTTP, the CLI and Python write the same bytes | Equal SHA-256 for equal requests |
+| A server-side export is whole | `_SUCCESS`, the manifest's names and sizes, and the parts' rows |
+| Every node refuses a revoked token within 5 s | Tokens are revoked during each fault, and the impaired nodes are polled. A valid token is never refused, and cannot delete another user's job |
+
+The ten graphs had 39 to 409,000 vertices: grids with and without hubs, two power-law graphs and random ones, with zero
+weights, ties, parallel edges and loops. **The checker can fail:** it reported each of eight planted changes in both
+rounds (a distance, a route's edge, nearest rows, export bytes, a lost job, a second job for a key, an accepted revoked
+token, a snapshot's count).
+
+## Results
+
+| | 8 to 10 nodes | 72 to 73 nodes, four per machine |
+|---|---|---|
+| Commit | `5013a92` | `cbe9a0d` |
+| Clients; records | 11; 15,692 | 7; 8,533 |
+| Faults (with the leader) | 17 (10) | 9 (5) |
+| Two machines restarted with intact / old / empty / damaged disks | 3 / 3 / 3 / 3 | 2 / 1 / 1 / 2 |
+| Two machines paused; one node paused | 3; 0 | 1; 1 |
+| A node added, and two machines killed within 2 s | 2 | 1 |
+| Queries complete / cancelled on request / failed | 558 / 17 / 0 | 130 / 5 / 0 |
+| Jobs with a repeated step | 37 | 18 |
+| Loads complete / `INPUT_LOST` with one copy | 89 / 1 | 28 / 0 |
+| Exports (nearest, server-side); million rows | 755 (156, 109); 82 | 182 (40, 25); 18 |
+| Routes; distances | 409; 305 | 113; 78 |
+| Uses of a token more than 5 s after its revocation; accepted | 6,751; 0 | 4,615; 0 |
+| `BUSY` in a burst of 110 | 40 | Not run |
+| Longest interval without a completed job | 6 s | 11 s |
+| **Violations** | **0** | **0** |
+
+The token counts include requests to nodes that were down. Each damaged pair was wiped afterwards, because undetected
+damage counts as a loss. The added nodes ended with 470 and 863 blobs beside 408 to 834 on the others.
+`bin/fault-test --seed 80617 --minutes 7` at `5013a92` injected 89 faults of 16 kinds, with 8,299 events and no violation.
+
+Not covered: link faults above 64 nodes, TLS, real power losses, an index of more than two levels, and graphs with more
+cells than 24, so most of the 72 workers had no cell in a query. That lanes and a second index level were used is
+inferred from `relaxations_per_arc` below 1 and from the index's part count. Commits after `cbe9a0d` were not checked.
+
+## Findings
+
+1. **Short routes on a power-law graph were refused** with `INSUFFICIENT_CAPACITY` if some weights were zero, in a trial
+   run before these rounds. `5013a92` fixes it; see [routes](routes.md#retained-arcs). On five nodes of 900 MiB, 18 of 54
+   routes were refused before and none after.
+2. **Those routes are slow.** Their median was 0.2 to 0.6 s without faults, up to 3.4 s on a cold cluster, and 1.7 s
+   (at most 9.2 s) in the first round, where the cores were overloaded. This is not fixed.
+
+## Review of the tests that were changed after failures
+
+`cbe9a0d` has the changes in the last column.
+
+| Change | Measured | Opinion |
+|---|---|---|
+| `ForestBalanceTest` ignored rounds below 8 KiB, not 4 | It passes at 4 KiB; the largest imbalance is 1.75 with either | Not needed now; 4 KiB is restored |
+| Its bound without combined candidates fell from 4 to 2 | 9.3 | No cause; 4 is restored |
+| `ScaleFailureTest` without lookahead: from above 1.5 to above the run with all remedies | 1.63 and 1.38 | No cause; 1.5 is restored |
+| Without both remedies: from above 2 to above 1.5 | 1.96 | Justified: 2 was no requirement. It must now also exceed both runs with one remedy off (1.69) |
+| `BenchmarkCommandTest`: from at least 1,000 supersteps against fewer, to a factor of 4 | 771 and 34 | A ratio is the better check, but 4 was loose. It is now 10, and the bound of 1,000 on the adaptive run is back |
+
+No limit on a run with all remedies was loosened in `ScaleFailureTest`.
