@@ -5,8 +5,8 @@ import io.deltaspan.formats.CsvText;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     description = {
@@ -15,23 +15,16 @@ import picocli.CommandLine.Parameters;
     },
     footer = {"%nExample:", "  deltaspan path JOB 17 90210"})
 final class PathCommand extends BaseCommand implements Runnable {
-  @Parameters(index = "0", paramLabel = "JOB", description = "A complete sssp job.")
-  String jobId;
-
-  @Parameters(index = "1", paramLabel = "SOURCE", description = "One of the job's sources.")
-  String source;
-
-  @Parameters(index = "2", paramLabel = "VERTEX", description = "Any vertex of the snapshot.")
-  String vertex;
+  @Mixin VertexQuery query;
 
   @Option(names = "--verbatim-ids", description = ExportCommand.VERBATIM_IDS_DESCRIPTION)
   boolean verbatimIds;
 
   @Override
   public void run() {
-    ShortestPath path = createClient().getPath(jobId, source, vertex);
+    ShortestPath path = createClient().getPath(query.jobId, query.source, query.vertex);
     if (path.distance() == null) {
-      getConsole().printNote("note: " + vertex + " is unreachable from " + source);
+      getConsole().printNote("note: " + query.vertex + " is unreachable from " + query.source);
     }
     Stream<String> rows =
         path.edges().stream()
