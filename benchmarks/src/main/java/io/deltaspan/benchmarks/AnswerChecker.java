@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -58,7 +59,7 @@ final class AnswerChecker {
   @Nullable String expectedForestWeight;
 
   private final Map<String, Job.SourceSummary> summariesBySource = new ConcurrentHashMap<>();
-  private final List<Distance> pointSamples = Collections.synchronizedList(new ArrayList<>());
+  private List<Distance> tableSamples = List.of();
   private Job.@Nullable Summary forestSummary;
   private List<String> targets = List.of();
   private String firstDepot = "";
@@ -72,25 +73,37 @@ final class AnswerChecker {
     if (oracleSourceCount == 0) {
       return;
     }
-    TestGraph graph = workload.readGraph();
+    TestGraph graph = logDuration("reading the graph", workload::readGraph);
     CompletableFuture<Job.@Nullable Summary> forest =
         CompletableFuture.supplyAsync(() -> includesForest ? summarizeForest(graph) : null);
-    SequentialDijkstra dijkstra = new SequentialDijkstra(graph);
+    SequentialDijkstra dijkstra =
+        logDuration("building the adjacency arrays", () -> new SequentialDijkstra(graph));
     List<String> sample = drawSample(depots.subList(1, depots.size()), oracleSourceCount - 1);
     sample.add(firstDepot);
-    sample.parallelStream()
-        .forEach(source -> recordDistances(dijkstra, source, workload.seed, sample.size()));
-    forestSummary = forest.join();
     long[] vertexIds = dijkstra.getVertexIds();
-    Stream<String> randomIds =
-        random
-            .ints(2L * TARGET_COUNT, 0, vertexIds.length)
-            .mapToObj(vertex -> Long.toString(vertexIds[vertex]));
-    targets =
-        Stream.concat(pointSamples.stream().map(Distance::vertex), randomIds)
-            .distinct()
-            .limit(TARGET_COUNT)
-            .toList();
+    int[] targetIndexes =
+        random.ints(2L * TARGET_COUNT, 0, vertexIds.length).distinct().limit(TARGET_COUNT).toArray();
+    targets = IntStream.of(targetIndexes).mapToObj(index -> Long.toString(vertexIds[index])).toList();
+    tableSamples =
+        logDuration(
+            "running Dijkstra's algorithm",
+            () ->
+                sample.parallelStream()
+                    .flatMap(source -> recordDistances(dijkstra, source, targetIndexes))
+                    .toList());
+    forestSummary = forest.join();
+  }
+
+  private interface OracleStep<T> {
+    T computeResult() throws IOException;
+  }
+
+  private static <T> T logDuration(String description, OracleStep<T> step) throws IOException {
+    long startNanos = System.nanoTime();
+    T result = step.computeResult();
+    System.err.println(
+        description + ": " + Measurements.formatValue((System.nanoTime() - startNanos) / 1e9) + " s");
+    return result;
   }
 
   private static Job.Summary summarizeForest(TestGraph graph) {
@@ -100,28 +113,33 @@ final class AnswerChecker {
         null, (long) forest.edgeIds().length, weight, forest.componentCount(), null, null);
   }
 
-  private void recordDistances(
-      SequentialDijkstra dijkstra, String source, long seed, int sourceCount) {
+  /** Records the summary of {@code source}, and returns its distances to the targets. */
+  private Stream<Distance> recordDistances(
+      SequentialDijkstra dijkstra, String source, int[] targetIndexes) {
     long[] distances = dijkstra.computeDistances(Long.parseLong(source));
-    long[] reached =
-        LongStream.of(distances).filter(value -> value != WeightFormat.UNREACHABLE).toArray();
-    BigInteger sum =
-        LongStream.of(reached)
-            .mapToObj(BigInteger::valueOf)
-            .reduce(BigInteger.ZERO, BigInteger::add);
-    String maximum = Long.toString(LongStream.of(reached).max().orElseThrow());
-    summariesBySource.put(
-        source, new Job.SourceSummary(source, reached.length, maximum, sum.toString()));
-    SplittableRandom vertices = new SplittableRandom(seed + source.hashCode());
-    for (int vertex :
-        vertices
-            .ints(Math.ceilDiv(POINT_SAMPLE_COUNT, sourceCount), 0, distances.length)
-            .toArray()) {
-      String distance =
-          distances[vertex] == WeightFormat.UNREACHABLE ? null : Long.toString(distances[vertex]);
-      pointSamples.add(
-          new Distance(source, Long.toString(dijkstra.getVertexIds()[vertex]), distance));
+    long reachedCount = 0;
+    long maximum = 0;
+    ExactSum sum = new ExactSum();
+    for (long distance : distances) {
+      if (distance != WeightFormat.UNREACHABLE) {
+        reachedCount++;
+        maximum = Math.max(maximum, distance);
+        sum.addInteger(distance);
+      }
     }
+    summariesBySource.put(
+        source,
+        new Job.SourceSummary(
+            source, reachedCount, Long.toString(maximum), sum.getValue().toPlainString()));
+    return IntStream.of(targetIndexes)
+        .mapToObj(
+            vertex ->
+                new Distance(
+                    source,
+                    Long.toString(dijkstra.getVertexIds()[vertex]),
+                    distances[vertex] == WeightFormat.UNREACHABLE
+                        ? null
+                        : Long.toString(distances[vertex])));
   }
 
   private <T> List<T> drawSample(List<T> population, int count) {
@@ -130,14 +148,19 @@ final class AnswerChecker {
     return new ArrayList<>(shuffled.subList(0, Math.min(count, shuffled.size())));
   }
 
-  /** Returns random vertices, among them those of {@link #listPointSamples}. */
+  /** Returns random vertices. */
   List<String> listTargets() {
     return targets;
   }
 
-  /** Returns distances computed by the oracle, in random order. */
+  /** Returns the oracle's distances from each of its depots to each of {@link #listTargets}. */
+  List<Distance> listTableSamples() {
+    return tableSamples;
+  }
+
+  /** Returns a new random subset of {@link #listTableSamples}. */
   List<Distance> listPointSamples() {
-    return drawSample(pointSamples, pointSamples.size());
+    return drawSample(tableSamples, POINT_SAMPLE_COUNT);
   }
 
   void checkDistances(DeltaspanClient client, Job job, List<String> sources) {

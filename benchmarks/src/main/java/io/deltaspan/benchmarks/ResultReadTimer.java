@@ -9,6 +9,8 @@ import io.deltaspan.api.ShortestPath;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -102,18 +104,36 @@ record ResultReadTimer(
   }
 
   private long checkDistances(List<Path> files, List<String> sources) throws IOException {
-    AtomicLong rowCount = new AtomicLong();
-    BigDecimal[] sum = {BigDecimal.ZERO};
+    ExactSum sum = new ExactSum();
     for (Path file : files) {
-      readRows(
-          file,
-          row -> {
-            rowCount.incrementAndGet();
-            sum[0] = sum[0].add(new BigDecimal(Objects.requireNonNull(row.distance())));
-          });
+      sum.addAll(file.toString().endsWith(".csv") ? sumCsvDistances(file) : sumDistances(file));
     }
-    checker.checkExport(rowCount.get(), sum[0], sources);
-    return rowCount.get();
+    checker.checkExport(sum.getCount(), sum.getValue(), sources);
+    return sum.getCount();
+  }
+
+  private static ExactSum sumCsvDistances(Path file) throws IOException {
+    try (Stream<String> lines = Files.lines(file)) {
+      return lines
+          .parallel()
+          .filter(line -> !line.equals("source,vertex,distance"))
+          .map(line -> line.substring(line.lastIndexOf(',') + 1))
+          .collect(ExactSum::new, ExactSum::addDecimal, ExactSum::addAll);
+    }
+  }
+
+  private static ExactSum sumDistances(Path parquetFile) throws IOException {
+    ExactSum sum = new ExactSum();
+    readRows(
+        parquetFile,
+        row -> {
+          if (row.getValue(2) instanceof Long distance) {
+            sum.addInteger(distance);
+          } else {
+            sum.addDecimal(String.valueOf(row.getValue(2)));
+          }
+        });
+    return sum;
   }
 
   /**
@@ -125,12 +145,13 @@ record ResultReadTimer(
     Path file = directory.resolve("table.parquet");
     measurements.addValue(
         "table s", exportFile(new ExportRequest(null, targets, null, "parquet"), file));
-    Set<Distance> missingSamples = new HashSet<>(checker.listPointSamples());
+    Set<Distance> missingSamples = new HashSet<>(checker.listTableSamples());
     Map<String, Distance> nearestRows = new HashMap<>();
     AtomicLong rowCount = new AtomicLong();
     readRows(
         file,
-        row -> {
+        reader -> {
+          Distance row = toDistance(reader);
           rowCount.incrementAndGet();
           missingSamples.remove(row);
           if (row.distance() != null) {
@@ -141,7 +162,15 @@ record ResultReadTimer(
     AnswerChecker.requireEqual("missing table rows", Set.of(), missingSamples);
     measurements.addValue(
         "nearest s", exportFile(new ExportRequest(null, null, null, true, "parquet", null), file));
-    readRows(file, row -> nearestRows.remove(row.vertex(), row));
+    LongSet targetIds = LongOpenHashSet.toSet(targets.stream().mapToLong(Long::parseLong));
+    readRows(
+        file,
+        reader -> {
+          if (targetIds.contains(reader.getLong(1))) {
+            Distance row = toDistance(reader);
+            nearestRows.remove(row.vertex(), row);
+          }
+        });
     AnswerChecker.requireEqual("missing nearest rows", Map.of(), nearestRows);
     Files.delete(file);
   }
@@ -154,27 +183,21 @@ record ResultReadTimer(
     return measureSeconds(() -> client.exportResult(jobId, request, file, ProgressListener.NONE));
   }
 
-  private static void readRows(Path file, Consumer<Distance> consumer) throws IOException {
-    if (file.toString().endsWith(".csv")) {
-      try (Stream<String> lines = Files.lines(file)) {
-        lines
-            .skip(1)
-            .map(line -> line.split(",", -1))
-            .forEach(fields -> consumer.accept(new Distance(fields[0], fields[1], fields[2])));
-      }
-      return;
-    }
-    try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(file));
+  private static void readRows(Path parquetFile, Consumer<RowReader> consumer) throws IOException {
+    try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(parquetFile));
         RowReader row = reader.rowReader()) {
       while (row.hasNext()) {
         row.next();
-        consumer.accept(
-            new Distance(
-                String.valueOf(row.getValue(0)),
-                String.valueOf(row.getValue(1)),
-                Objects.toString(row.getValue(2), null)));
+        consumer.accept(row);
       }
     }
+  }
+
+  private static Distance toDistance(RowReader row) {
+    return new Distance(
+        String.valueOf(row.getValue(0)),
+        String.valueOf(row.getValue(1)),
+        Objects.toString(row.getValue(2), null));
   }
 
   private static double measureSeconds(Runnable action) {

@@ -4,12 +4,15 @@ import io.deltaspan.graph.WeightFormat;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.PriorityQueue;
 
-/** The shortest-path oracle. It shares no logic with the engine. Thread-safe. */
+/**
+ * The shortest-path oracle. It shares no logic with the engine. The adjacency arrays are built in
+ * parallel; each search is sequential. Thread-safe.
+ */
 public final class SequentialDijkstra {
-  private record Entry(long distance, int vertex) {}
-
   private final boolean float64;
   private final long[] vertexIds;
   private final int[] arcStarts;
@@ -21,26 +24,58 @@ public final class SequentialDijkstra {
     vertexIds = graph.listVertexIds();
     int[] sources = findIndexes(vertexIds, graph.edges().sources());
     int[] targets = findIndexes(vertexIds, graph.edges().targets());
-    List<int[]> tails = graph.directed() ? List.of(sources) : List.of(sources, targets);
-    arcStarts = new int[vertexIds.length + 1];
-    tails.forEach(column -> Arrays.stream(column).forEach(tail -> arcStarts[tail]++));
-    Arrays.parallelPrefix(arcStarts, Integer::sum);
-    arcTargets = new int[arcStarts[vertexIds.length]];
-    arcWeights = new long[arcTargets.length];
-    for (int side = 0; side < tails.size(); side++) {
-      for (int edge = 0; edge < sources.length; edge++) {
-        int arc = --arcStarts[tails.get(side)[edge]];
-        arcTargets[arc] = side == 0 ? targets[edge] : sources[edge];
-        arcWeights[arc] = graph.edges().weights()[edge];
-      }
+    List<int[]> tailColumns = graph.directed() ? List.of(sources) : List.of(sources, targets);
+    int[] starts = new int[vertexIds.length + 1];
+    for (int[] tails : tailColumns) {
+      visitEdgesByTail(tails, starts.length, edge -> starts[tails[edge]]++);
     }
+    Arrays.parallelPrefix(starts, Integer::sum);
+    int[] heads = new int[starts[vertexIds.length]];
+    long[] weights = new long[heads.length];
+    for (int[] tails : tailColumns) {
+      visitEdgesByTail(
+          tails,
+          starts.length,
+          edge -> {
+            int arc = --starts[tails[edge]];
+            heads[arc] = tails[edge] == sources[edge] ? targets[edge] : sources[edge];
+            weights[arc] = graph.edges().weights()[edge];
+          });
+    }
+    arcStarts = starts;
+    arcTargets = heads;
+    arcWeights = weights;
   }
 
-  static int[] findIndexes(long[] sortedIds, long[] ids) {
-    return Arrays.stream(ids)
+  /** Visits all edges in parallel, and those with the same tail on one thread, in order. */
+  private static void visitEdgesByTail(int[] tails, int tailBound, IntConsumer visitor) {
+    int rangeCount = Math.clamp(tails.length >> 20, 1, Runtime.getRuntime().availableProcessors());
+    int rangeLength = Math.ceilDiv(tailBound, rangeCount);
+    IntStream.range(0, rangeCount)
         .parallel()
-        .mapToInt(id -> Arrays.binarySearch(sortedIds, id))
-        .toArray();
+        .forEach(
+            range -> {
+              for (int edge = 0; edge < tails.length; edge++) {
+                if (Integer.compareUnsigned(tails[edge] - range * rangeLength, rangeLength) < 0) {
+                  visitor.accept(edge);
+                }
+              }
+            });
+  }
+
+  /** Returns the index of each of {@code ids} in {@code sortedIds}, which contains them all. */
+  static int[] findIndexes(long[] sortedIds, long[] ids) {
+    int[] indexes = new int[ids.length];
+    Arrays.parallelSetAll(indexes, row -> findIndex(sortedIds, ids[row]));
+    return indexes;
+  }
+
+  /** Distinct ids grow by at least 1 per index, so few absent ids leave a short range to search. */
+  private static int findIndex(long[] sortedIds, long id) {
+    int last = sortedIds.length - 1;
+    int from = (int) Math.max(0, last - (sortedIds[last] - id));
+    int to = (int) Math.min(last, id - sortedIds[0]);
+    return Arrays.binarySearch(sortedIds, from, to + 1, id);
   }
 
   /** Returns the ascending vertex ids, which index the result of {@link #computeDistances}. */
@@ -52,19 +87,21 @@ public final class SequentialDijkstra {
   public long[] computeDistances(long sourceId) {
     long[] distances = new long[vertexIds.length];
     Arrays.fill(distances, WeightFormat.UNREACHABLE);
-    PriorityQueue<Entry> queue = new PriorityQueue<>(Comparator.comparingLong(Entry::distance));
+    RadixHeap queue = new RadixHeap();
     int source = Arrays.binarySearch(vertexIds, sourceId);
     distances[source] = 0;
-    queue.add(new Entry(0, source));
-    for (Entry entry = queue.poll(); entry != null; entry = queue.poll()) {
-      if (entry.distance() != distances[entry.vertex()]) {
+    queue.addVertex(source, 0);
+    while (!queue.isEmpty()) {
+      int vertex = queue.removeMinimum();
+      long distance = queue.getLastKey();
+      if (distance != distances[vertex]) {
         continue;
       }
-      for (int arc = arcStarts[entry.vertex()]; arc < arcStarts[entry.vertex() + 1]; arc++) {
-        long candidate = addWeight(entry.distance(), arcWeights[arc]);
+      for (int arc = arcStarts[vertex]; arc < arcStarts[vertex + 1]; arc++) {
+        long candidate = addWeight(distance, arcWeights[arc]);
         if (candidate < distances[arcTargets[arc]]) {
           distances[arcTargets[arc]] = candidate;
-          queue.add(new Entry(candidate, arcTargets[arc]));
+          queue.addVertex(arcTargets[arc], candidate);
         }
       }
     }

@@ -28,7 +28,15 @@ public record TestGraph(EdgeBatch edges, boolean directed, WeightFormat weightFo
   /** Builds an undirected integer graph from the edges of all {@code batches}. */
   public static TestGraph concatenateBatches(List<EdgeBatch> batches) {
     Function<Function<EdgeBatch, long[]>, long[]> concatenate =
-        column -> batches.stream().map(column).flatMapToLong(Arrays::stream).toArray();
+        column -> {
+          long[] values = new long[batches.stream().mapToInt(EdgeBatch::getEdgeCount).sum()];
+          int offset = 0;
+          for (EdgeBatch batch : batches) {
+            System.arraycopy(column.apply(batch), 0, values, offset, batch.getEdgeCount());
+            offset += batch.getEdgeCount();
+          }
+          return values;
+        };
     EdgeBatch edges =
         new EdgeBatch(
             concatenate.apply(EdgeBatch::sources),
@@ -40,13 +48,17 @@ public record TestGraph(EdgeBatch edges, boolean directed, WeightFormat weightFo
 
   /** Returns the distinct vertex ids, ascending. */
   public long[] listVertexIds() {
-    long[] ids =
-        LongStream.concat(Arrays.stream(edges.sources()), Arrays.stream(edges.targets())).toArray();
+    int edgeCount = edges.getEdgeCount();
+    long[] ids = Arrays.copyOf(edges.sources(), Math.multiplyExact(2, edgeCount));
+    System.arraycopy(edges.targets(), 0, ids, edgeCount, edgeCount);
     Arrays.parallelSort(ids);
-    return IntStream.range(0, ids.length)
-        .filter(index -> index == 0 || ids[index] != ids[index - 1])
-        .mapToLong(index -> ids[index])
-        .toArray();
+    int distinctCount = 0;
+    for (long id : ids) {
+      if (distinctCount == 0 || id != ids[distinctCount - 1]) {
+        ids[distinctCount++] = id;
+      }
+    }
+    return Arrays.copyOf(ids, distinctCount);
   }
 
   /** Returns every {@code shareCount}-th edge, starting at {@code shareIndex}. */

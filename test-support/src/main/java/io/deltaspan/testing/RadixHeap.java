@@ -1,0 +1,70 @@
+package io.deltaspan.testing;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * A priority queue of vertices whose keys are never below the last removed one (Ahuja, Mehlhorn,
+ * Orlin and Tarjan, 1990). Bucket b holds the keys whose highest bit that differs from that key is
+ * bit b - 1, so all accesses are sequential.
+ */
+final class RadixHeap {
+  /** Each bucket alternates keys and vertices. */
+  private final LongArrayList[] buckets = new LongArrayList[Long.SIZE];
+
+  private long lastKey;
+  private long entryCount;
+
+  RadixHeap() {
+    Arrays.setAll(buckets, _ -> new LongArrayList());
+  }
+
+  boolean isEmpty() {
+    return entryCount == 0;
+  }
+
+  /** Returns the key of the vertex that {@link #removeMinimum} returned last. */
+  long getLastKey() {
+    return lastKey;
+  }
+
+  void addVertex(int vertex, long key) {
+    if (key < lastKey) {
+      throw new IllegalArgumentException("key " + key + " is below the last key " + lastKey);
+    }
+    appendEntry(key, vertex);
+    entryCount++;
+  }
+
+  int removeMinimum() {
+    if (buckets[0].isEmpty()) {
+      redistributeFirstBucket();
+    }
+    entryCount--;
+    int vertex = (int) buckets[0].popLong();
+    buckets[0].popLong();
+    return vertex;
+  }
+
+  private void redistributeFirstBucket() {
+    int bucketIndex = 1;
+    while (buckets[bucketIndex].isEmpty()) {
+      bucketIndex++;
+    }
+    LongArrayList bucket = buckets[bucketIndex];
+    lastKey = Long.MAX_VALUE;
+    for (int index = 0; index < bucket.size(); index += 2) {
+      lastKey = Math.min(lastKey, bucket.getLong(index));
+    }
+    for (int index = 0; index < bucket.size(); index += 2) {
+      appendEntry(bucket.getLong(index), bucket.getLong(index + 1));
+    }
+    bucket.clear();
+  }
+
+  private void appendEntry(long key, long vertex) {
+    LongArrayList bucket = buckets[Long.SIZE - Long.numberOfLeadingZeros(key ^ lastKey)];
+    bucket.add(key);
+    bucket.add(vertex);
+  }
+}
