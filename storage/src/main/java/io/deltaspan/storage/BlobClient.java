@@ -61,6 +61,10 @@ public final class BlobClient {
         .toList();
   }
 
+  public boolean hasLocalCopy(BlobId id) {
+    return store.containsBlob(id);
+  }
+
   /**
    * Reads from the local copy, or else from the first of {@code holders} that has an intact one.
    * Fails with {@code DATA_LOST} if all lack it, and {@code UNAVAILABLE} if some did not answer.

@@ -4,6 +4,8 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.StorageNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Opens artifacts for reading, from the local disk or from any replica. */
@@ -19,9 +21,12 @@ public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator 
       public byte[] readRange(int partIndex, int offset, int length) {
         BlobId id = new BlobId(artifactId, partIndex);
         try {
-          return client.readRange(id, offset, length, locator.findHolders(id, false));
+          // Locating a blob may fetch all placements of its artifact from the leader.
+          List<StorageNode> holders =
+              client.hasLocalCopy(id) ? List.of() : locator.findHolders(id, false);
+          return client.readRange(id, offset, length, holders);
         } catch (DeltaspanException _) {
-          // A repair may have moved the blob.
+          // The local copy may be damaged, or a repair may have moved the blob.
           return client.readRange(id, offset, length, locator.findHolders(id, true));
         }
       }
