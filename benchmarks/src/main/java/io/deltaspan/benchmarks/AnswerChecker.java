@@ -13,7 +13,6 @@ import io.deltaspan.testing.SequentialKruskal;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +21,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +80,13 @@ final class AnswerChecker {
     sample.add(firstDepot);
     long[] vertexIds = dijkstra.getVertexIds();
     int[] targetIndexes =
-        random.ints(2L * TARGET_COUNT, 0, vertexIds.length).distinct().limit(TARGET_COUNT).toArray();
-    targets = IntStream.of(targetIndexes).mapToObj(index -> Long.toString(vertexIds[index])).toList();
+        random
+            .ints(2L * TARGET_COUNT, 0, vertexIds.length)
+            .distinct()
+            .limit(TARGET_COUNT)
+            .toArray();
+    targets =
+        IntStream.of(targetIndexes).mapToObj(index -> Long.toString(vertexIds[index])).toList();
     tableSamples =
         logDuration(
             "running Dijkstra's algorithm",
@@ -102,7 +105,10 @@ final class AnswerChecker {
     long startNanos = System.nanoTime();
     T result = step.computeResult();
     System.err.println(
-        description + ": " + Measurements.formatValue((System.nanoTime() - startNanos) / 1e9) + " s");
+        description
+            + ": "
+            + Measurements.formatValue((System.nanoTime() - startNanos) / 1e9)
+            + " s");
     return result;
   }
 

@@ -2,11 +2,9 @@ package io.deltaspan.testing;
 
 import io.deltaspan.graph.WeightFormat;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.PriorityQueue;
 
 /**
  * The shortest-path oracle. It shares no logic with the engine. The adjacency arrays are built in

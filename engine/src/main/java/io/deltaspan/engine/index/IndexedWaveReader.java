@@ -1,5 +1,7 @@
 package io.deltaspan.engine.index;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.sssp.DistanceChecksum;
 import io.deltaspan.engine.sssp.WavePart;
@@ -13,10 +15,21 @@ import java.util.stream.IntStream;
  * Reads the distances that {@link IndexedWaveRunner} stored, by sweeping a cell's group and then
  * the cell. Distances are encoded, with {@link WeightFormat#UNREACHABLE} where the source has no
  * path. A read throws {@code DATA_LOST} if a sweep does not yield the stored checksum. Thread-safe.
+ *
+ * <p>For few targets and many sources, most sources get a {@link RestrictedSweep} of the cell,
+ * which cannot yield the checksum. Everything that it uses is verified otherwise: its inputs by the
+ * group's checksum, and its program by the whole sweep of at least one source, which must match
+ * both the checksum and the restricted sweep. A source with stored seeds gets the whole sweep.
  */
 public final class IndexedWaveReader {
   private static final PartSource.Decoder<byte[]> CONTENT =
       new PartSource.Decoder<>(content -> content, content -> content.length);
+
+  /** With fewer positions per target, a restricted sweep retains most of a cell. */
+  private static final int MIN_POSITIONS_PER_TARGET = 16;
+
+  /** Fewer sources do not repay the restriction and its verification. */
+  private static final int MIN_RESTRICTED_SOURCE_COUNT = 8;
 
   private final PartSource waveParts;
   private final PartSource indexParts;
@@ -65,8 +78,59 @@ public final class IndexedWaveReader {
         positions,
         index ->
             positionOfVertex[Objects.checkIndex(localIndexes[index], program.getPositionCount())]);
-    List<SweepResult> results = sweepTargets(sweeper, program, inputs, positions);
-    return verifyResults(results, columns, cellIndex, sourceIndexesInWave);
+    boolean restricted =
+        inputs.size() >= MIN_RESTRICTED_SOURCE_COUNT
+            && positions.length <= program.getPositionCount() / MIN_POSITIONS_PER_TARGET;
+    long[][] distances =
+        restricted
+            ? sweepRestricted(sweeper, program, inputs, positions)
+            : new long[inputs.size()][];
+    int[] wholeRows =
+        restricted ? selectWholeRows(inputs) : IntStream.range(0, inputs.size()).toArray();
+    List<SweepResult> results =
+        sweepTargets(
+            sweeper, program, Arrays.stream(wholeRows).mapToObj(inputs::get).toList(), positions);
+    for (int index = 0; index < wholeRows.length; index++) {
+      int row = wholeRows[index];
+      SweepResult result = results.get(index);
+      DistanceChecksum.verifyChecksum(
+          result.checksum(), columns.get(row).checksum(), cellIndex, sourceIndexesInWave[row]);
+      if (restricted
+          && !hasSeeds(inputs.get(row))
+          && !Arrays.equals(distances[row], result.targetDistances())) {
+        throw new DeltaspanException(
+            ErrorCode.INTERNAL,
+            "the restricted sweep of source %d of a wave in cell %d differs from the whole sweep"
+                .formatted(sourceIndexesInWave[row], cellIndex));
+      }
+      distances[row] = result.targetDistances();
+    }
+    return distances;
+  }
+
+  /** Ignores the seeds of {@code inputs}, so the rows that have any are upper bounds. */
+  private static long[][] sweepRestricted(
+      CellSweeper sweeper, SweepProgram program, List<SweepInput> inputs, int[] positions) {
+    RestrictedSweep sweep = RestrictedSweep.create(program, positions);
+    List<SweepInput> coreInputs =
+        inputs.stream()
+            .map(input -> new SweepInput(input.coreDistances(), UpwardSearch.EMPTY))
+            .toList();
+    return sweepTargets(sweeper, sweep.program(), coreInputs, sweep.targetPositions()).stream()
+        .map(SweepResult::targetDistances)
+        .toArray(long[][]::new);
+  }
+
+  /** Returns the rows with seeds, and the first without, which verifies the restricted sweep. */
+  private static int[] selectWholeRows(List<SweepInput> inputs) {
+    return IntStream.concat(
+            IntStream.range(0, inputs.size()).filter(row -> hasSeeds(inputs.get(row))),
+            IntStream.range(0, inputs.size()).filter(row -> !hasSeeds(inputs.get(row))).limit(1))
+        .toArray();
+  }
+
+  private static boolean hasSeeds(SweepInput input) {
+    return input.upwardSearch().positions().length > 0;
   }
 
   /** Returns each source's distances by the cell's core index. */

@@ -96,6 +96,42 @@ class IndexedWaveRunnerTest {
     verifyJob(graph, snapshot, drawSources(graph, 140, random), workerCount, orderSeed);
   }
 
+  /** The blob checksums are absent here, so only those of the distances detect the damage. */
+  @Test
+  void readsNoWrongTableFromDamagedWave() {
+    SplittableRandom random = new SplittableRandom(5);
+    TestGraph graph = scaleWeights(createGrid(24, false, random), 5, random);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, NO_HUBS, 0);
+    AssignedSnapshot assigned = snapshot.assignCells(1);
+    MemoryArtifact index = new MemoryArtifact();
+    buildIndex(assigned, 1, index);
+    WaveRequest request =
+        new WaveRequest(findAddresses(snapshot, drawSources(graph, 12, random)), 0, null, 0);
+    MemoryArtifact wave = new MemoryArtifact();
+    TestWorkers.runWorkers(
+        1, 0, wave, worker -> IndexedWaveRunner.runWave(worker, assigned, index, request));
+    int[] sources = IntStream.range(0, 12).toArray();
+    int[] targets = {3, 50, 90, 110};
+    long[][] expected = new IndexedWaveReader(wave, index).readDistances(0, sources, targets);
+    int detectedCount = 0;
+    for (int trial = 0; trial < 2000; trial++) {
+      MemoryArtifact damaged = new MemoryArtifact();
+      for (int part = 0; part < wave.getPartCount(); part++) {
+        damaged.writePart(part, wave.readPart(part).clone());
+      }
+      byte[] content = damaged.readPart(trial % 2 == 0 ? 0 : snapshot.layout().countCells());
+      content[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(7));
+      try {
+        assertThat(new IndexedWaveReader(damaged, index).readDistances(0, sources, targets))
+            .as("trial %d", trial)
+            .isDeepEqualTo(expected);
+      } catch (RuntimeException _) {
+        detectedCount++;
+      }
+    }
+    assertThat(detectedCount).isGreaterThan(500);
+  }
+
   /** A small budget makes groups small, and therefore levels many. */
   private static long chooseBudget(long orderSeed) {
     return orderSeed % 2 == 0 ? 1L << 31 : 100_000;
@@ -292,6 +328,11 @@ class IndexedWaveRunnerTest {
     int[] sources =
         IntStream.range(0, expected.length).map(index -> expected.length - 1 - index).toArray();
     long[][] matrix = reader.readDistances(cellIndex, sources, localIndexes);
+    // A twentieth of the vertices gets a restricted sweep.
+    int[] sample = IntStream.range(0, vertices.length / 20).map(index -> 20 * index).toArray();
+    long[][] sampleMatrix =
+        reader.readDistances(
+            cellIndex, sources, Arrays.stream(sample).map(index -> localIndexes[index]).toArray());
     for (int row = 0; row < sources.length; row++) {
       long[] allDistances = expected[sources[row]];
       long[] cellDistances =
@@ -301,6 +342,8 @@ class IndexedWaveRunnerTest {
       assertThat(Arrays.stream(localIndexes).mapToLong(localIndex -> column[localIndex]).toArray())
           .isEqualTo(cellDistances);
       assertThat(matrix[row]).isEqualTo(cellDistances);
+      assertThat(sampleMatrix[row])
+          .isEqualTo(Arrays.stream(sample).mapToLong(index -> cellDistances[index]).toArray());
       assertThat(minima[sources[row]])
           .isEqualTo(Arrays.stream(cellDistances).min().orElse(WeightFormat.UNREACHABLE));
     }

@@ -1,17 +1,18 @@
 package io.deltaspan.server.artifact;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.PartSource;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
-import java.util.List;
-import io.deltaspan.testing.MemoryNetwork;
-import io.deltaspan.engine.PartSource;
-import java.nio.file.Path;
 import io.deltaspan.storage.StorageNode;
-import org.junit.jupiter.api.io.TempDir;
+import io.deltaspan.testing.MemoryNetwork;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 class ArtifactReaderTest {
   private static final long ARTIFACT_ID = 7;
