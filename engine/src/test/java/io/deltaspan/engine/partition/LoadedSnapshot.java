@@ -1,5 +1,6 @@
 package io.deltaspan.engine.partition;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -84,12 +85,12 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
     LongArrayList directoryIds = new LongArrayList();
     for (int shardIndex = 0; shardIndex < layout.directoryShardCount(); shardIndex++) {
       int part = layout.countCells() + shardIndex;
-      DirectoryShard shard = DirectoryShard.decode(parts.readPart(part));
-      assertThat(shard.vertexIds()).isSorted();
-      for (int entry = 0; entry < shard.vertexIds().length; entry++) {
-        long id = shard.vertexIds()[entry];
-        Cell cell = getCell(shard.cellIndexes()[entry]);
-        int localIndex = shard.localIndexes()[entry];
+      DirectoryShard.Packed shard = DirectoryShard.open(parts.readPart(part));
+      for (int entry = 0; entry < shard.vertexIds().getLength(); entry++) {
+        long id = shard.vertexIds().getValue(entry);
+        assertTrue(entry == 0 || shard.vertexIds().getValue(entry - 1) <= id, "ids are ascending");
+        Cell cell = getCell(VertexAddress.getCellIndex(shard.findAddress(id)));
+        int localIndex = VertexAddress.getLocalIndex(shard.findAddress(id));
         assertTrue(layout.getDirectoryPart(id) == part, "vertex is in its directory shard");
         assertTrue(localIndex < cell.layout().ownedCount(), "address is an owned vertex");
         assertTrue(cell.vertexIds()[localIndex] == id, "address leads to the vertex");

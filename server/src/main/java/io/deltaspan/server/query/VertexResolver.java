@@ -59,8 +59,8 @@ public final class VertexResolver {
       RpcMethod.forJson("query.resolve", Lookup.class, Long[].class);
   private static final RpcMethod<Lookup, String[]> READ_NAMES =
       RpcMethod.forJson("query.names", Lookup.class, String[].class);
-  private static final PartSource.Decoder<DirectoryShard> SHARD =
-      new PartSource.Decoder<>(DirectoryShard::decode, shard -> 16L * shard.vertexIds().length);
+  private static final PartSource.Decoder<DirectoryShard.Packed> SHARD =
+      new PartSource.Decoder<>(DirectoryShard::open, DirectoryShard.Packed::memoryBytes);
   private static final PartSource.Decoder<VertexNames> NAMES =
       new PartSource.Decoder<>(VertexNames::decode, VertexNames::getMemoryBytes);
   private static final int MAX_NAMED_IDS = 10;
@@ -76,7 +76,7 @@ public final class VertexResolver {
         .register(
             RESOLVE,
             lookup -> {
-              DirectoryShard shard = readPart(lookup.part(), SHARD);
+              DirectoryShard.Packed shard = readPart(lookup.part(), SHARD);
               return Arrays.stream(lookup.values())
                   .mapToObj(shard::findAddress)
                   .toArray(Long[]::new);
