@@ -112,7 +112,10 @@ final class ScaleFailureCommand implements Callable<Integer> {
     if (cases.isEmpty()) {
       return;
     }
-    List<String> javaOptions = List.of("-D" + Remedy.PROPERTY + "=" + disabledRemedy);
+    List<String> javaOptions =
+        disabledRemedy.equals(ALL_REMEDIES)
+            ? List.of()
+            : List.of("-D" + Remedy.PROPERTY + "=" + disabledRemedy);
     try (TemporaryCluster temporary =
         new TemporaryCluster(workDirectory, clusterOptions, javaOptions)) {
       clusterDescription = temporary.getCluster().describeNodes();

@@ -3,13 +3,13 @@ package io.deltaspan.engine;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.PackedCell;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to the parts of one immutable artifact. Thread-safe. */
 public interface PartSource {
   /** Derives an immutable value from a part's bytes; also the cache key, so keep it constant. */
-  record Decoder<T>(
-      Function<byte[], T> function, java.util.function.ToLongFunction<T> sizeInBytes) {}
+  record Decoder<T>(Function<byte[], T> function, ToLongFunction<T> sizeInBytes) {}
 
   /** Identifies, by {@code equals}, a cached value of type T that no single part determines. */
   @SuppressWarnings("UnusedTypeParameter")

@@ -1,5 +1,7 @@
 package io.deltaspan.engine;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.Exchange;
 import java.util.EnumSet;
 import java.util.List;
@@ -50,9 +52,24 @@ public enum Remedy {
 
   /** Returns the remedies enabled in this JVM, for choices on which workers need not agree. */
   public static Set<Remedy> listEnabled() {
+    return parseEnabled(System.getProperty(PROPERTY, ""));
+  }
+
+  /** An unknown label is refused: ignoring it would falsify the measurement of a remedy. */
+  static Set<Remedy> parseEnabled(String disabledLabels) {
     Set<Remedy> enabled = EnumSet.allOf(Remedy.class);
-    List<String> disabledLabels = List.of(System.getProperty(PROPERTY, "").split(","));
-    enabled.removeIf(remedy -> disabledLabels.contains(remedy.getLabel()));
+    List<String> labels = enabled.stream().map(Remedy::getLabel).toList();
+    for (String element : disabledLabels.split(",", -1)) {
+      String label = element.strip();
+      if (labels.contains(label)) {
+        enabled.remove(values()[labels.indexOf(label)]);
+      } else if (!label.isEmpty()) {
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT,
+            "%s contains the unknown label '%s'; expected any of %s"
+                .formatted(PROPERTY, label, labels));
+      }
+    }
     return enabled;
   }
 

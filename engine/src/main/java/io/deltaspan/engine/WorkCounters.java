@@ -33,6 +33,17 @@ public record WorkCounters(
     return new WorkCounters(local.superstepCount(), totals[0], totals[1], 0, 0, 0, 0, 0);
   }
 
+  /** Returns the counters of a search or sweep, with all others zero. */
+  public static WorkCounters ofWork(long busiestWork, long totalWork, int workerCount) {
+    return new WorkCounters(
+        0, 0, 0, (double) busiestWork, (double) totalWork / workerCount, 0, 0, 0);
+  }
+
+  /** Returns these counters with the two relaxation counters increased. */
+  public WorkCounters withRelaxations(long addedRelaxationCount, long addedReachedArcCount) {
+    return add(new WorkCounters(0, 0, 0, 0, 0, addedRelaxationCount, addedReachedArcCount, 0));
+  }
+
   public WorkCounters add(WorkCounters other) {
     return new WorkCounters(
         superstepCount + other.superstepCount,

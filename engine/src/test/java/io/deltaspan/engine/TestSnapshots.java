@@ -26,6 +26,9 @@ import java.util.stream.Stream;
 
 /** Builds snapshots with arbitrary cells and hubs, without the partitioner. */
 public final class TestSnapshots {
+  /** A {@code hubDegree} that no vertex reaches. */
+  public static final int NO_HUBS = Integer.MAX_VALUE;
+
   /** A snapshot in memory, with the address of every vertex id. */
   public record TestSnapshot(
       SnapshotLayout layout, MemoryArtifact parts, Map<Long, Long> addresses) {
@@ -84,6 +87,11 @@ public final class TestSnapshots {
             ownedIds.stream().mapToInt(List::size).toArray(),
             cells.stream().mapToInt(Cell::getEdgeCount).toArray());
     return new TestSnapshot(layout, parts, builder.addresses);
+  }
+
+  /** Returns the seeds of a property test; {@code -Ddeltaspan.seedCount} sets their number. */
+  public static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("deltaspan.seedCount", 150));
   }
 
   private void assignOwners(int hubDegree, long seed) {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -59,6 +60,12 @@ public record TestGraph(EdgeBatch edges, boolean directed, WeightFormat weightFo
       }
     }
     return Arrays.copyOf(ids, distinctCount);
+  }
+
+  /** Returns {@code count} random vertex ids, possibly with duplicates. */
+  public long[] drawVertexIds(int count, SplittableRandom random) {
+    long[] vertexIds = listVertexIds();
+    return random.ints(count, 0, vertexIds.length).mapToLong(index -> vertexIds[index]).toArray();
   }
 
   /** Returns every {@code shareCount}-th edge, starting at {@code shareIndex}. */

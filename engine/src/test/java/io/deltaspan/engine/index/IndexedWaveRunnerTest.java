@@ -1,36 +1,29 @@
 package io.deltaspan.engine.index;
 
+import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
+import static io.deltaspan.engine.index.GridGraphs.createGrid;
+import static io.deltaspan.engine.index.GridGraphs.scaleWeights;
+import static io.deltaspan.engine.index.IndexedJobs.LARGE_BUDGET_BYTES;
+import static io.deltaspan.engine.index.IndexedJobs.SMALL_BUDGET_BYTES;
+import static io.deltaspan.engine.index.IndexedJobs.buildIndex;
 import static io.deltaspan.engine.sssp.TestJobs.findAddresses;
 import static io.deltaspan.graph.WeightFormat.OVERFLOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.MemoryArtifact;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.TestWorkers;
 import io.deltaspan.engine.sssp.SourceTotals;
-import io.deltaspan.engine.sssp.TestJobs;
-import io.deltaspan.engine.sssp.WaveOutput;
-import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.engine.sssp.WaveRequest;
-import io.deltaspan.graph.EdgeBatch;
-import io.deltaspan.graph.VertexAddress;
-import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.testing.RandomGraphs;
-import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,14 +31,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexedWaveRunnerTest {
-  private static final int NO_HUBS = Integer.MAX_VALUE;
-
-  static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("deltaspan.seedCount", 150));
-  }
-
   @ParameterizedTest
-  @MethodSource("listSeeds")
+  @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
   void matchesDijkstraOnRandomGraphs(long seed) {
     SplittableRandom random = new SplittableRandom(~seed);
     TestGraph original = RandomGraphs.createGraph(seed, seed % 5 == 0 ? 1500 : 200);
@@ -57,7 +44,7 @@ class IndexedWaveRunnerTest {
             graph, 1 + random.nextInt(seed % 3 == 0 ? 9 : 24), hubDegree, seed);
     int sourceCount = new int[] {1, 3, 7, 20, 70}[random.nextInt(5)];
     verifyJob(
-        graph, snapshot, drawSources(graph, sourceCount, random), 1 + random.nextInt(5), seed);
+        graph, snapshot, graph.drawVertexIds(sourceCount, random), 1 + random.nextInt(5), seed);
   }
 
   /** The scales put distances around the limits of 32-bit lanes, 64-bit lanes and the format. */
@@ -69,7 +56,7 @@ class IndexedWaveRunnerTest {
       TestGraph graph =
           scaleWeights(createGrid(16, directed, random), (1L << exponent) + 1, random);
       TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 8, NO_HUBS, 0);
-      verifyJob(graph, snapshot, drawSources(graph, 9, random), 2, exponent);
+      verifyJob(graph, snapshot, graph.drawVertexIds(9, random), 2, exponent);
     }
   }
 
@@ -78,7 +65,8 @@ class IndexedWaveRunnerTest {
     SplittableRandom random = new SplittableRandom(1);
     TestGraph graph = scaleWeights(createGrid(200, false, random), 300_000, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, NO_HUBS, 0);
-    assertThat(verifyJob(graph, snapshot, drawSources(graph, 4, random), 2, 0).useful()).isTrue();
+    assertThat(verifyJob(graph, snapshot, graph.drawVertexIds(4, random), 2, 0).output().useful())
+        .isTrue();
   }
 
   /** The worker counts give one searcher per worker, and fewer searchers than workers. */
@@ -89,11 +77,9 @@ class IndexedWaveRunnerTest {
     SplittableRandom random = new SplittableRandom(workerCount);
     TestGraph graph = scaleWeights(createGrid(6, 384, directed, random), 3, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 128, NO_HUBS, 0);
-    MemoryArtifact index = new MemoryArtifact();
-    buildIndex(snapshot.assignCells(workerCount), workerCount, chooseBudget(orderSeed), index);
-
-    assertThat(IndexSummary.load(index, 128).levels).hasSizeGreaterThanOrEqualTo(minLevelCount);
-    verifyJob(graph, snapshot, drawSources(graph, 140, random), workerCount, orderSeed);
+    IndexedJobs jobs =
+        verifyJob(graph, snapshot, graph.drawVertexIds(140, random), workerCount, orderSeed);
+    assertThat(jobs.countLevels()).isGreaterThanOrEqualTo(minLevelCount);
   }
 
   /** The blob checksums are absent here, so only those of the distances detect the damage. */
@@ -103,10 +89,9 @@ class IndexedWaveRunnerTest {
     TestGraph graph = scaleWeights(createGrid(24, false, random), 5, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, NO_HUBS, 0);
     AssignedSnapshot assigned = snapshot.assignCells(1);
-    MemoryArtifact index = new MemoryArtifact();
-    buildIndex(assigned, 1, index);
+    MemoryArtifact index = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES).index();
     WaveRequest request =
-        new WaveRequest(findAddresses(snapshot, drawSources(graph, 12, random)), 0, null, 0);
+        new WaveRequest(findAddresses(snapshot, graph.drawVertexIds(12, random)), 0, null, 0);
     MemoryArtifact wave = new MemoryArtifact();
     TestWorkers.runWorkers(
         1, 0, wave, worker -> IndexedWaveRunner.runWave(worker, assigned, index, request));
@@ -132,21 +117,15 @@ class IndexedWaveRunnerTest {
     assertThat(detectedCount).isGreaterThan(500);
   }
 
-  /** A small budget makes groups small, and therefore levels many. */
-  private static long chooseBudget(long orderSeed) {
-    return orderSeed % 2 == 0 ? 1L << 31 : 100_000;
-  }
-
   @Test
   void narrowsWaveToMemoryBudget() {
     SplittableRandom random = new SplittableRandom(4);
     TestGraph graph = createGrid(30, false, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 8, NO_HUBS, 0);
     AssignedSnapshot assigned = snapshot.assignCells(1);
-    MemoryArtifact index = new MemoryArtifact();
-    buildIndex(assigned, 1, index);
+    MemoryArtifact index = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES).index();
     WaveRequest request =
-        new WaveRequest(findAddresses(snapshot, drawSources(graph, 500, random)), 0, null, 0);
+        new WaveRequest(findAddresses(snapshot, graph.drawVertexIds(500, random)), 0, null, 0);
     LongFunction<List<SourceTotals>> runWave =
         budgetBytes ->
             TestWorkers.runWorkers(
@@ -179,7 +158,8 @@ class IndexedWaveRunnerTest {
     TestGraph graph = createGrid(12, false, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 30, NO_HUBS, 1);
     assertThat(IndexBuilder.isWorthBuilding(snapshot.layout())).isFalse();
-    assertThat(verifyJob(graph, snapshot, drawSources(graph, 3, random), 40, 3).useful()).isFalse();
+    assertThat(verifyJob(graph, snapshot, graph.drawVertexIds(3, random), 40, 3).output().useful())
+        .isFalse();
   }
 
   @Test
@@ -187,13 +167,11 @@ class IndexedWaveRunnerTest {
     SplittableRandom random = new SplittableRandom(3);
     TestGraph graph = createGrid(8, false, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, NO_HUBS, 0);
-    TestSnapshot other =
-        TestSnapshots.createSnapshot(scaleWeights(graph, 5, random), 1, NO_HUBS, 0);
-    MemoryArtifact index = new MemoryArtifact();
-    MemoryArtifact otherIndex = new MemoryArtifact();
+    TestGraph otherGraph = scaleWeights(graph, 5, random);
+    TestSnapshot other = TestSnapshots.createSnapshot(otherGraph, 1, NO_HUBS, 0);
+    MemoryArtifact index = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES).index();
+    MemoryArtifact otherIndex = buildIndex(otherGraph, other, 1, LARGE_BUDGET_BYTES).index();
     MemoryArtifact wave = new MemoryArtifact();
-    buildIndex(snapshot.assignCells(1), 1, index);
-    buildIndex(other.assignCells(1), 1, otherIndex);
     WaveRequest request = new WaveRequest(new long[] {0, 1, 2}, 0, null, 0);
     TestWorkers.runWorkers(
         1,
@@ -206,146 +184,12 @@ class IndexedWaveRunnerTest {
         .hasMessageContaining("checksum");
   }
 
-  /** A square grid of unit weights; if directed, each edge has a random direction or both. */
-  private static TestGraph createGrid(int side, boolean directed, SplittableRandom random) {
-    return createGrid(side, side, directed, random);
-  }
-
-  private static TestGraph createGrid(
-      int side, int rowCount, boolean directed, SplittableRandom random) {
-    LongArrayList triples = new LongArrayList();
-    for (int vertex = 0; vertex < side * rowCount; vertex++) {
-      for (int step : new int[] {1, side}) {
-        if (step == 1 ? (vertex + 1) % side != 0 : vertex + side < side * rowCount) {
-          int directions = directed ? 1 + random.nextInt(3) : 1;
-          if ((directions & 1) != 0) {
-            triples.addAll(LongArrayList.of(vertex, vertex + step, 1));
-          }
-          if ((directions & 2) != 0) {
-            triples.addAll(LongArrayList.of(vertex + step, vertex, 1));
-          }
-        }
-      }
-    }
-    return TestGraph.fromTriples(directed, triples.toLongArray());
-  }
-
-  /** Returns the graph with integer weights of 0 to 7 times {@code unit}. */
-  private static TestGraph scaleWeights(TestGraph graph, long unit, SplittableRandom random) {
-    EdgeBatch edges = graph.edges();
-    long[] triples = new long[3 * edges.weights().length];
-    for (int edge = 0; edge < edges.weights().length; edge++) {
-      triples[3 * edge] = edges.sources()[edge];
-      triples[3 * edge + 1] = edges.targets()[edge];
-      triples[3 * edge + 2] = unit * random.nextInt(8);
-    }
-    return TestGraph.fromTriples(graph.directed(), triples);
-  }
-
-  private static long[] drawSources(TestGraph graph, int count, SplittableRandom random) {
-    long[] vertexIds = graph.listVertexIds();
-    return random.ints(count, 0, vertexIds.length).mapToLong(index -> vertexIds[index]).toArray();
-  }
-
-  private static void buildIndex(AssignedSnapshot snapshot, int workerCount, MemoryArtifact index) {
-    buildIndex(snapshot, workerCount, 1L << 31, index);
-  }
-
-  private static IndexOutput buildIndex(
-      AssignedSnapshot snapshot, int workerCount, long budgetBytes, MemoryArtifact index) {
-    List<IndexOutput> outputs =
-        TestWorkers.runWorkers(
-            workerCount,
-            0,
-            budgetBytes,
-            index,
-            worker -> IndexBuilder.buildIndex(worker, snapshot, index));
-    assertThat(outputs).containsOnly(outputs.getFirst());
-    return outputs.getFirst();
-  }
-
-  /** Builds the index, runs one wave, and compares everything with sequential Dijkstra. */
-  private static IndexOutput verifyJob(
+  /** Builds the index and checks one wave; {@code orderSeed} also selects budget and top search. */
+  private static IndexedJobs verifyJob(
       TestGraph graph, TestSnapshot snapshot, long[] sourceIds, int workerCount, long orderSeed) {
-    SequentialDijkstra oracle = new SequentialDijkstra(graph);
-    long[][] expected =
-        Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toArray(long[][]::new);
-    MemoryArtifact index = new MemoryArtifact();
-    int builderCount = Math.max(2, workerCount - 1);
-    IndexOutput indexOutput =
-        buildIndex(
-            snapshot.assignCells(builderCount), builderCount, chooseBudget(orderSeed), index);
-    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
-    WaveRequest request = new WaveRequest(findAddresses(snapshot, sourceIds), 0, null, 0);
-    MemoryArtifact wave = new MemoryArtifact();
-    long maxReplicatedBytes = orderSeed % 4 < 2 ? Long.MAX_VALUE : -1;
-    Supplier<List<WaveOutput>> job =
-        () ->
-            TestWorkers.runWorkers(
-                workerCount,
-                orderSeed,
-                wave,
-                worker ->
-                    IndexedWaveRunner.runWave(
-                        worker, assigned, index, request, maxReplicatedBytes));
-    if (Arrays.stream(expected)
-        .flatMapToLong(Arrays::stream)
-        .anyMatch(distance -> distance == OVERFLOW)) {
-      assertThatThrownBy(job::get)
-          .isInstanceOfSatisfying(
-              DeltaspanException.class,
-              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DISTANCE_OVERFLOW));
-      return indexOutput;
-    }
-    List<SourceTotals> totals = job.get().getFirst().sources();
-    assertThat(totals).hasSize(sourceIds.length);
-    for (int source = 0; source < sourceIds.length; source++) {
-      TestJobs.verifyTotals(graph.weightFormat(), totals.get(source), expected[source]);
-    }
-    long[] addresses = findAddresses(snapshot, oracle.getVertexIds());
-    for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
-      verifyCell(
-          new IndexedWaveReader(wave, index),
-          WavePart.readMinima(wave, cellIndex, expected.length),
-          cellIndex,
-          addresses,
-          expected);
-    }
-    return indexOutput;
-  }
-
-  /** Checks the scalar read of each source, and the SIMD read of all sources in reverse order. */
-  private static void verifyCell(
-      IndexedWaveReader reader, long[] minima, int cellIndex, long[] addresses, long[][] expected) {
-    int[] vertices =
-        IntStream.range(0, addresses.length)
-            .filter(vertex -> VertexAddress.getCellIndex(addresses[vertex]) == cellIndex)
-            .toArray();
-    int[] localIndexes =
-        Arrays.stream(vertices)
-            .map(vertex -> VertexAddress.getLocalIndex(addresses[vertex]))
-            .toArray();
-    int[] sources =
-        IntStream.range(0, expected.length).map(index -> expected.length - 1 - index).toArray();
-    long[][] matrix = reader.readDistances(cellIndex, sources, localIndexes);
-    // A twentieth of the vertices gets a restricted sweep.
-    int[] sample = IntStream.range(0, vertices.length / 20).map(index -> 20 * index).toArray();
-    long[][] sampleMatrix =
-        reader.readDistances(
-            cellIndex, sources, Arrays.stream(sample).map(index -> localIndexes[index]).toArray());
-    for (int row = 0; row < sources.length; row++) {
-      long[] allDistances = expected[sources[row]];
-      long[] cellDistances =
-          Arrays.stream(vertices).mapToLong(vertex -> allDistances[vertex]).toArray();
-      long[] column = reader.readDistances(cellIndex, sources[row]);
-      assertThat(column).hasSameSizeAs(localIndexes);
-      assertThat(Arrays.stream(localIndexes).mapToLong(localIndex -> column[localIndex]).toArray())
-          .isEqualTo(cellDistances);
-      assertThat(matrix[row]).isEqualTo(cellDistances);
-      assertThat(sampleMatrix[row])
-          .isEqualTo(Arrays.stream(sample).mapToLong(index -> cellDistances[index]).toArray());
-      assertThat(minima[sources[row]])
-          .isEqualTo(Arrays.stream(cellDistances).min().orElse(WeightFormat.UNREACHABLE));
-    }
+    long budgetBytes = orderSeed % 2 == 0 ? LARGE_BUDGET_BYTES : SMALL_BUDGET_BYTES;
+    IndexedJobs jobs = buildIndex(graph, snapshot, Math.max(2, workerCount - 1), budgetBytes);
+    jobs.verifyWave(sourceIds, workerCount, orderSeed, orderSeed % 4 >= 2);
+    return jobs;
   }
 }

@@ -27,7 +27,7 @@ public final class TestJobs {
   private TestJobs() {}
 
   /** Builds a snapshot with the production partitioner. */
-  static TestSnapshot partitionGraph(TestGraph graph, PartitionOptions options) {
+  public static TestSnapshot partitionGraph(TestGraph graph, PartitionOptions options) {
     MemoryArtifact parts = new MemoryArtifact();
     SnapshotLayout layout =
         TestWorkers.runWorkers(

@@ -1,0 +1,16 @@
+package io.deltaspan.engine;
+
+import io.deltaspan.transport.Exchange;
+
+/** Collective reductions of one value per worker. */
+public final class Reductions {
+  private Reductions() {}
+
+  public static long sumValue(Exchange exchange, long value) {
+    return exchange.allReduce(new long[] {value}, Exchange.Reducer.SUM)[0];
+  }
+
+  public static long minValue(Exchange exchange, long value) {
+    return exchange.allReduce(new long[] {value}, Exchange.Reducer.MIN)[0];
+  }
+}
