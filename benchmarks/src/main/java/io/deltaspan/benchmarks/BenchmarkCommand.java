@@ -129,10 +129,13 @@ public final class BenchmarkCommand implements Callable<Integer> {
       LocalCluster cluster = temporary.getCluster();
       try {
         ScenarioRunner runner = new ScenarioRunner(cluster, checker, measurements);
+        ResidentMemory memory = new ResidentMemory(cluster);
         Snapshot snapshot = runner.timeLoad(workload);
+        memory.updatePeaks();
         for (int repeatIndex = 0; repeatIndex < repeatCount; repeatIndex++) {
           for (Scenario scenario : scenarios) {
             runner.timeScenario(scenario, selectSources(scenario, depots), delta);
+            memory.updatePeaks();
           }
           runner.deleteResults();
           peers
@@ -144,6 +147,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
           measurements.addValue(
               FIRST_NIGHT + " s", measurements.sumFirstValues("load s", "index s", "depots s"));
         }
+        memory.addMeasurements(measurements, snapshot.edgeCount());
         printReport(cluster, snapshot, scenarios, depots);
       } finally {
         copyLogs(cluster);

@@ -28,6 +28,17 @@ record ProcessUsage(long socketCount, long threadCount, long memoryBytes, double
     }
   }
 
+  /** Returns the largest resident set size that the process has had. */
+  static long readPeakResidentBytes(LocalNode node) {
+    try {
+      return readField(
+              Path.of("/proc", Long.toString(node.findPid().orElseThrow()), "status"), "VmHWM:")
+          << 10;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   static double readCpuSeconds(LocalNode node) {
     return ProcessHandle.of(node.findPid().orElseThrow())
             .orElseThrow()

@@ -5,16 +5,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 
-/** Reads input batches in slices of any length, and releases each batch after its last edge. */
+/** Reads input chunks in slices of any length, and releases each chunk when it is reached. */
 final class BatchReader {
-  private final Deque<EdgeBatch> batches;
+  private final Deque<EdgeChunk> chunks;
+  private EdgeBatch batch = new EdgeBatch(new long[0], new long[0], new long[0], new long[0]);
   private int consumedCount;
   private long remainingCount;
 
   /** Takes over the elements of {@code input} and clears it. */
-  BatchReader(List<EdgeBatch> input) {
-    batches = new ArrayDeque<>(input);
-    remainingCount = input.stream().mapToLong(EdgeBatch::getEdgeCount).sum();
+  BatchReader(List<EdgeChunk> input) {
+    chunks = new ArrayDeque<>(input);
+    remainingCount = input.stream().mapToLong(EdgeChunk::edgeCount).sum();
     input.clear();
   }
 
@@ -28,7 +29,10 @@ final class BatchReader {
     EdgeBatch slice =
         new EdgeBatch(new long[count], new long[count], new long[count], new long[count]);
     for (int filled = 0; filled < count; ) {
-      EdgeBatch batch = batches.getFirst();
+      if (consumedCount == batch.getEdgeCount()) {
+        batch = chunks.removeFirst().takeBatch();
+        consumedCount = 0;
+      }
       int length = Math.min(count - filled, batch.getEdgeCount() - consumedCount);
       System.arraycopy(batch.sources(), consumedCount, slice.sources(), filled, length);
       System.arraycopy(batch.targets(), consumedCount, slice.targets(), filled, length);
@@ -36,10 +40,6 @@ final class BatchReader {
       System.arraycopy(batch.edgeIds(), consumedCount, slice.edgeIds(), filled, length);
       filled += length;
       consumedCount += length;
-      if (consumedCount == batch.getEdgeCount()) {
-        batches.removeFirst();
-        consumedCount = 0;
-      }
     }
     remainingCount -= count;
     return slice;

@@ -110,9 +110,9 @@ final class BorderRefiner {
       frontierSize = growth.growOneHop((_, _, _, _) -> {});
       senderCount += frontierSize;
     }
-    long[] bands = new long[loads.length];
+    long[] bands = growth.takeLabels();
     for (int vertex = 0; vertex < bands.length; vertex++) {
-      long partner = growth.getLabel(vertex);
+      long partner = bands[vertex];
       long cell = assignment.cellOfVertex()[vertex];
       bands[vertex] =
           partner == RegionGrowth.UNLABELED

@@ -1,39 +1,75 @@
 package io.deltaspan.engine.partition;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
-import io.deltaspan.graph.EdgeBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the vertices and edges that {@link CellRouter} sends to a cell, and builds the cell. */
+/**
+ * Collects the vertices and edges that {@link CellRouter} sends to a cell, and builds the cell.
+ * Edges and ghosts wait in the store, so that a worker holds only one cell's in decoded form.
+ */
 final class CellDraft {
+  /** The ghosts' provisional handles, addresses and ids, in the order of their addresses. */
+  private record Ghosts(SpillBuffer handles, SpillBuffer addresses, SpillBuffer ids) {}
+
+  /** Edges in columns, which are replaced one by one so that few exist twice. */
+  private static final class Edges {
+    int[] sources;
+    int[] targets;
+    long[] weights;
+    long[] edgeIds;
+
+    Edges(int count) {
+      sources = new int[count];
+      targets = new int[count];
+      weights = new long[count];
+      edgeIds = new long[count];
+    }
+
+    void sortByWeight() {
+      int[] order = RadixSort.sortRows(weights, edgeIds);
+      sources = RadixSort.permute(sources, order);
+      targets = RadixSort.permute(targets, order);
+      weights = RadixSort.permute(weights, order);
+      edgeIds = RadixSort.permute(edgeIds, order);
+    }
+  }
+
+  private static final int VALUES_PER_EDGE = 4;
+
   private final int cellIndex;
   private final int cellCount;
+  private final SpillStore store;
   private final LongArrayList vertexIds = new LongArrayList();
-  private final List<byte[]> uncutBlocks = new ArrayList<>();
-  private final List<byte[]> cutBlocks = new ArrayList<>();
-
-  /** Maps a ghost's provisional handle to its position among the ghosts. */
-  private final Long2IntOpenHashMap ghostPositions = new Long2IntOpenHashMap();
+  private final SpillBuffer uncutEdges;
+  private final SpillBuffer cutEdges;
+  private @Nullable Ghosts ghosts;
 
   /** Maps a provisional index to the local index. Interior vertices get theirs last. */
   private int[] localIndexes = new int[0];
 
-  private long[] ghostAddresses = new long[0];
-  private long[] ghostIds = new long[0];
   private int boundaryCount;
+  private int edgeCount;
   private int cutEdgeCount;
 
-  CellDraft(int cellIndex, int cellCount) {
+  CellDraft(int cellIndex, int cellCount, SpillStore store) {
     this.cellIndex = cellIndex;
     this.cellCount = cellCount;
+    this.store = store;
+    uncutEdges = store.createBuffer();
+    cutEdges = store.createBuffer();
   }
 
   /** Returns the provisional index of the added vertex. */
@@ -42,8 +78,19 @@ final class CellDraft {
     return vertexIds.size() - 1;
   }
 
+  void trimVertices() {
+    vertexIds.trim();
+  }
+
   void addEdges(byte[] block, boolean cut) {
-    (cut ? cutBlocks : uncutBlocks).add(block);
+    int valueCount = 0;
+    for (byte group : block) {
+      // The last byte of a variable-length integer is the only non-negative one.
+      valueCount += ~group >>> 31;
+    }
+    edgeCount = Math.addExact(edgeCount, valueCount / VALUES_PER_EDGE);
+    cutEdgeCount += cut ? valueCount / VALUES_PER_EDGE : 0;
+    (cut ? cutEdges : uncutEdges).appendBytes(block, 0, block.length);
   }
 
   long getVertexId(int provisionalIndex) {
@@ -54,58 +101,48 @@ final class CellDraft {
     return localIndexes[provisionalIndex];
   }
 
-  int getGhostCount() {
-    return ghostPositions.size();
-  }
-
   int getCutEdgeCount() {
     return cutEdgeCount;
   }
 
-  /**
-   * Gives the boundary vertices their local indexes, in provisional order, and returns the ghosts'
-   * provisional handles by cell and index, which is therefore the order of their final addresses.
-   */
-  long[] numberBoundary() {
-    vertexIds.trim();
+  /** Gives the boundary vertices their local indexes, in provisional order. */
+  void numberBoundary() {
     BitSet boundary = new BitSet();
-    EdgeBatch edges = decodeBlocks(cutBlocks);
-    cutEdgeCount = edges.getEdgeCount();
-    for (long[] references : List.of(edges.sources(), edges.targets())) {
-      for (long reference : references) {
-        if ((reference & CellRouter.KIND_MASK) == CellRouter.GHOST) {
-          ghostPositions.put(reference >>> CellRouter.KIND_BITS, 0);
-        } else {
-          boundary.set((int) (reference >>> CellRouter.KIND_BITS));
-        }
-      }
-    }
+    visitCutEnds(CellRouter.OWNED, vertex -> boundary.set((int) vertex));
     localIndexes = new int[vertexIds.size()];
     Arrays.fill(localIndexes, InteriorOrder.UNNUMBERED);
     boundary.stream().forEach(vertex -> localIndexes[vertex] = boundaryCount++);
+  }
+
+  /**
+   * Returns the ghosts' provisional handles by cell and index, which is therefore the order of
+   * their final addresses.
+   */
+  long[] listGhosts() {
     HandleCodec codec = HandleCodec.forOwnerCount(cellCount);
-    long[] ghosts = ghostPositions.keySet().toLongArray();
-    long[] cells = Arrays.stream(ghosts).map(codec::getOwner).toArray();
-    ghosts = RadixSort.permute(ghosts, RadixSort.sortRows(cells, ghosts));
-    for (int position = 0; position < ghosts.length; position++) {
-      ghostPositions.put(ghosts[position], position);
-    }
-    return ghosts;
+    LongArrayList keys = new LongArrayList(cutEdgeCount);
+    visitCutEnds(
+        CellRouter.GHOST,
+        handle -> keys.add((long) codec.getOwner(handle) << 32 | codec.getIndex(handle)));
+    long[] sorted = keys.elements();
+    Arrays.sort(sorted, 0, keys.size());
+    return IntStream.range(0, keys.size())
+        .filter(position -> position == 0 || sorted[position] != sorted[position - 1])
+        .mapToLong(position -> codec.pack((int) (sorted[position] >>> 32), (int) sorted[position]))
+        .toArray();
   }
 
-  /** Sets the properties of the ghosts that {@link #numberBoundary} returned, in that order. */
-  void setGhosts(long[] addresses, long[] ids) {
-    ghostAddresses = addresses;
-    ghostIds = ids;
+  /** Sets the properties of the {@code handles} that {@link #listGhosts} returned. */
+  void setGhosts(long[] handles, long[] addresses, long[] ids) {
+    ghosts =
+        new Ghosts(store.storeLongs(handles), store.storeLongs(addresses), store.storeLongs(ids));
   }
 
-  /** Builds the cell and releases the draft's edges. */
+  /** Builds the cell and releases the draft's edges and ghosts. */
   Cell buildCell(HubTable hubs) {
-    uncutBlocks.addAll(cutBlocks);
-    cutBlocks.clear();
-    EdgeBatch edges = decodeBlocks(uncutBlocks);
-    uncutBlocks.clear();
+    Ghosts stored = Objects.requireNonNull(ghosts);
     int firstHub = vertexIds.size();
+    Edges edges = decodeEdges(stored.handles().takeLongs());
     int[] hubIndexes = listHubs(edges, hubs.getHubCount());
     int ownedHubCount = Math.max(0, Math.ceilDiv(hubs.getHubCount() - cellIndex, cellCount));
     CellLayout layout =
@@ -115,45 +152,80 @@ final class CellDraft {
             firstHub,
             firstHub + ownedHubCount,
             hubIndexes,
-            ghostAddresses);
-    long[] ids = new long[layout.getLocalCount()];
+            stored.addresses().takeLongs());
     int[] localIndexOfHub = new int[hubs.getHubCount()];
     for (int position = 0; position < hubIndexes.length; position++) {
       localIndexOfHub[hubIndexes[position]] = firstHub + position;
-      ids[firstHub + position] = hubs.getVertexId(hubIndexes[position]);
     }
-    System.arraycopy(ghostIds, 0, ids, layout.getFirstGhost(), ghostIds.length);
+    resolveReferences(edges.sources, localIndexOfHub, layout);
+    resolveReferences(edges.targets, localIndexOfHub, layout);
 
-    int[] order = RadixSort.sortRows(edges.weights(), edges.edgeIds());
-    int[] sources =
-        RadixSort.permute(resolveReferences(edges.sources(), localIndexOfHub, layout), order);
-    int[] targets =
-        RadixSort.permute(resolveReferences(edges.targets(), localIndexOfHub, layout), order);
-    InteriorOrder.numberInterior(sources, targets, localIndexes, boundaryCount);
-    for (int[] ends : List.of(sources, targets)) {
+    edges.sortByWeight();
+    InteriorOrder.numberInterior(edges.sources, edges.targets, localIndexes, boundaryCount);
+    for (int[] ends : List.of(edges.sources, edges.targets)) {
       for (int edge = 0; edge < ends.length; edge++) {
         ends[edge] = ends[edge] < firstHub ? localIndexes[ends[edge]] : ends[edge];
       }
     }
+    long[] ids = new long[layout.getLocalCount()];
     for (int vertex = 0; vertex < firstHub; vertex++) {
       ids[localIndexes[vertex]] = vertexIds.getLong(vertex);
     }
-    return new Cell(
-        layout,
-        ids,
-        sources,
-        targets,
-        RadixSort.permute(edges.weights(), order),
-        RadixSort.permute(edges.edgeIds(), order));
+    for (int position = 0; position < hubIndexes.length; position++) {
+      ids[firstHub + position] = hubs.getVertexId(hubIndexes[position]);
+    }
+    long[] ghostIds = stored.ids().takeLongs();
+    System.arraycopy(ghostIds, 0, ids, layout.getFirstGhost(), ghostIds.length);
+    return new Cell(layout, ids, edges.sources, edges.targets, edges.weights, edges.edgeIds);
+  }
+
+  /** Passes the value of each cut edge's end that has {@code kind} to {@code action}. */
+  private void visitCutEnds(int kind, LongConsumer action) {
+    for (ByteReader input = new ByteReader(cutEdges.readBytes()); input.hasRemaining(); ) {
+      long source = input.getVarLong();
+      long target = input.getVarLong();
+      long reference = (source & CellRouter.KIND_MASK) == kind ? source : target;
+      action.accept(reference >>> CellRouter.KIND_BITS);
+      // The weight and the edge id.
+      var _ = input.getVarLong();
+      var _ = input.getVarLong();
+    }
+  }
+
+  /** Returns edges whose ends are references, with a ghost's position in place of its handle. */
+  private Edges decodeEdges(long[] ghostHandles) {
+    Long2IntOpenHashMap ghostPositions = new Long2IntOpenHashMap(ghostHandles.length);
+    for (int position = 0; position < ghostHandles.length; position++) {
+      ghostPositions.put(ghostHandles[position], position);
+    }
+    Edges edges = new Edges(edgeCount);
+    int edge = 0;
+    for (SpillBuffer buffer : List.of(uncutEdges, cutEdges)) {
+      for (ByteReader input = new ByteReader(buffer.takeBytes()); input.hasRemaining(); edge++) {
+        edges.sources[edge] = narrowReference(input.getVarLong(), ghostPositions);
+        edges.targets[edge] = narrowReference(input.getVarLong(), ghostPositions);
+        edges.weights[edge] = input.getVarLong();
+        edges.edgeIds[edge] = input.getVarLong();
+      }
+    }
+    return edges;
+  }
+
+  private static int narrowReference(long reference, Long2IntOpenHashMap ghostPositions) {
+    if ((reference & CellRouter.KIND_MASK) != CellRouter.GHOST) {
+      return Math.toIntExact(reference);
+    }
+    long position = ghostPositions.get(reference >>> CellRouter.KIND_BITS);
+    return Math.toIntExact(position << CellRouter.KIND_BITS | CellRouter.GHOST);
   }
 
   /** Returns the owned hubs, then the other hubs that {@code edges} touch. */
-  private int[] listHubs(EdgeBatch edges, int hubCount) {
+  private int[] listHubs(Edges edges, int hubCount) {
     BitSet mirrors = new BitSet(hubCount);
-    for (long[] references : List.of(edges.sources(), edges.targets())) {
-      for (long reference : references) {
+    for (int[] references : List.of(edges.sources, edges.targets)) {
+      for (int reference : references) {
         if ((reference & CellRouter.KIND_MASK) == CellRouter.HUB) {
-          mirrors.set((int) (reference >>> CellRouter.KIND_BITS));
+          mirrors.set(reference >>> CellRouter.KIND_BITS);
         }
       }
     }
@@ -166,41 +238,17 @@ final class CellDraft {
     return hubIndexes.toIntArray();
   }
 
-  /** Returns the local indexes of hubs and ghosts, and the provisional ones of owned vertices. */
-  private int[] resolveReferences(long[] references, int[] localIndexOfHub, CellLayout layout) {
-    int[] indexes = new int[references.length];
+  /** Replaces references by local indexes, but those of owned vertices by provisional ones. */
+  private static void resolveReferences(
+      int[] references, int[] localIndexOfHub, CellLayout layout) {
     for (int edge = 0; edge < references.length; edge++) {
-      long value = references[edge] >>> CellRouter.KIND_BITS;
-      indexes[edge] =
-          switch ((int) references[edge] & CellRouter.KIND_MASK) {
-            case CellRouter.OWNED -> (int) value;
-            case CellRouter.HUB -> localIndexOfHub[(int) value];
-            default -> layout.getFirstGhost() + ghostPositions.get(value);
+      int value = references[edge] >>> CellRouter.KIND_BITS;
+      references[edge] =
+          switch (references[edge] & CellRouter.KIND_MASK) {
+            case CellRouter.OWNED -> value;
+            case CellRouter.HUB -> localIndexOfHub[value];
+            default -> layout.getFirstGhost() + value;
           };
     }
-    return indexes;
-  }
-
-  private static EdgeBatch decodeBlocks(List<byte[]> blocks) {
-    int valueCount = 0;
-    for (byte[] block : blocks) {
-      for (byte group : block) {
-        // The last byte of a variable-length integer is the only non-negative one.
-        valueCount += ~group >>> 31;
-      }
-    }
-    int count = valueCount / 4;
-    EdgeBatch edges =
-        new EdgeBatch(new long[count], new long[count], new long[count], new long[count]);
-    int edge = 0;
-    for (byte[] block : blocks) {
-      for (ByteReader input = new ByteReader(block); input.hasRemaining(); edge++) {
-        edges.sources()[edge] = input.getVarLong();
-        edges.targets()[edge] = input.getVarLong();
-        edges.weights()[edge] = input.getVarLong();
-        edges.edgeIds()[edge] = input.getVarLong();
-      }
-    }
-    return edges;
   }
 }

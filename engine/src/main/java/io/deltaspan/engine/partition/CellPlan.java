@@ -92,14 +92,17 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
   }
 
   /**
-   * Returns the load of each vertex. A hub, whose element of {@code degrees} is 0, has none. A
-   * vertex cannot be split, so it counts as half a cell at most.
+   * Overwrites each degree with the load of its vertex, and returns the array. A hub, whose element
+   * of {@code degrees} is 0, has none. A vertex cannot be split, so it counts as half a cell at
+   * most.
    */
-  int[] computeLoads(int[] degrees) {
+  int[] convertToLoads(int[] degrees) {
     int maxVertexLoad = (int) Math.max(minVertexLoad, maxCellLoad / 2);
-    return Arrays.stream(degrees)
-        .map(degree -> degree == 0 ? 0 : Math.clamp(degree, minVertexLoad, maxVertexLoad))
-        .toArray();
+    Arrays.setAll(
+        degrees,
+        vertex ->
+            degrees[vertex] == 0 ? 0 : Math.clamp(degrees[vertex], minVertexLoad, maxVertexLoad));
+    return degrees;
   }
 
   /** Returns the number of cells that hold {@code load} when filled as planned. */

@@ -6,7 +6,6 @@ import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,16 +28,18 @@ final class CellRouter {
   private final int cellCount;
   private final HandleCodec cellCodec;
   private final int firstCell;
+  private final int maxRequestCount;
   private final List<CellDraft> drafts;
 
-  CellRouter(Exchange exchange, int cellCount) {
+  CellRouter(Exchange exchange, int cellCount, LoadMemory memory) {
+    maxRequestCount = memory.getMaxRequestCount();
     this.exchange = exchange;
     this.cellCount = cellCount;
     cellCodec = HandleCodec.forOwnerCount(cellCount);
     firstCell = getFirstCell(exchange.getRank());
     drafts =
         IntStream.range(firstCell, getFirstCell(exchange.getRank() + 1))
-            .mapToObj(cell -> new CellDraft(cell, cellCount))
+            .mapToObj(cell -> new CellDraft(cell, cellCount, memory.store()))
             .toList();
   }
 
@@ -51,10 +52,21 @@ final class CellRouter {
    * Collective: sends the vertices, and returns for each a {@code HUB} or {@code GHOST} reference.
    */
   long[] routeVertices(long[] vertexIds, int[] cells, HubTable hubs) {
-    HandleCodec rankCodec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     long[] references = new long[vertexIds.length];
-    IntArrayList nonHubs = new IntArrayList(vertexIds.length);
-    for (int vertex = 0; vertex < vertexIds.length; vertex++) {
+    Collectives.forEachSlice(
+        exchange,
+        vertexIds.length,
+        maxRequestCount,
+        (start, end) -> routeSlice(vertexIds, cells, hubs, start, end, references));
+    drafts.forEach(CellDraft::trimVertices);
+    return references;
+  }
+
+  private void routeSlice(
+      long[] vertexIds, int[] cells, HubTable hubs, int start, int end, long[] references) {
+    HandleCodec rankCodec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
+    IntArrayList nonHubs = new IntArrayList(end - start);
+    for (int vertex = start; vertex < end; vertex++) {
       int hubIndex = hubs.findHubIndex(rankCodec.pack(exchange.getRank(), vertex));
       if (hubIndex == HubTable.NOT_A_HUB) {
         nonHubs.add(vertex);
@@ -79,14 +91,12 @@ final class CellRouter {
       references[vertex] =
           cellCodec.pack(cells[vertex], (int) indexes[request]) << KIND_BITS | GHOST;
     }
-    return references;
   }
 
   /** Collective: sends each edge of {@code chunk} to the one or two cells that store it. */
   void routeEdges(EdgeChunk chunk, long[] references) {
     EndpointKeys endpoints =
-        new EndpointKeys(
-            EdgeChunk.unpackColumn(chunk.sources()), EdgeChunk.unpackColumn(chunk.targets()));
+        new EndpointKeys(chunk.sources().takeLongs(), chunk.targets().takeLongs());
     long[] keyReferences =
         Collectives.fetchValues(
             exchange, endpoints.getKeys(), endpoints.getKeyCount(), vertex -> references[vertex]);
@@ -95,8 +105,8 @@ final class CellRouter {
             new EdgeBatch(
                 endpoints.mapSources(keyReferences),
                 endpoints.mapTargets(keyReferences),
-                EdgeChunk.unpackColumn(chunk.weights()),
-                EdgeChunk.unpackColumn(chunk.edgeIds())));
+                chunk.weights().takeLongs(),
+                chunk.edgeIds().takeLongs()));
     exchange.exchangeRecords(
         outbox -> {
           for (int step = 0; step < blocks.length; step++) {
@@ -123,20 +133,19 @@ final class CellRouter {
    * Collective: numbers the boundary vertices, and gives each cell its ghosts' ids and addresses.
    */
   void resolveGhosts() {
-    LongArrayList ghostList = new LongArrayList();
-    drafts.forEach(draft -> ghostList.addAll(LongArrayList.wrap(draft.numberBoundary())));
-    long[] ghosts = ghostList.toLongArray();
-    long[] ids = queryCells(ghosts, CellDraft::getVertexId);
-    long[] addresses = queryCells(ghosts, CellDraft::getLocalIndex);
-    Arrays.setAll(
-        addresses,
-        ghost -> VertexAddress.pack(cellCodec.getOwner(ghosts[ghost]), (int) addresses[ghost]));
-    int start = 0;
-    for (CellDraft draft : drafts) {
-      int end = start + draft.getGhostCount();
-      draft.setGhosts(
-          Arrays.copyOfRange(addresses, start, end), Arrays.copyOfRange(ids, start, end));
-      start = end;
+    drafts.forEach(CellDraft::numberBoundary);
+    // Without locality nearly every edge has a ghost, so a worker resolves one cell at a time.
+    int roundCount = Math.ceilDiv(cellCount, exchange.getWorkerCount());
+    for (int position = 0; position < roundCount; position++) {
+      long[] ghosts = position < drafts.size() ? drafts.get(position).listGhosts() : new long[0];
+      long[] ids = queryCells(ghosts, CellDraft::getVertexId);
+      long[] addresses = queryCells(ghosts, CellDraft::getLocalIndex);
+      Arrays.setAll(
+          addresses,
+          ghost -> VertexAddress.pack(cellCodec.getOwner(ghosts[ghost]), (int) addresses[ghost]));
+      if (position < drafts.size()) {
+        drafts.get(position).setGhosts(ghosts, addresses, ids);
+      }
     }
   }
 

@@ -39,12 +39,26 @@ final class Collectives {
     }
   }
 
+  /** Handles the indexes from {@code start} to {@code end - 1}, possibly none. */
+  @FunctionalInterface
+  interface SliceAction {
+    void handleSlice(int start, int end);
+  }
+
   static final int VALUES_PER_RECORD = 256;
 
   private Collectives() {}
 
   static long sumValue(Exchange exchange, long value) {
     return exchange.allReduce(new long[] {value}, Exchange.Reducer.SUM)[0];
+  }
+
+  /** Calls {@code action} for slices of {@code [0, count)}, equally often on all workers. */
+  static void forEachSlice(Exchange exchange, int count, int sliceLength, SliceAction action) {
+    long maxCount = exchange.allReduce(new long[] {count}, Exchange.Reducer.MAX)[0];
+    for (long start = 0; start < maxCount; start += sliceLength) {
+      action.handleSlice((int) Math.min(start, count), (int) Math.min(start + sliceLength, count));
+    }
   }
 
   /** Returns the values of all workers, ascending. */

@@ -3,9 +3,10 @@ package io.deltaspan.engine.partition;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -33,25 +34,21 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
    * the mean cluster load. On a planar graph the later seeds keep it near 100 vertices.
    */
   static Contraction contractGraph(
-      Exchange exchange, DistributedGraph fine, int[] fineLoads, double loadPerSeed) {
-    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
-    Grouping seedsByRound = scheduleSeeds(exchange.getRank(), fineLoads, loadPerSeed);
+      Exchange exchange,
+      DistributedGraph fine,
+      int[] fineLoads,
+      double loadPerSeed,
+      SpillStore store) {
     RegionGrowth growth = new RegionGrowth(exchange, fine);
-    List<byte[]> contacts = new ArrayList<>();
-    int clusterCount = 0;
-    for (int round = 0; round < seedsByRound.getGroupCount(); round++) {
-      int[] offsets = seedsByRound.offsets();
-      for (int position = offsets[round]; position < offsets[round + 1]; position++) {
-        int vertex = seedsByRound.indexes()[position];
-        if (growth.getLabel(vertex) == RegionGrowth.UNLABELED) {
-          growth.addSeed(vertex, codec.pack(exchange.getRank(), clusterCount++));
-        }
-      }
-      contacts.add(encodeContacts(growth::growOneHop));
-    }
-    contacts.add(encodeContacts(growth::reportLongArcs));
-    long[] clusters = new long[fineLoads.length];
-    Arrays.setAll(clusters, growth::getLabel);
+    List<SpillBuffer> contacts = new ArrayList<>();
+    int clusterCount =
+        growClusters(
+            exchange,
+            growth,
+            scheduleSeeds(exchange.getRank(), fineLoads, loadPerSeed),
+            () -> contacts.add(encodeContacts(store, growth::growOneHop)));
+    contacts.add(encodeContacts(store, growth::reportLongArcs));
+    long[] clusters = growth.takeLabels();
     int[] loads =
         sumAtOwners(
             exchange,
@@ -72,10 +69,29 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
                       sink.addValue(first, 1);
                       sink.addValue(second, 1);
                     }));
-    return new Contraction(
-        clusters,
-        DistributedGraph.distributeEdges(exchange, degrees, sink -> readContacts(contacts, sink)),
-        loads);
+    DistributedGraph graph =
+        DistributedGraph.distributeEdges(
+            exchange, degrees, DistributedGraph.WEIGHT_BITS, sink -> readContacts(contacts, sink));
+    contacts.forEach(SpillBuffer::clear);
+    return new Contraction(clusters, graph, loads);
+  }
+
+  /** Adds each round's seeds, then runs {@code growOneHop}. Returns this worker's cluster count. */
+  private static int growClusters(
+      Exchange exchange, RegionGrowth growth, Grouping seedsByRound, Runnable growOneHop) {
+    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
+    int[] offsets = seedsByRound.offsets();
+    int clusterCount = 0;
+    for (int round = 0; round < seedsByRound.getGroupCount(); round++) {
+      for (int position = offsets[round]; position < offsets[round + 1]; position++) {
+        int vertex = seedsByRound.indexes()[position];
+        if (growth.getLabel(vertex) == RegionGrowth.UNLABELED) {
+          growth.addSeed(vertex, codec.pack(exchange.getRank(), clusterCount++));
+        }
+      }
+      growOneHop.run();
+    }
+    return clusterCount;
   }
 
   @FunctionalInterface
@@ -99,20 +115,22 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
         });
   }
 
-  private static byte[] encodeContacts(Consumer<DistributedGraph.EdgeSink> producer) {
+  private static SpillBuffer encodeContacts(
+      SpillStore store, Consumer<DistributedGraph.EdgeSink> producer) {
     ByteWriter output = new ByteWriter();
     producer.accept(
         (first, second, _, weight) ->
             DistributedGraph.writeArc(
                 output.putVarLong(first), DistributedGraph.packArc(second, weight)));
-    return output.toByteArray();
+    return store.storeBytes(output);
   }
 
   /** The last block of {@code contacts} has those over long arcs. */
-  private static void readContacts(List<byte[]> contacts, DistributedGraph.EdgeSink sink) {
+  private static void readContacts(List<SpillBuffer> contacts, DistributedGraph.EdgeSink sink) {
     for (int block = 0; block < contacts.size(); block++) {
       int lengthClass = block == contacts.size() - 1 ? LONG_CONTACT_CLASS : 0;
-      for (ByteReader input = new ByteReader(contacts.get(block)); input.hasRemaining(); ) {
+      for (ByteReader input = new ByteReader(contacts.get(block).readBytes());
+          input.hasRemaining(); ) {
         long first = input.getVarLong();
         long arc = DistributedGraph.readArc(input);
         sink.addEdge(

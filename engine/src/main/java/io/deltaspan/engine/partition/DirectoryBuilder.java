@@ -3,6 +3,8 @@ package io.deltaspan.engine.partition;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
@@ -19,12 +21,14 @@ final class DirectoryBuilder {
   private static final int VERTICES_PER_SHARD = 1 << 17;
 
   private final Worker worker;
+  private final SpillStore store;
   private final int shardCount;
 
   /** The ids of the owned vertices of each added cell. */
-  private final SortedMap<Integer, long[]> ownedIdsOfCell = new TreeMap<>();
+  private final SortedMap<Integer, SpillBuffer> ownedIdsOfCell = new TreeMap<>();
 
-  DirectoryBuilder(Worker worker, long vertexCount) {
+  DirectoryBuilder(Worker worker, SpillStore store, long vertexCount) {
+    this.store = store;
     this.worker = worker;
     shardCount = Math.toIntExact(Math.ceilDiv(vertexCount, VERTICES_PER_SHARD));
   }
@@ -35,7 +39,8 @@ final class DirectoryBuilder {
 
   void addCell(Cell cell) {
     CellLayout layout = cell.layout();
-    ownedIdsOfCell.put(layout.cellIndex(), Arrays.copyOf(cell.vertexIds(), layout.ownedCount()));
+    ownedIdsOfCell.put(
+        layout.cellIndex(), store.storeLongs(Arrays.copyOf(cell.vertexIds(), layout.ownedCount())));
   }
 
   /** Collective: writes shard {@code s} as part {@code firstPart + s}. */
@@ -48,7 +53,7 @@ final class DirectoryBuilder {
     }
     int[] entryCounts = new int[entriesOfShard.size()];
     exchange.exchangeRecords(
-        outbox -> ownedIdsOfCell.forEach((cell, ids) -> sendEntries(outbox, cell, ids)),
+        outbox -> ownedIdsOfCell.forEach((cell, ids) -> sendEntries(outbox, cell, ids.takeLongs())),
         (_, records) -> {
           while (records.hasRemaining()) {
             long vertexId = records.getVarLong();

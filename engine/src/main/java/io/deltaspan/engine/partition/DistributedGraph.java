@@ -3,6 +3,7 @@ package io.deltaspan.engine.partition;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.transport.Exchange;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -11,40 +12,43 @@ import java.util.stream.IntStream;
 
 /**
  * One worker's share of an undirected graph without self-loops or parallel edges. The arcs of
- * {@code vertex} are {@code arcs[offsets[vertex]]} to {@code arcs[offsets[vertex + 1] - 1]}. An arc
- * packs the handle of its target, a length class (the binary logarithm of the input weight; 0
+ * {@code vertex} have the indexes {@code offsets[vertex]} to {@code offsets[vertex + 1] - 1}. An
+ * arc packs the handle of its target, a length class (the binary logarithm of the input weight; 0
  * between adjacent clusters) and its weight, which here is the number of input edges that it stands
  * for.
  *
  * @param longArcs the positions in {@code arcs} of the {@link LongArcs}
  */
-record DistributedGraph(int[] offsets, long[] arcs, BitSet longArcs) {
+record DistributedGraph(int[] offsets, ArcArray arcs, BitSet longArcs) {
   /** Receives the edges of a graph under construction. */
   @FunctionalInterface
   interface EdgeSink {
     void addEdge(long firstHandle, long secondHandle, int lengthClass, int weight);
   }
 
-  static final int MAX_LENGTH_CLASS = 63;
-
+  static final int LENGTH_BITS = 6;
+  static final int WEIGHT_BITS = 15;
+  static final int MAX_LENGTH_CLASS = (1 << LENGTH_BITS) - 1;
   private static final int PREFETCH_COUNT = 64;
-  private static final int WEIGHT_BITS = 15;
-  private static final int TARGET_SHIFT = WEIGHT_BITS + 6;
+  private static final int TARGET_SHIFT = WEIGHT_BITS + LENGTH_BITS;
   private static final int MAX_WEIGHT = (1 << WEIGHT_BITS) - 1;
 
   /**
    * Collective: sends both arcs of each edge to their owners and merges parallel ones.
    *
    * @param maxDegrees an upper bound of the arcs that each vertex of this worker receives
+   * @param weightBitCount the bits at which weights saturate, at most {@link #WEIGHT_BITS}
    */
   static DistributedGraph distributeEdges(
-      Exchange exchange, int[] maxDegrees, Consumer<EdgeSink> producer) {
+      Exchange exchange, int[] maxDegrees, int weightBitCount, Consumer<EdgeSink> producer) {
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     int[] offsets = new int[maxDegrees.length + 1];
     System.arraycopy(maxDegrees, 0, offsets, 1, maxDegrees.length);
     Grouping.accumulateCounts(offsets);
     int[] cursors = Arrays.copyOf(offsets, maxDegrees.length);
-    long[] arcs = new long[offsets[maxDegrees.length]];
+    long[] lastHandle = {codec.pack(exchange.getRank(), maxDegrees.length)};
+    long maxTarget = exchange.allReduce(lastHandle, Exchange.Reducer.MAX)[0];
+    ArcArray arcs = new ArcArray(offsets[maxDegrees.length], maxTarget, weightBitCount);
     ArcBuffer buffer = new ArcBuffer();
     exchange.exchangeRecords(
         outbox ->
@@ -61,7 +65,7 @@ record DistributedGraph(int[] offsets, long[] arcs, BitSet longArcs) {
               positions[arc] = cursors[buffer.vertices[arc]]++;
             }
             for (int arc = 0; arc < count; arc++) {
-              arcs[positions[arc]] = buffer.arcs[arc];
+              arcs.setArc(positions[arc], buffer.arcs[arc]);
             }
           }
         });
@@ -124,7 +128,7 @@ record DistributedGraph(int[] offsets, long[] arcs, BitSet longArcs) {
   long sumWeights(int vertex) {
     long sum = 0;
     for (int arc = offsets[vertex]; arc < offsets[vertex + 1]; arc++) {
-      sum += getWeight(arcs[arc]);
+      sum += getWeight(arcs.getArc(arc));
     }
     return sum;
   }
@@ -148,7 +152,8 @@ record DistributedGraph(int[] offsets, long[] arcs, BitSet longArcs) {
       for (int position = start; position < end; position++) {
         int vertex = vertices[position];
         if (getDegree(vertex) > 0) {
-          loadedArcs[position - start] = arcs[offsets[vertex]] ^ arcs[offsets[vertex + 1] - 1];
+          loadedArcs[position - start] =
+              arcs.getArc(offsets[vertex]) ^ arcs.getArc(offsets[vertex + 1] - 1);
         }
       }
       for (int position = start; position < end; position++) {
@@ -163,23 +168,27 @@ record DistributedGraph(int[] offsets, long[] arcs, BitSet longArcs) {
 
   /** Sends the target of arc number {@code arc} the arc's weight, with {@code label} as target. */
   void sendLabel(Exchange.Outbox outbox, HandleCodec codec, int arc, long label) {
-    sendArc(outbox, codec, getTarget(arcs[arc]), packArc(label, getWeight(arcs[arc])));
+    long packed = arcs.getArc(arc);
+    sendArc(outbox, codec, getTarget(packed), packArc(label, getWeight(packed)));
   }
 
-  private static void mergeParallelArcs(int[] offsets, int[] ends, long[] arcs) {
+  private static void mergeParallelArcs(int[] offsets, int[] ends, ArcArray arcs) {
+    long[] sorted = new long[0];
     int arcCount = 0;
     for (int vertex = 0; vertex < ends.length; vertex++) {
-      int start = offsets[vertex];
-      Arrays.sort(arcs, start, ends[vertex]);
+      int degree = ends[vertex] - offsets[vertex];
+      sorted = LongArrays.grow(sorted, degree, 0);
+      for (int arc = 0; arc < degree; arc++) {
+        sorted[arc] = arcs.getArc(offsets[vertex] + arc);
+      }
+      Arrays.sort(sorted, 0, degree);
       offsets[vertex] = arcCount;
-      for (int arc = start; arc < ends[vertex]; arc++) {
-        long target = getTarget(arcs[arc]);
-        if (arc > start && target == getTarget(arcs[arcCount - 1])) {
-          long merged = arcs[arcCount - 1];
-          arcs[arcCount - 1] += Math.min(getWeight(arcs[arc]), MAX_WEIGHT - getWeight(merged));
-        } else {
-          arcs[arcCount++] = arcs[arc];
+      for (int arc = 0; arc < degree; ) {
+        long merged = sorted[arc++];
+        while (arc < degree && getTarget(sorted[arc]) == getTarget(merged)) {
+          merged += Math.min(getWeight(sorted[arc++]), MAX_WEIGHT - getWeight(merged));
         }
+        arcs.setArc(arcCount++, merged);
       }
     }
     offsets[ends.length] = arcCount;

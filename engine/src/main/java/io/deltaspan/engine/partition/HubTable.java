@@ -45,12 +45,13 @@ final class HubTable {
     long[] keys = Collectives.gatherSorted(exchange, ownKeys.toLongArray());
     indexOfHandle = new Long2IntOpenHashMap(keys.length + 256);
     indexOfHandle.defaultReturnValue(NOT_A_HUB);
+    long[] inputIds = input.vertexIds().readLongs();
     long[] ownIds = new long[keys.length];
     for (int hub = 0; hub < keys.length; hub++) {
       long handle = keys[hub] & ((1L << HANDLE_BITS) - 1);
       indexOfHandle.put(handle, hub);
       if (codec.getOwner(handle) == exchange.getRank()) {
-        ownIds[hub] = input.vertexIds()[codec.getIndex(handle)];
+        ownIds[hub] = inputIds[codec.getIndex(handle)];
       }
     }
     vertexIds = exchange.allReduce(ownIds, Exchange.Reducer.SUM);
@@ -71,7 +72,7 @@ final class HubTable {
 
   private static long chooseThreshold(Exchange exchange, InputGraph input) {
     long[] histogram = new long[CLASS_COUNT];
-    for (long degree : input.degrees()) {
+    for (int degree : input.degrees()) {
       histogram[classifyDegree(degree)]++;
     }
     histogram = exchange.allReduce(histogram, Exchange.Reducer.SUM);

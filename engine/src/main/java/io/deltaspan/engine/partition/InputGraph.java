@@ -2,7 +2,7 @@ package io.deltaspan.engine.partition;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.graph.VertexRange;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayDeque;
@@ -14,43 +14,53 @@ import java.util.function.DoubleConsumer;
  * The input after the dictionary pass.
  *
  * @param chunks this worker's edges; every worker has the same number of chunks
- * @param vertexIds the user's id of each vertex that this worker owns
- * @param degrees the number of edge ends at each of those vertices, and 1 for an isolated one
+ * @param vertexIds the user's id of each vertex that this worker owns, bit-packed
+ * @param degrees the number of edge ends at each of those vertices, from 1, for an isolated one, to
+ *     {@link CellPlan#MAX_LOAD}
  */
 record InputGraph(
-    long vertexCount, long edgeCount, Deque<EdgeChunk> chunks, long[] vertexIds, long[] degrees) {
+    long vertexCount,
+    long edgeCount,
+    Deque<EdgeChunk> chunks,
+    SpillBuffer vertexIds,
+    int[] degrees) {
 
   /**
-   * Collective: consumes and clears {@code batches}, and reports the share done to {@code
-   * progress}.
+   * Collective: consumes and clears {@code input}, and reports the share done to {@code progress}.
    */
-  static InputGraph readBatches(
+  static InputGraph readChunks(
       Exchange exchange,
-      List<EdgeBatch> batches,
+      List<EdgeChunk> input,
       VertexRange declaredVertices,
       LoadMemory memory,
       DoubleConsumer progress) {
-    BatchReader reader = new BatchReader(batches);
+    BatchReader reader = new BatchReader(input);
     long[] share = {reader.getRemainingCount()};
     long edgeCount = exchange.allReduce(share, Exchange.Reducer.SUM)[0];
     if (edgeCount == 0) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the input contains no edges");
     }
-    memory.requireCapacity(declaredVertices.vertexCount(), edgeCount);
+    memory.reserveCapacity(declaredVertices.vertexCount(), edgeCount);
     long largestShare = exchange.allReduce(share, Exchange.Reducer.MAX)[0];
     int chunkEdgeCount = memory.getChunkEdgeCount(largestShare);
     VertexDictionary dictionary = new VertexDictionary(exchange);
     Deque<EdgeChunk> chunks = new ArrayDeque<>();
     for (long offset = 0; offset < largestShare; offset += chunkEdgeCount) {
       progress.accept((double) offset / largestShare);
-      chunks.add(dictionary.translateEdges(reader.readSlice(chunkEdgeCount)));
+      chunks.add(
+          EdgeChunk.storeBatch(
+              memory.store(), dictionary.translateEdges(reader.readSlice(chunkEdgeCount))));
+      // The table grows with the vertices, whose number is unknown until the end.
+      memory.reserveTable(dictionary.getTable().getVertexCount(), edgeCount);
     }
     dictionary.declareVertices(declaredVertices, chunkEdgeCount);
-    long[] vertexIds = new long[dictionary.getTable().getVertexCount()];
-    long[] degrees = new long[vertexIds.length];
-    dictionary.getTable().copyVertices(vertexIds, degrees);
-    long vertexCount = Collectives.sumValue(exchange, vertexIds.length);
-    memory.requireCapacity(vertexCount, edgeCount);
-    return new InputGraph(vertexCount, edgeCount, chunks, vertexIds, degrees);
+    VertexTable table = dictionary.getTable();
+    long vertexCount = Collectives.sumValue(exchange, table.getVertexCount());
+    memory.reserveCapacity(vertexCount, edgeCount);
+    long[] vertexIds = new long[table.getVertexCount()];
+    int[] degrees = new int[vertexIds.length];
+    table.takeVertices(vertexIds, degrees);
+    return new InputGraph(
+        vertexCount, edgeCount, chunks, memory.store().storeLongs(vertexIds), degrees);
   }
 }

@@ -2,21 +2,30 @@ package io.deltaspan.engine.partition;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.transport.Exchange;
 
 /**
- * The memory that a load needs on each worker, and the sizes of its buffers within the budget. The
- * constants are fitted to the smallest heaps in which loads complete (journal/load-cost.md).
+ * The memory that a load needs on each worker, and the sizes of its buffers within the budget.
+ * Whatever is only read sequentially, above all the edges, waits in the {@code store}, which gets
+ * the rest of the budget and spills what exceeds it. The constants are fitted to the smallest heaps
+ * in which loads complete (journal/load-memory.md).
  *
  * @param budgetBytes the smallest memory budget of any worker
  */
-public record LoadMemory(int workerCount, long budgetBytes) {
-  private static final int BYTES_PER_EDGE = 32;
-  private static final int BYTES_PER_VERTEX = 56;
+public record LoadMemory(int workerCount, long budgetBytes, SpillStore store) {
+  private static final int BYTES_PER_EDGE = 11;
+  private static final int BYTES_PER_VERTEX = 44;
 
-  /** A denser graph needs no less per edge, since the parsed input is then the peak. */
+  /** A denser graph needs no less per edge, since building a cell is then the peak. */
   private static final int MAX_EDGES_PER_VERTEX = 4;
+
+  /** A parser holds a row of a Parquet slice in four columns, and one of them packed. */
+  private static final int BYTES_PER_PARSED_ROW = 40;
+
+  /** A request and its answer take about 40 bytes, and a tenth of the budget at most. */
+  private static final int BUDGET_PER_REQUEST = 400;
 
   /** The buffers of one chunk take about 150 bytes per edge, and a tenth of the budget at most. */
   private static final int BUDGET_PER_CHUNK_EDGE = 1500;
@@ -38,12 +47,13 @@ public record LoadMemory(int workerCount, long budgetBytes) {
   /** One worker needs about 0.5 s for such a graph, while the others wait. */
   private static final int MAX_GATHERED_ARCS = 1_000_000;
 
-  /** Collective. */
-  static LoadMemory collectBudgets(Worker worker) {
+  /** Collective. Until the graph's size is known, {@code store} gets half of the budget. */
+  public static LoadMemory collectBudgets(Worker worker, SpillStore store) {
     Exchange exchange = worker.getExchange();
-    long[] budgetBytes = {worker.getMemoryBudgetBytes()};
-    return new LoadMemory(
-        exchange.getWorkerCount(), exchange.allReduce(budgetBytes, Exchange.Reducer.MIN)[0]);
+    long[] ownBytes = {worker.getMemoryBudgetBytes()};
+    long budgetBytes = exchange.allReduce(ownBytes, Exchange.Reducer.MIN)[0];
+    store.setHeapLimit(budgetBytes / 2);
+    return new LoadMemory(exchange.getWorkerCount(), budgetBytes, store);
   }
 
   /** Returns the memory of all workers. {@code vertexCount} is 0 while it is unknown. */
@@ -52,9 +62,36 @@ public record LoadMemory(int workerCount, long budgetBytes) {
         + BYTES_PER_EDGE * edgeCount;
   }
 
-  /** Throws {@code INSUFFICIENT_CAPACITY} if a worker's share of the graph exceeds the budget. */
-  void requireCapacity(long vertexCount, long edgeCount) {
+  /**
+   * Limits the store to the budget that a worker's share of the graph leaves. Throws {@code
+   * INSUFFICIENT_CAPACITY} if the share exceeds the budget.
+   */
+  public void reserveCapacity(long vertexCount, long edgeCount) {
     long workerBytes = estimateBytes(vertexCount, edgeCount) / workerCount;
+    requireCapacity(workerBytes, vertexCount, edgeCount);
+    store.setHeapLimit(budgetBytes - workerBytes);
+  }
+
+  /** Limits the store as if every worker had {@code ownVertexCount} vertices. */
+  void reserveTable(int ownVertexCount, long edgeCount) {
+    store.setHeapLimit(
+        budgetBytes - estimateBytes((long) ownVertexCount * workerCount, edgeCount) / workerCount);
+  }
+
+  /**
+   * Throws {@code INSUFFICIENT_CAPACITY} if a worker cannot parse {@code nextRowCount} rows at
+   * once, or if its own rows are too many for all workers.
+   */
+  public void requireParserCapacity(int nextRowCount, long parsedRowCount) {
+    long edgeCount = parsedRowCount + nextRowCount;
+    requireCapacity(
+        Math.max(
+            (long) BYTES_PER_PARSED_ROW * nextRowCount, estimateBytes(0, edgeCount) / workerCount),
+        0,
+        edgeCount);
+  }
+
+  private void requireCapacity(long workerBytes, long vertexCount, long edgeCount) {
     if (workerBytes > budgetBytes) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
@@ -77,6 +114,11 @@ public record LoadMemory(int workerCount, long budgetBytes) {
             (long) CHUNK_EDGES_PER_WORKER * workerCount);
     return Math.clamp(
         Math.min(edgeCount, budgetBytes / BUDGET_PER_CHUNK_EDGE), MIN_CHUNK_EDGES, MAX_CHUNK_EDGES);
+  }
+
+  /** Returns how many vertices a worker looks up on other workers in one superstep. */
+  int getMaxRequestCount() {
+    return Math.clamp(budgetBytes / BUDGET_PER_REQUEST, MIN_CHUNK_EDGES, Integer.MAX_VALUE);
   }
 
   /** Returns the arcs up to which a graph is bisected on one worker without further contraction. */

@@ -23,7 +23,7 @@ final class LongArcs {
   private LongArcs() {}
 
   /** Collective: returns the positions of the long arcs. */
-  static BitSet findLongArcs(Exchange exchange, int[] offsets, long[] arcs) {
+  static BitSet findLongArcs(Exchange exchange, int[] offsets, ArcArray arcs) {
     byte[] medians = new byte[offsets.length - 1];
     long[] countOfMargin = new long[LENGTH_LIMIT];
     for (int vertex = 0; vertex < medians.length; vertex++) {
@@ -36,11 +36,11 @@ final class LongArcs {
         outbox -> {
           for (int vertex = 0; vertex < medians.length; vertex++) {
             for (int arc = offsets[vertex]; arc < offsets[vertex + 1]; arc++) {
-              if (DistributedGraph.getLength(arcs[arc]) >= medians[vertex] + margin) {
+              if (DistributedGraph.getLength(arcs.getArc(arc)) >= medians[vertex] + margin) {
                 longArcs.set(arc);
                 long reverse = DistributedGraph.packArc(codec.pack(exchange.getRank(), vertex), 1);
                 DistributedGraph.sendArc(
-                    outbox, codec, DistributedGraph.getTarget(arcs[arc]), reverse);
+                    outbox, codec, DistributedGraph.getTarget(arcs.getArc(arc)), reverse);
               }
             }
           }
@@ -49,9 +49,7 @@ final class LongArcs {
           while (records.hasRemaining()) {
             int vertex = records.getVarInt();
             long target = DistributedGraph.getTarget(DistributedGraph.readArc(records));
-            // No arc has weight 0, so the search ends just before the arc to the target.
-            long key = DistributedGraph.packArc(target, 0);
-            longArcs.set(~Arrays.binarySearch(arcs, offsets[vertex], offsets[vertex + 1], key));
+            longArcs.set(arcs.findArc(offsets[vertex], offsets[vertex + 1], target));
           }
         });
     return longArcs;
@@ -61,12 +59,12 @@ final class LongArcs {
    * Counts the arcs in {@code [start, end)} by their margin over the lower median length, and
    * returns that median. If no margin can reach {@code MIN_MARGIN}, returns the longest length.
    */
-  private static byte measureMargins(long[] arcs, int start, int end, long[] countOfMargin) {
+  private static byte measureMargins(ArcArray arcs, int start, int end, long[] countOfMargin) {
     int shortest = LENGTH_LIMIT;
     int longest = 0;
     for (int arc = start; arc < end; arc++) {
-      shortest = Math.min(shortest, DistributedGraph.getLength(arcs[arc]));
-      longest = Math.max(longest, DistributedGraph.getLength(arcs[arc]));
+      shortest = Math.min(shortest, DistributedGraph.getLength(arcs.getArc(arc)));
+      longest = Math.max(longest, DistributedGraph.getLength(arcs.getArc(arc)));
     }
     if (longest - shortest < MIN_MARGIN) {
       countOfMargin[0] += end - start;
@@ -77,15 +75,15 @@ final class LongArcs {
       median++;
     }
     for (int arc = start; arc < end; arc++) {
-      countOfMargin[Math.max(0, DistributedGraph.getLength(arcs[arc]) - median)]++;
+      countOfMargin[Math.max(0, DistributedGraph.getLength(arcs.getArc(arc)) - median)]++;
     }
     return (byte) median;
   }
 
-  private static int countAtMost(long[] arcs, int start, int end, int length) {
+  private static int countAtMost(ArcArray arcs, int start, int end, int length) {
     int count = 0;
     for (int arc = start; arc < end; arc++) {
-      count += DistributedGraph.getLength(arcs[arc]) <= length ? 1 : 0;
+      count += DistributedGraph.getLength(arcs.getArc(arc)) <= length ? 1 : 0;
     }
     return count;
   }

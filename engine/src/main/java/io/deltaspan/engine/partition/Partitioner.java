@@ -37,10 +37,16 @@ final class Partitioner {
 
   private static final int MAX_CLUSTER_DEGREE = 48;
 
+  /** Up to 7 parallel input edges count toward a cut. */
+  private static final int INPUT_WEIGHT_BITS = 3;
+
   /** The {@code finerArcCount} of the input graph. */
   private static final long NO_FINER_LEVEL = Long.MAX_VALUE;
 
-  /** The cells of a level, and at least one end of each of its cut edges. */
+  /**
+   * The cells of a level, and at least one end of each of its cut edges. Cells that were packed
+   * without regard to the edges have no candidates, since most of their vertices are on a border.
+   */
   private record Level(CellAssignment assignment, BitSet borderCandidates) {}
 
   private final Exchange exchange;
@@ -53,7 +59,7 @@ final class Partitioner {
     this.plan = plan;
   }
 
-  /** Collective. */
+  /** Collective: overwrites the degrees of {@code input}. */
   static CellAssignment assignCells(
       Exchange exchange,
       InputGraph input,
@@ -62,10 +68,10 @@ final class Partitioner {
       PartitionOptions options,
       LoadMemory memory) {
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
-    int[] degrees = new int[input.degrees().length];
+    int[] degrees = input.degrees();
     for (int vertex = 0; vertex < degrees.length; vertex++) {
-      if (hubs.findHubIndex(codec.pack(exchange.getRank(), vertex)) == HubTable.NOT_A_HUB) {
-        degrees[vertex] = (int) Math.min(input.degrees()[vertex], CellPlan.MAX_LOAD);
+      if (hubs.findHubIndex(codec.pack(exchange.getRank(), vertex)) != HubTable.NOT_A_HUB) {
+        degrees[vertex] = 0;
       }
     }
     long[] hubEdgeCount = {0};
@@ -73,6 +79,7 @@ final class Partitioner {
         DistributedGraph.distributeEdges(
             exchange,
             degrees,
+            INPUT_WEIGHT_BITS,
             sink ->
                 input
                     .chunks()
@@ -84,7 +91,7 @@ final class Partitioner {
             hubs.getHubCount(),
             Collectives.sumValue(exchange, hubEdgeCount[0]),
             options.maxCellVertexCount());
-    int[] loads = plan.computeLoads(degrees);
+    int[] loads = plan.convertToLoads(degrees);
     Level level =
         new Partitioner(exchange, plan, memory).partitionLevel(graph, loads, NO_FINER_LEVEL);
     return CellSplitter.enforceLimit(exchange, graph, loads, level.assignment(), plan);
@@ -93,9 +100,9 @@ final class Partitioner {
   /** Adds the edges between distinct non-hubs, and returns the number of hub-to-hub edges. */
   private static int addEdges(
       EdgeChunk chunk, HubTable hubs, WeightFormat format, DistributedGraph.EdgeSink sink) {
-    long[] sources = EdgeChunk.unpackColumn(chunk.sources());
-    long[] targets = EdgeChunk.unpackColumn(chunk.targets());
-    long[] weights = EdgeChunk.unpackColumn(chunk.weights());
+    long[] sources = chunk.sources().readLongs();
+    long[] targets = chunk.targets().readLongs();
+    long[] weights = chunk.weights().readLongs();
     int hubEdgeCount = 0;
     for (int edge = 0; edge < sources.length; edge++) {
       boolean sourceIsHub = hubs.findHubIndex(sources[edge]) != HubTable.NOT_A_HUB;
@@ -141,7 +148,7 @@ final class Partitioner {
     boolean contractible =
         !withoutLocality && meanLoad * MIN_CONTRACTED_VERTICES_PER_CELL <= plan.maxCellLoad();
     if (cellCount == 1 || !(gatherable || contractible)) {
-      return packVertices(loads);
+      return packVertices(loads, withoutLocality ? new BitSet() : selectAll(loads.length));
     }
     Level level;
     if (gatherable) {
@@ -157,7 +164,8 @@ final class Partitioner {
               (double) plan.maxCellLoad() / MIN_SEEDS_PER_CELL);
       level =
           partitionClusters(
-              Contraction.contractGraph(exchange, graph, loads, loadPerSeed), arcCount);
+              Contraction.contractGraph(exchange, graph, loads, loadPerSeed, memory.store()),
+              arcCount);
     }
     BorderRefiner refiner =
         new BorderRefiner(exchange, graph, loads, level.assignment(), plan.maxCellLoad());
@@ -170,30 +178,36 @@ final class Partitioner {
   private Level partitionClusters(Contraction contraction, long fineArcCount) {
     Level coarse = partitionLevel(contraction.graph(), contraction.loads(), fineArcCount);
     long[] clusters = contraction.clusterOfVertex();
-    long[] flaggedCells =
-        Collectives.fetchValues(
-            exchange,
-            clusters,
-            clusters.length,
-            cluster ->
-                2L * coarse.assignment().cellOfVertex()[cluster]
-                    + (coarse.borderCandidates().get(cluster) ? 1 : 0));
     int[] cells = new int[clusters.length];
     BitSet candidates = new BitSet(cells.length);
-    for (int vertex = 0; vertex < cells.length; vertex++) {
-      cells[vertex] = (int) (flaggedCells[vertex] >>> 1);
-      if ((flaggedCells[vertex] & 1) == 1) {
-        candidates.set(vertex);
-      }
-    }
+    Collectives.forEachSlice(
+        exchange,
+        clusters.length,
+        memory.getMaxRequestCount(),
+        (start, end) -> {
+          long[] flaggedCells =
+              Collectives.fetchValues(
+                  exchange,
+                  Arrays.copyOfRange(clusters, start, end),
+                  end - start,
+                  cluster ->
+                      2L * coarse.assignment().cellOfVertex()[cluster]
+                          + (coarse.borderCandidates().get(cluster) ? 1 : 0));
+          for (int vertex = start; vertex < end; vertex++) {
+            cells[vertex] = (int) (flaggedCells[vertex - start] >>> 1);
+            if ((flaggedCells[vertex - start] & 1) == 1) {
+              candidates.set(vertex);
+            }
+          }
+        });
     return new Level(new CellAssignment(plan.cellCount(), cells), candidates);
   }
 
-  private Level packVertices(int[] loads) {
+  private Level packVertices(int[] loads, BitSet borderCandidates) {
     CellAssignment assignment = new CellAssignment(plan.cellCount(), new int[loads.length]);
     Arrays.fill(assignment.cellOfVertex(), CellAssignment.UNASSIGNED);
     assignment.packUnassigned(exchange, loads);
-    return new Level(assignment, selectAll(loads.length));
+    return new Level(assignment, borderCandidates);
   }
 
   private static BitSet selectAll(int vertexCount) {

@@ -41,6 +41,12 @@ final class RegionGrowth {
     return states[vertex] >> ROUND_BITS;
   }
 
+  /** Returns the label of each vertex, and ends the search. */
+  long[] takeLabels() {
+    Arrays.setAll(states, this::getLabel);
+    return states;
+  }
+
   /** Labels an unlabeled vertex, which then spreads the label in the next round. */
   void addSeed(int vertex, long label) {
     states[vertex] = label << ROUND_BITS | round;

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.partition;
 
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
@@ -8,7 +9,11 @@ import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.VertexRange;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -27,7 +32,7 @@ import java.util.function.Consumer;
  */
 public final class SnapshotBuilder {
   private record RoutedGraph(
-      long vertexCount, long edgeCount, HubTable hubs, int cellCount, List<CellDraft> drafts) {}
+      long vertexCount, long edgeCount, HubTable hubs, int cellCount, Deque<CellDraft> drafts) {}
 
   private SnapshotBuilder() {}
 
@@ -43,34 +48,42 @@ public final class SnapshotBuilder {
       boolean directed,
       WeightFormat weightFormat,
       PartitionOptions options) {
-    return buildSnapshot(
-        worker, batches, VertexRange.EMPTY, directed, weightFormat, options, _ -> {});
+    try (SpillStore store = new SpillStore(Path.of(System.getProperty("java.io.tmpdir")))) {
+      LoadMemory memory = LoadMemory.collectBudgets(worker, store);
+      List<EdgeChunk> chunks = new ArrayList<>();
+      batches.forEach(batch -> chunks.add(EdgeChunk.storeBatch(store, batch)));
+      batches.clear();
+      return buildSnapshot(
+          worker, memory, chunks, VertexRange.EMPTY, directed, weightFormat, options, _ -> {});
+    }
   }
 
   /**
-   * Also creates {@code declaredVertices}, which need no edge, and passes each cell that this
-   * worker writes to {@code cellListener}.
+   * Consumes {@code chunks}, which are in the store of {@code memory}. Also creates {@code
+   * declaredVertices}, which need no edge, and passes each cell that this worker writes to {@code
+   * cellListener}.
    */
   public static SnapshotLayout buildSnapshot(
       Worker worker,
-      List<EdgeBatch> batches,
+      LoadMemory memory,
+      List<EdgeChunk> chunks,
       VertexRange declaredVertices,
       boolean directed,
       WeightFormat weightFormat,
       PartitionOptions options,
       Consumer<Cell> cellListener) {
     Exchange exchange = worker.getExchange();
-    RoutedGraph graph = routeGraph(worker, batches, declaredVertices, weightFormat, options);
+    RoutedGraph graph = routeGraph(worker, memory, chunks, declaredVertices, weightFormat, options);
     int cellCount = graph.cellCount();
-    DirectoryBuilder directory = new DirectoryBuilder(worker, graph.vertexCount());
+    DirectoryBuilder directory = new DirectoryBuilder(worker, memory.store(), graph.vertexCount());
     long[] vertexCounts = new long[cellCount];
     long[] edgeCounts = new long[cellCount];
     long boundaryCount = 0;
     long cutCopyCount = 0;
-    for (int position = 0; position < graph.drafts().size(); position++) {
+    for (int position = 0, count = graph.drafts().size(); position < count; position++) {
       exchange.checkAborted();
-      worker.reportProgress("writing cells", 0.8 + 0.15 * position / graph.drafts().size());
-      CellDraft draft = graph.drafts().get(position);
+      worker.reportProgress("writing cells", 0.8 + 0.15 * position / count);
+      CellDraft draft = graph.drafts().removeFirst();
       Cell cell = draft.buildCell(graph.hubs());
       CellLayout layout = cell.layout();
       worker.writePart(layout.cellIndex(), cell.encode());
@@ -98,17 +111,17 @@ public final class SnapshotBuilder {
 
   private static RoutedGraph routeGraph(
       Worker worker,
-      List<EdgeBatch> batches,
+      LoadMemory memory,
+      List<EdgeChunk> chunks,
       VertexRange declaredVertices,
       WeightFormat weightFormat,
       PartitionOptions options) {
     Exchange exchange = worker.getExchange();
 
-    LoadMemory memory = LoadMemory.collectBudgets(worker);
     InputGraph input =
-        InputGraph.readBatches(
+        InputGraph.readChunks(
             exchange,
-            batches,
+            chunks,
             declaredVertices,
             memory,
             done -> worker.reportProgress("numbering vertices", 0.2 * done));
@@ -117,15 +130,20 @@ public final class SnapshotBuilder {
     CellAssignment assignment =
         Partitioner.assignCells(exchange, input, hubs, weightFormat, options, memory);
     worker.reportProgress("moving edges", 0.65);
-    CellRouter router = new CellRouter(exchange, assignment.cellCount());
-    long[] references = router.routeVertices(input.vertexIds(), assignment.cellOfVertex(), hubs);
+    CellRouter router = new CellRouter(exchange, assignment.cellCount(), memory);
+    long[] references =
+        router.routeVertices(input.vertexIds().takeLongs(), assignment.cellOfVertex(), hubs);
     for (int chunk = 0, chunkCount = input.chunks().size(); chunk < chunkCount; chunk++) {
       worker.reportProgress("moving edges", 0.65 + 0.15 * chunk / chunkCount);
       router.routeEdges(input.chunks().removeFirst(), references);
     }
     router.resolveGhosts();
     return new RoutedGraph(
-        input.vertexCount(), input.edgeCount(), hubs, assignment.cellCount(), router.getDrafts());
+        input.vertexCount(),
+        input.edgeCount(),
+        hubs,
+        assignment.cellCount(),
+        new ArrayDeque<>(router.getDrafts()));
   }
 
   private static int[] sumCounts(Exchange exchange, long[] counts) {

@@ -103,7 +103,7 @@ record SubgraphBisections(
           output.putVarLong((long) loads[vertex] << 1 | sides[vertex]);
           output.putVarLong(bias << 1 ^ bias >> 63).putVarLong(graph.getDegree(vertex));
           for (int arc = graph.offsets()[vertex]; arc < graph.offsets()[vertex + 1]; arc++) {
-            DistributedGraph.writeArc(output, graph.arcs()[arc]);
+            DistributedGraph.writeArc(output, graph.arcs().getArc(arc));
           }
         });
     int arcCount = Arrays.stream(vertices).map(graph::getDegree).sum();

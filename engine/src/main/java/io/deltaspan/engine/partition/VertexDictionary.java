@@ -21,7 +21,7 @@ final class VertexDictionary {
   }
 
   /** Collective: registers the endpoints of {@code edges} and replaces them by handles. */
-  EdgeChunk translateEdges(EdgeBatch edges) {
+  EdgeBatch translateEdges(EdgeBatch edges) {
     EndpointKeys endpoints = new EndpointKeys(edges.sources(), edges.targets());
     long[] ids = endpoints.getKeys();
     int workerCount = exchange.getWorkerCount();
@@ -35,11 +35,11 @@ final class VertexDictionary {
     for (int key = 0; key < handles.length; key++) {
       handles[key] = codec.pack(Hashing.selectBucket(ids[key], workerCount), (int) handles[key]);
     }
-    return new EdgeChunk(
-        EdgeChunk.packColumn(endpoints.mapSources(handles)),
-        EdgeChunk.packColumn(endpoints.mapTargets(handles)),
-        EdgeChunk.packColumn(edges.weights()),
-        EdgeChunk.packColumn(edges.edgeIds()));
+    return new EdgeBatch(
+        endpoints.mapSources(handles),
+        endpoints.mapTargets(handles),
+        edges.weights(),
+        edges.edgeIds());
   }
 
   /** Collective, after all edges: adds the missing ids of {@code range}, in chunks per worker. */

@@ -2,18 +2,23 @@ package io.deltaspan.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.transport.Exchange;
 import io.deltaspan.transport.LocalWorkers;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ContractionTest {
+  @TempDir Path directory;
+
   private record Share(long[] clusters, Map<List<Long>, Integer> weights, long load) {}
 
   /**
@@ -41,6 +46,7 @@ class ContractionTest {
                   DistributedGraph.distributeEdges(
                       exchange,
                       maxDegrees,
+                      DistributedGraph.WEIGHT_BITS,
                       sink -> {
                         for (int edge = exchange.getRank();
                             edge < sources.length;
@@ -49,7 +55,10 @@ class ContractionTest {
                         }
                       });
               int[] loads = IntStream.generate(() -> 2).limit(maxDegrees.length).toArray();
-              return describeShare(exchange, Contraction.contractGraph(exchange, graph, loads, 40));
+              try (SpillStore store = new SpillStore(directory)) {
+                return describeShare(
+                    exchange, Contraction.contractGraph(exchange, graph, loads, 40, store));
+              }
             });
     Map<List<Long>, Integer> expected = new HashMap<>();
     for (int edge = 0; edge < sources.length; edge++) {
@@ -72,7 +81,7 @@ class ContractionTest {
     Map<List<Long>, Integer> weights = new HashMap<>();
     for (int cluster = 0; cluster < graph.getVertexCount(); cluster++) {
       for (int arc = graph.offsets()[cluster]; arc < graph.offsets()[cluster + 1]; arc++) {
-        long packed = graph.arcs()[arc];
+        long packed = graph.arcs().getArc(arc);
         weights.put(
             List.of(codec.pack(exchange.getRank(), cluster), DistributedGraph.getTarget(packed)),
             DistributedGraph.getWeight(packed));

@@ -3,14 +3,18 @@ package io.deltaspan.formats.edges;
 import static io.deltaspan.formats.edges.InvalidRowException.quoteText;
 
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.graph.TextIds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sources and targets of one chunk, kept as written until all chunks have been seen and an id
@@ -32,21 +36,68 @@ public final class EndpointColumns {
     void acceptName(byte[] bytes, int start, int end);
   }
 
+  /** The store that holds the columns, and the names in it. */
+  private record Stored(SpillStore store, SpillBuffer names) {}
+
+  private final LongColumn sourceColumn;
+  private final LongColumn targetColumn;
+
+  /** The lists and the names are empty while the columns are {@link #stored}. */
   private final LongArrayList sources;
+
   private final LongArrayList targets;
   private ByteWriter names = new ByteWriter();
+  private @Nullable Stored stored;
 
   EndpointColumns(int capacity) {
-    sources = new LongArrayList(capacity);
-    targets = new LongArrayList(capacity);
+    sourceColumn = new LongColumn(capacity);
+    targetColumn = new LongColumn(capacity);
+    sources = sourceColumn.getValues();
+    targets = targetColumn.getValues();
   }
 
+  /** Returns the column itself, or a copy once it is in a store. */
   public LongArrayList getColumn(ColumnRole role) {
-    return role == ColumnRole.SOURCE ? sources : targets;
+    return (role == ColumnRole.SOURCE ? sourceColumn : targetColumn).getValues();
   }
 
-  public int getNameBytes() {
-    return names.getSize();
+  long[] takeColumn(ColumnRole role) {
+    return (role == ColumnRole.SOURCE ? sourceColumn : targetColumn).takeValues();
+  }
+
+  void moveToStore(SpillStore store) {
+    sourceColumn.moveToStore(store);
+    targetColumn.moveToStore(store);
+    stored = new Stored(store, store.storeBytes(names));
+    names = new ByteWriter();
+  }
+
+  void discardRows() {
+    var _ = sourceColumn.takeValues();
+    var _ = targetColumn.takeValues();
+    if (stored != null) {
+      stored.names().clear();
+    }
+  }
+
+  /** Runs {@code action} with the columns and names on the heap, and then stores them again. */
+  private void runUnpacked(Runnable action) {
+    Stored previous = stored;
+    if (previous != null) {
+      sourceColumn.moveToList();
+      targetColumn.moveToList();
+      byte[] bytes = previous.names().takeBytes();
+      names.putBytes(bytes, 0, bytes.length);
+      stored = null;
+    }
+    action.run();
+    if (previous != null) {
+      moveToStore(previous.store());
+    }
+  }
+
+  private boolean hasNames() {
+    return (stored == null ? names.getSize() : stored.names().getSize()) > 0;
   }
 
   long encodeId(String id, ColumnRole role) {
@@ -77,7 +128,7 @@ public final class EndpointColumns {
   public void convertToIntegers(boolean anyNotation) {
     Function<String, OptionalLong> parser =
         anyNotation ? NumberParser::findIntegralId : NumberParser::findPrintedDoubleId;
-    if (names.getSize() > 0) {
+    if (hasNames()) {
       replaceValues(value -> value >= 0 ? value : parser.apply(getName(value)).orElse(value));
     }
   }
@@ -96,12 +147,15 @@ public final class EndpointColumns {
 
   /** Visits every endpoint, after {@link #convertToNames}. All calls pass the same array. */
   public void forEachName(NameConsumer consumer) {
-    for (LongArrayList column : List.of(sources, targets)) {
-      for (int row = 0; row < column.size(); row++) {
-        long value = column.getLong(row);
-        consumer.acceptName(names.getArray(), getStart(value), getEnd(value));
-      }
-    }
+    runUnpacked(
+        () -> {
+          for (LongArrayList column : List.of(sources, targets)) {
+            for (int row = 0; row < column.size(); row++) {
+              long value = column.getLong(row);
+              consumer.acceptName(names.getArray(), getStart(value), getEnd(value));
+            }
+          }
+        });
   }
 
   /** Replaces every name by its key under {@code seed}, after {@link #convertToNames}. */
@@ -109,15 +163,29 @@ public final class EndpointColumns {
     replaceValues(
         value -> TextIds.computeKey(seed, names.getArray(), getStart(value), getEnd(value)));
     names = new ByteWriter();
+    if (stored != null) {
+      stored.names().clear();
+    }
   }
 
   private void replaceValues(java.util.function.LongUnaryOperator operator) {
-    sources.replaceAll(operator);
-    targets.replaceAll(operator);
+    runUnpacked(
+        () -> {
+          sources.replaceAll(operator);
+          targets.replaceAll(operator);
+        });
   }
 
   private Optional<Name> findName(Predicate<String> condition) {
-    for (int row = 0; names.getSize() > 0 && row < sources.size(); row++) {
+    List<Name> found = new ArrayList<>();
+    if (hasNames()) {
+      runUnpacked(() -> scanNames(condition).ifPresent(found::add));
+    }
+    return found.stream().findFirst();
+  }
+
+  private Optional<Name> scanNames(Predicate<String> condition) {
+    for (int row = 0; row < sources.size(); row++) {
       long source = sources.getLong(row);
       long target = targets.getLong(row);
       if (source < 0 && condition.test(getName(source))) {

@@ -1,5 +1,6 @@
 package io.deltaspan.formats.edges;
 
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,7 +14,7 @@ public final class ParsedChunk {
   private final EndpointColumns endpoints;
   private final LongArrayList sources;
   private final LongArrayList targets;
-  private final LongArrayList edgeIds;
+  private final LongColumn edgeIds;
   private final WeightColumn weights;
   private final boolean hasEdgeIds;
 
@@ -22,6 +23,7 @@ public final class ParsedChunk {
 
   private final IntArrayList gapTotals = IntArrayList.of(0);
   private int lineCount;
+  private int storedRowCount;
   private OptionalInt firstCommentedRow = OptionalInt.empty();
   private byte[] remainder = new byte[0];
   private @Nullable String error;
@@ -31,12 +33,12 @@ public final class ParsedChunk {
     endpoints = new EndpointColumns(capacity);
     sources = endpoints.getColumn(ColumnRole.SOURCE);
     targets = endpoints.getColumn(ColumnRole.TARGET);
-    edgeIds = new LongArrayList(hasEdgeIds ? capacity : 0);
+    edgeIds = new LongColumn(hasEdgeIds ? capacity : 0);
     weights = new WeightColumn(options, capacity);
   }
 
   public int getRowCount() {
-    return sources.size();
+    return storedRowCount + sources.size();
   }
 
   /** Returns the lines consumed, which is the index of the bad line if there is an error. */
@@ -75,17 +77,35 @@ public final class ParsedChunk {
 
   /** Returns the values of the edge_id column, which are none if the file has no such column. */
   public LongArrayList getEdgeIds() {
-    return edgeIds;
+    return edgeIds.getValues();
+  }
+
+  /** Moves the parsed columns to {@code store}, where they stay between their uses. */
+  public void moveToStore(SpillStore store) {
+    storedRowCount = getRowCount();
+    endpoints.moveToStore(store);
+    weights.moveToStore(store);
+    edgeIds.moveToStore(store);
+  }
+
+  /** Releases the columns in the store. */
+  public void discardRows() {
+    endpoints.discardRows();
+    weights.discardRows();
+    var _ = edgeIds.takeValues();
   }
 
   /** Moves the rows into a batch, numbering them from {@code firstRowIndex} if they have no ids. */
   public EdgeBatch takeBatch(WeightFormat format, long firstRowIndex) {
-    long[] ids = hasEdgeIds ? takeArray(edgeIds) : new long[getRowCount()];
+    long[] ids = hasEdgeIds ? edgeIds.takeValues() : new long[getRowCount()];
     for (int row = 0; !hasEdgeIds && row < ids.length; row++) {
       ids[row] = firstRowIndex + row;
     }
     return new EdgeBatch(
-        takeArray(sources), takeArray(targets), weights.encodeWeights(format), ids);
+        endpoints.takeColumn(ColumnRole.SOURCE),
+        endpoints.takeColumn(ColumnRole.TARGET),
+        weights.encodeWeights(format),
+        ids);
   }
 
   /** Adds a row of one line, whose weight the caller adds to {@link #getWeights}. */
@@ -93,7 +113,7 @@ public final class ParsedChunk {
     sources.add(source);
     targets.add(target);
     if (hasEdgeIds) {
-      edgeIds.add(edgeId);
+      edgeIds.getValues().add(edgeId);
     }
     lineCount++;
   }
@@ -124,11 +144,5 @@ public final class ParsedChunk {
 
   void setError(String error) {
     this.error = error;
-  }
-
-  /** Returns the values of {@code list}, without a copy if its capacity was exact. */
-  static long[] takeArray(LongArrayList list) {
-    list.trim();
-    return list.elements();
   }
 }

@@ -1,13 +1,19 @@
 package io.deltaspan.formats.edges;
 
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.PackedColumn;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The weights of one chunk, kept exact until all chunks have been seen and a format is chosen. A
@@ -38,8 +44,10 @@ public final class WeightColumn {
   /** The decimal count at which the last double was found to have a short decimal form. */
   private int recentDecimalCount;
 
+  private final LongColumn mantissaColumn;
   private final LongArrayList mantissas;
-  private final ByteWriter decimalCounts;
+  private ByteWriter decimalCounts;
+  private @Nullable SpillBuffer storedDecimalCounts;
   private final long[] maxMantissas = new long[INEXACT + 1];
   private final int[] maxMantissaRows = new int[INEXACT + 1];
   private int roundedCount;
@@ -48,7 +56,8 @@ public final class WeightColumn {
     storesDoubles = options.float64();
     rounding = options.roundedDecimalCount() != null;
     decimalLimit = Objects.requireNonNullElse(options.roundedDecimalCount(), MAX_DECIMAL_COUNT);
-    mantissas = new LongArrayList(capacity);
+    mantissaColumn = new LongColumn(capacity);
+    mantissas = mantissaColumn.getValues();
     decimalCounts = new ByteWriter(capacity);
     Arrays.fill(maxMantissas, ABSENT);
   }
@@ -133,12 +142,35 @@ public final class WeightColumn {
     return roundedCount;
   }
 
-  /** Converts the weights in place to {@code format}, which must fit all of them. Call it once. */
+  void moveToStore(SpillStore store) {
+    mantissaColumn.moveToStore(store);
+    byte[] counts = decimalCounts.getArray();
+    storedDecimalCounts =
+        store.storeBytes(
+            new ByteWriter().putPackedColumn(decimalCounts.getSize(), row -> counts[row]));
+    decimalCounts = new ByteWriter(0);
+  }
+
+  void discardRows() {
+    var _ = mantissaColumn.takeValues();
+    var _ = takeDecimalCounts();
+  }
+
+  private IntUnaryOperator takeDecimalCounts() {
+    if (storedDecimalCounts == null) {
+      return row -> decimalCounts.getArray()[row];
+    }
+    PackedColumn counts = new ByteReader(storedDecimalCounts.takeBytes()).getPackedView();
+    return row -> (int) counts.getValue(row);
+  }
+
+  /** Removes the weights and returns them in {@code format}, which must fit all of them. */
   public long[] encodeWeights(WeightFormat format) {
-    long[] weights = ParsedChunk.takeArray(mantissas);
+    long[] weights = mantissaColumn.takeValues();
+    IntUnaryOperator decimalCountOfRow = takeDecimalCounts();
     if (!format.equals(WeightFormat.INTEGER)) {
       for (int row = 0; row < weights.length; row++) {
-        int decimalCount = decimalCounts.getArray()[row];
+        int decimalCount = decimalCountOfRow.applyAsInt(row);
         weights[row] =
             format.float64()
                 ? Double.doubleToRawLongBits(convertToDouble(weights[row], decimalCount))

@@ -1,5 +1,7 @@
 package io.deltaspan.server.load;
 
+import io.deltaspan.common.SpillStore;
+import io.deltaspan.engine.partition.EdgeChunk;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
@@ -18,15 +20,15 @@ final class EdgeBalancer {
   private static final int MIN_EXCESS_EDGE_COUNT = 1 << 15;
   private static final int EDGES_PER_RECORD = 1 << 15;
 
-  private record Received(int senderRank, EdgeBatch batch) {}
+  private record Received(int senderRank, EdgeChunk chunk) {}
 
   private EdgeBalancer() {}
 
-  /** Replaces the content of {@code batches} by an even share. A collective call. */
-  static void balanceEdges(Exchange exchange, List<EdgeBatch> batches) {
+  /** Replaces the content of {@code chunks} by an even share. A collective call. */
+  static void balanceEdges(Exchange exchange, List<EdgeChunk> chunks, SpillStore store) {
     int rank = exchange.getRank();
     long[] operand = new long[exchange.getWorkerCount()];
-    operand[rank] = batches.stream().mapToLong(EdgeBatch::getEdgeCount).sum();
+    operand[rank] = chunks.stream().mapToLong(EdgeChunk::edgeCount).sum();
     long[] counts = exchange.allReduce(operand, Exchange.Reducer.SUM);
     long share = Math.ceilDiv(Arrays.stream(counts).sum(), counts.length);
     if (Arrays.stream(counts).max().orElse(0) <= MAX_IMBALANCE * share + MIN_EXCESS_EDGE_COUNT) {
@@ -46,7 +48,7 @@ final class EdgeBalancer {
               counts[sender] -= count;
               counts[receiver] += count;
               if (sender == rank) {
-                sendLastEdges(batches, count, receiver, outbox);
+                sendLastEdges(chunks, store, count, receiver, outbox);
               }
             }
           }
@@ -56,21 +58,27 @@ final class EdgeBalancer {
             received.add(
                 new Received(
                     senderRank,
-                    new EdgeBatch(
-                        records.getPackedLongs(),
-                        records.getPackedLongs(),
-                        records.getPackedLongs(),
-                        records.getPackedLongs())));
+                    EdgeChunk.storeBatch(
+                        store,
+                        new EdgeBatch(
+                            records.getPackedLongs(),
+                            records.getPackedLongs(),
+                            records.getPackedLongs(),
+                            records.getPackedLongs()))));
           }
         });
     received.sort(Comparator.comparingInt(Received::senderRank));
-    received.forEach(entry -> batches.add(entry.batch()));
+    received.forEach(entry -> chunks.add(entry.chunk()));
   }
 
   private static void sendLastEdges(
-      List<EdgeBatch> batches, long edgeCount, int receiver, Exchange.Outbox outbox) {
+      List<EdgeChunk> chunks,
+      SpillStore store,
+      long edgeCount,
+      int receiver,
+      Exchange.Outbox outbox) {
     for (long remaining = edgeCount; remaining > 0; ) {
-      EdgeBatch batch = batches.removeLast();
+      EdgeBatch batch = chunks.removeLast().takeBatch();
       int keptCount = (int) Math.max(0, batch.getEdgeCount() - remaining);
       remaining -= batch.getEdgeCount() - keptCount;
       for (int start = keptCount; start < batch.getEdgeCount(); start += EDGES_PER_RECORD) {
@@ -84,7 +92,7 @@ final class EdgeBalancer {
             .putPackedLongs(part.edgeIds());
       }
       if (keptCount > 0) {
-        batches.add(copyRange(batch, 0, keptCount));
+        chunks.add(EdgeChunk.storeBatch(store, copyRange(batch, 0, keptCount)));
       }
     }
   }

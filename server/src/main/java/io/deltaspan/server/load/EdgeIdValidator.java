@@ -80,8 +80,9 @@ record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
 
   /** Partitions the ids by hash and returns the smallest duplicate in this worker's partition. */
   private long findSmallestDuplicate() {
-    LongArrayList received = new LongArrayList();
     int workerCount = exchange.getWorkerCount();
+    // The margin covers the hash's imbalance, so that the list does not grow.
+    LongArrayList received = new LongArrayList((int) (1.02 * input.getRowCount() / workerCount));
     exchange.exchangeRecords(
         outbox -> {
           for (ParsedChunk parsed : input.getOwnChunks().values()) {

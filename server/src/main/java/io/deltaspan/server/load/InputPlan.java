@@ -19,6 +19,10 @@ import java.util.stream.IntStream;
 final class InputPlan {
   private static final int MIN_CHUNK_BYTES = 256 << 10;
   private static final int MAX_CHUNK_BYTES = 16 << 20;
+
+  /** Parsing takes up to 8 bytes per byte of a chunk, and a quarter of the budget at most. */
+  private static final int BUDGET_PER_CHUNK_BYTE = 32;
+
   private static final int CHUNKS_PER_WORKER = 8;
   private static final int UNASSIGNED = -1;
 
@@ -37,12 +41,13 @@ final class InputPlan {
   /** The index of each file's first chunk, then the chunk count. */
   private final int[] firstChunkIndexes;
 
-  InputPlan(List<FileContent> files, List<Inspection> inspections, int[] nodeIdOfRank) {
+  InputPlan(
+      List<FileContent> files, List<Inspection> inspections, int[] nodeIdOfRank, long budgetBytes) {
     this.files = files;
     this.inspections = inspections;
     firstChunkIndexes = new int[files.size() + 1];
     long totalBytes = files.stream().mapToLong(FileContent::getSizeBytes).sum();
-    long chunkBytes = chooseChunkSize(Math.ceilDiv(totalBytes, nodeIdOfRank.length));
+    long chunkBytes = chooseChunkSize(Math.ceilDiv(totalBytes, nodeIdOfRank.length), budgetBytes);
     for (Inspection inspection : inspections) {
       cutFile(inspection, chunkBytes);
       firstChunkIndexes[inspection.fileIndex() + 1] = chunks.size();
@@ -84,8 +89,10 @@ final class InputPlan {
   }
 
   /** Returns a size at which each worker gets the same number of chunks. */
-  private static long chooseChunkSize(long shareBytes) {
-    long chunkCount = Math.max(CHUNKS_PER_WORKER, Math.ceilDiv(shareBytes, MAX_CHUNK_BYTES));
+  private static long chooseChunkSize(long shareBytes, long budgetBytes) {
+    long maxChunkBytes =
+        Math.clamp(budgetBytes / BUDGET_PER_CHUNK_BYTE, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    long chunkCount = Math.max(CHUNKS_PER_WORKER, Math.ceilDiv(shareBytes, maxChunkBytes));
     return Math.max(MIN_CHUNK_BYTES, Math.ceilDiv(shareBytes, chunkCount));
   }
 

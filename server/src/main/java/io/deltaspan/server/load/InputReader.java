@@ -7,19 +7,19 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.partition.EdgeChunk;
+import io.deltaspan.engine.partition.LoadMemory;
 import io.deltaspan.formats.edges.ColumnResolver;
 import io.deltaspan.formats.edges.FileContent;
 import io.deltaspan.formats.edges.IdType;
 import io.deltaspan.formats.edges.ParsedChunk;
 import io.deltaspan.formats.edges.WeightOptions;
 import io.deltaspan.formats.generate.GraphGenerator;
-import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.graph.VertexRange;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.server.load.Agreement.Proposal;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -28,7 +28,7 @@ import java.util.Objects;
  * workers. Bad or lost input makes all workers throw the same exception.
  */
 public final class InputReader {
-  static final long BYTES_PER_EDGE = 4L * Long.BYTES;
+
   private static final int MAX_NOTED_FILE_COUNT = 5;
 
   /** What a worker needs from its node, and the node of every worker of the step. */
@@ -73,11 +73,13 @@ public final class InputReader {
   }
 
   /** Parses the files of a validated {@code request}. A collective call. */
-  public static LoadedEdges readEdges(Worker worker, LoadRequest request, NodeContext context) {
+  public static LoadedEdges readEdges(
+      Worker worker, LoadRequest request, NodeContext context, LoadMemory memory) {
     Exchange exchange = worker.getExchange();
     WeightOptions options = WeightOptions.parse(request.weightType(), request.weightDecimals());
-    ParsedInput input = parseFiles(worker, request, options, context);
+    ParsedInput input = parseFiles(worker, request, options, context, memory);
     input.validateRows();
+    memory.reserveCapacity(0, input.getRowCount());
     boolean directed = input.resolveDirected(request.directed());
     if (input.resolveHasEdgeIds()) {
       new EdgeIdValidator(exchange, input, input.getChunkCount()).validateUniqueness();
@@ -88,36 +90,45 @@ public final class InputReader {
         new IdTypeSelector(exchange, input, IdType.parse(request.idType())).selectText(notes)
             ? NameDictionary.assignKeys(
                 worker,
+                memory.store(),
                 input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList())
             : null;
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, notes);
-    List<EdgeBatch> batches = new ArrayList<>();
+    List<EdgeChunk> chunks = new ArrayList<>();
     input
         .getOwnChunks()
         .forEach(
             (chunk, parsed) -> {
               exchange.checkAborted();
               if (parsed.getRowCount() > 0) {
-                batches.add(parsed.takeBatch(format, input.getFirstRowIndex(chunk)));
+                chunks.add(
+                    EdgeChunk.storeBatch(
+                        memory.store(), parsed.takeBatch(format, input.getFirstRowIndex(chunk))));
               }
             });
     input.getOwnChunks().clear();
-    EdgeBalancer.balanceEdges(exchange, batches);
-    return new LoadedEdges(batches, declaredVertices, format, directed, names, List.copyOf(notes));
+    EdgeBalancer.balanceEdges(exchange, chunks, memory.store());
+    return new LoadedEdges(chunks, declaredVertices, format, directed, names, List.copyOf(notes));
   }
 
   private static ParsedInput parseFiles(
-      Worker worker, LoadRequest request, WeightOptions options, NodeContext context) {
+      Worker worker,
+      LoadRequest request,
+      WeightOptions options,
+      NodeContext context,
+      LoadMemory memory) {
     List<FileContent> files =
         listFiles(worker.getExchange(), request, context).stream()
             .map(file -> file.openContent(context))
             .toList();
     try (FileInspector inspector =
         new FileInspector(worker, context.uploadStore(), new ColumnResolver(request.columns()))) {
-      InputPlan plan = new InputPlan(files, inspector.inspectFiles(files), context.nodeIdOfRank());
+      InputPlan plan =
+          new InputPlan(
+              files, inspector.inspectFiles(files), context.nodeIdOfRank(), memory.budgetBytes());
       try (ChunkReader reader = new ChunkReader(plan, inspector, options)) {
-        return new ParallelParser(worker, plan, reader, context.nodeIdOfRank()).parseInput();
+        return new ParallelParser(worker, plan, reader, memory).parseInput();
       }
     }
   }
@@ -125,29 +136,27 @@ public final class InputReader {
   /**
    * Generates the same edges and edge ids as a load of the graph's edge list. A collective call.
    */
-  public static LoadedEdges generateEdges(Worker worker, GenerateRequest request) {
+  public static LoadedEdges generateEdges(
+      Worker worker, GenerateRequest request, LoadMemory memory) {
     Exchange exchange = worker.getExchange();
     GraphGenerator generator =
         GraphGenerator.create(request.model(), request.scale(), request.seed());
     int workerCount = exchange.getWorkerCount();
-    long minBudgetBytes =
-        exchange.allReduce(new long[] {worker.getMemoryBudgetBytes()}, Exchange.Reducer.MIN)[0];
-    requireMemory(BYTES_PER_EDGE * (generator.estimateEdgeCount() / workerCount), minBudgetBytes);
+    memory.reserveCapacity(0, generator.estimateEdgeCount());
     long[] edgeCounts = new long[generator.getBlockCount()];
-    List<EdgeBatch> batches = new ArrayList<>();
+    List<EdgeChunk> chunks = new ArrayList<>();
     for (int block = exchange.getRank(); block < edgeCounts.length; block += workerCount) {
       exchange.checkAborted();
-      batches.add(generator.generateBlock(block));
-      edgeCounts[block] = batches.getLast().getEdgeCount();
+      chunks.add(EdgeChunk.storeBatch(memory.store(), generator.generateBlock(block)));
+      edgeCounts[block] = chunks.getLast().edgeCount();
       worker.reportProgress("generate", (block + 1.0) / edgeCounts.length);
     }
     long[] rowOffsets = sumPrefixes(exchange, edgeCounts);
-    for (int i = 0; i < batches.size(); i++) {
+    for (int i = 0; i < chunks.size(); i++) {
       long firstRowIndex = rowOffsets[exchange.getRank() + i * workerCount];
-      Arrays.setAll(batches.get(i).edgeIds(), row -> firstRowIndex + row);
+      chunks.set(i, chunks.get(i).renumberEdges(memory.store(), firstRowIndex));
     }
-    return new LoadedEdges(
-        batches, VertexRange.EMPTY, WeightFormat.INTEGER, false, null, List.of());
+    return new LoadedEdges(chunks, VertexRange.EMPTY, WeightFormat.INTEGER, false, null, List.of());
   }
 
   /** Adds all workers' {@code counts}, and returns the sum before each index, then the total. */
@@ -158,18 +167,6 @@ public final class InputReader {
       offsets[i + 1] = offsets[i] + totals[i];
     }
     return offsets;
-  }
-
-  static void requireMemory(long neededBytes, long budgetBytes) {
-    if (neededBytes > budgetBytes) {
-      throw new DeltaspanException(
-          ErrorCode.INSUFFICIENT_CAPACITY,
-          "one worker's share of the input needs at least "
-              + neededBytes
-              + " bytes of memory, but "
-              + budgetBytes
-              + " are available; add nodes or raise the memory per node");
-    }
   }
 
   /** Lists imported files on one worker only, so that all agree on their names and sizes. */

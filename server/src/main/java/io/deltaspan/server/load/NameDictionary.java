@@ -5,6 +5,8 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.formats.edges.EndpointColumns;
 import io.deltaspan.graph.Cell;
@@ -41,27 +43,33 @@ public final class NameDictionary {
   private static final int ABSENT = -1;
 
   private final Exchange exchange;
+  private final SpillStore store;
   private final int seed;
   private final Long2IntOpenHashMap offsetOfKey = new Long2IntOpenHashMap();
 
   /** The names that this worker owns, each after its length. */
-  private final ByteWriter names = new ByteWriter();
+  private ByteWriter names = new ByteWriter();
 
-  private final SortedMap<Integer, long[]> keysOfCell = new TreeMap<>();
+  /** Holds {@link #names} while the cells are built. */
+  private final SpillBuffer storedNames;
+
+  private final SortedMap<Integer, SpillBuffer> keysOfCell = new TreeMap<>();
   private boolean hasCollision;
 
-  private NameDictionary(Exchange exchange, int seed) {
+  private NameDictionary(Exchange exchange, SpillStore store, int seed) {
+    this.store = store;
+    storedNames = store.createBuffer();
     this.exchange = exchange;
     this.seed = seed;
     offsetOfKey.defaultReturnValue(ABSENT);
   }
 
   /** Replaces the ids in {@code chunks} by their keys. A collective call. */
-  static NameDictionary assignKeys(Worker worker, List<EndpointColumns> chunks) {
+  static NameDictionary assignKeys(Worker worker, SpillStore store, List<EndpointColumns> chunks) {
     Exchange exchange = worker.getExchange();
     chunks.forEach(EndpointColumns::convertToNames);
     for (int seed = 0; seed < MAX_SEED_COUNT; seed++) {
-      NameDictionary dictionary = new NameDictionary(exchange, seed);
+      NameDictionary dictionary = new NameDictionary(exchange, store, seed);
       exchange.exchangeRecords(
           outbox -> {
             for (int index = 0; index < chunks.size(); index++) {
@@ -73,6 +81,9 @@ public final class NameDictionary {
           (_, records) -> dictionary.addNames(records.getBytes(records.getRemaining())));
       long[] collisions = {dictionary.hasCollision ? 1 : 0};
       if (exchange.allReduce(collisions, Exchange.Reducer.MAX)[0] == 0) {
+        dictionary.storedNames.appendBytes(
+            dictionary.names.getArray(), 0, dictionary.names.getSize());
+        dictionary.clearNames();
         chunks.forEach(chunk -> chunk.convertToKeys(dictionary.seed));
         return dictionary;
       }
@@ -84,14 +95,15 @@ public final class NameDictionary {
 
   /** Notes a cell that this worker writes. */
   public void addCell(Cell cell) {
-    keysOfCell.put(cell.layout().cellIndex(), cell.vertexIds());
+    keysOfCell.put(cell.layout().cellIndex(), store.storeLongs(cell.vertexIds()));
   }
 
   /** Writes the names of cell {@code c} as part {@code firstPart + c}. A collective call. */
   public TextIds writeNames(Worker worker, int firstPart) {
     Map<Integer, ByteReader> repliesOfOwner = fetchNames();
     keysOfCell.forEach(
-        (cellIndex, keys) -> {
+        (cellIndex, storedKeys) -> {
+          long[] keys = storedKeys.takeLongs();
           ByteWriter bytes = new ByteWriter();
           int[] offsets = new int[keys.length + 1];
           for (int index = 0; index < keys.length; index++) {
@@ -103,6 +115,12 @@ public final class NameDictionary {
               firstPart + cellIndex, new VertexNames(bytes.toByteArray(), offsets).encode());
         });
     return new TextIds(seed, firstPart);
+  }
+
+  private void clearNames() {
+    names = new ByteWriter();
+    offsetOfKey.clear();
+    offsetOfKey.trim();
   }
 
   private int getOwner(long key) {
@@ -154,11 +172,12 @@ public final class NameDictionary {
 
   /** Returns, by owner, the names of {@link #keysOfCell} in the order of cells and keys. */
   private Map<Integer, ByteReader> fetchNames() {
+    addNames(storedNames.takeBytes());
     Map<Integer, LongArrayList> requestsOfRank = new HashMap<>();
     exchange.exchangeRecords(
         outbox -> {
-          for (long[] keys : keysOfCell.values()) {
-            for (long key : keys) {
+          for (SpillBuffer keys : keysOfCell.values()) {
+            for (long key : keys.readLongs()) {
               outbox.beginRecord(getOwner(key)).putLong(key);
             }
           }
@@ -184,6 +203,7 @@ public final class NameDictionary {
           byte[] frame = records.getBytes(records.getRemaining());
           replies.computeIfAbsent(owner, _ -> new ByteWriter()).putBytes(frame, 0, frame.length);
         });
+    clearNames();
     Map<Integer, ByteReader> readers = new Int2ObjectOpenHashMap<>();
     replies.forEach(
         (owner, reply) -> readers.put(owner, new ByteReader(reply.getArray(), 0, reply.getSize())));

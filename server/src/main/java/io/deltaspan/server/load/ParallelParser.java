@@ -1,6 +1,7 @@
 package io.deltaspan.server.load;
 
 import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.partition.LoadMemory;
 import io.deltaspan.formats.edges.ParsedChunk;
 import io.deltaspan.server.load.InputPlan.Chunk;
 import io.deltaspan.transport.Exchange;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part in parsing all chunks of a load.
@@ -30,15 +30,16 @@ final class ParallelParser {
   private final Agreement agreement;
   private final InputPlan plan;
   private final ChunkReader reader;
-  private final long nodeBudgetBytes;
+  private final LoadMemory memory;
   private final List<Chunk> ownChunks;
 
   private final Map<Chunk, ParsedChunk> parsedChunks =
       new TreeMap<>(Comparator.comparingInt(Chunk::index));
   private final Map<Chunk, byte[]> sentRemainders = new HashMap<>();
-  private long usedBytes;
+  private long rowCount;
 
-  ParallelParser(Worker worker, InputPlan plan, ChunkReader reader, int[] nodeIdOfRank) {
+  ParallelParser(Worker worker, InputPlan plan, ChunkReader reader, LoadMemory memory) {
+    this.memory = memory;
     this.worker = worker;
     this.plan = plan;
     exchange = worker.getExchange();
@@ -48,11 +49,6 @@ final class ParallelParser {
         plan.getChunks().stream()
             .filter(chunk -> plan.getRank(chunk) == exchange.getRank())
             .toList();
-    int nodeId = nodeIdOfRank[exchange.getRank()];
-    long localWorkerCount = Arrays.stream(nodeIdOfRank).filter(id -> id == nodeId).count();
-    nodeBudgetBytes =
-        Math.min(worker.getMemoryBudgetBytes(), Long.MAX_VALUE / localWorkerCount)
-            * localWorkerCount;
   }
 
   ParsedInput parseInput() {
@@ -71,19 +67,18 @@ final class ParallelParser {
     return new ParsedInput(exchange, plan, parsedChunks);
   }
 
-  private static long measureBytes(@Nullable ParsedChunk parsed) {
-    return parsed == null
-        ? 0
-        : InputReader.BYTES_PER_EDGE * parsed.getRowCount() + parsed.getEndpoints().getNameBytes();
-  }
-
   private void parseChunk(Chunk chunk, byte[] prefix) {
-    InputReader.requireMemory(
-        usedBytes + InputReader.BYTES_PER_EDGE * reader.getDeclaredRowCount(chunk),
-        nodeBudgetBytes);
+    ParsedChunk previous = parsedChunks.remove(chunk);
+    if (previous != null) {
+      rowCount -= previous.getRowCount();
+      previous.discardRows();
+    }
+    memory.requireParserCapacity(reader.getDeclaredRowCount(chunk), rowCount);
     ParsedChunk parsed = reader.parseChunk(chunk, prefix);
-    usedBytes += measureBytes(parsed) - measureBytes(parsedChunks.put(chunk, parsed));
-    InputReader.requireMemory(usedBytes, nodeBudgetBytes);
+    parsed.moveToStore(memory.store());
+    parsedChunks.put(chunk, parsed);
+    rowCount += parsed.getRowCount();
+    memory.requireParserCapacity(0, rowCount);
     worker.reportProgress("parse", (double) parsedChunks.size() / ownChunks.size());
   }
 

@@ -3,6 +3,7 @@ package io.deltaspan.server.load;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.SpillStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -66,6 +67,11 @@ public final class UploadStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Opens a store for a load's temporary data, on the disk of the uploads. */
+  public SpillStore openSpillStore() {
+    return new SpillStore(directory);
   }
 
   static String createChunkId() {

@@ -3,9 +3,11 @@ package io.deltaspan.server.step;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.partition.LoadMemory;
 import io.deltaspan.engine.partition.PartitionOptions;
 import io.deltaspan.engine.partition.SnapshotBuilder;
 import io.deltaspan.graph.SnapshotLayout;
@@ -18,9 +20,13 @@ import io.deltaspan.server.record.LoadSpec;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads or generates edges and partitions them into a snapshot. */
 final class LoadProgram implements StepProgram {
+  private static final Logger LOG = LoggerFactory.getLogger(LoadProgram.class);
+
   private final LoadSpec spec;
   private final InputReader.NodeContext nodeContext;
 
@@ -46,16 +52,30 @@ final class LoadProgram implements StepProgram {
 
   @Override
   public Outcome runWorker(Worker worker) {
+    try (SpillStore store = nodeContext.uploadStore().openSpillStore()) {
+      Outcome outcome = loadSnapshot(worker, LoadMemory.collectBudgets(worker, store));
+      if (store.getSpilledBytes() > 0) {
+        LOG.info(
+            "worker {} spilled {} bytes of the load to disk",
+            worker.getExchange().getRank(),
+            store.getSpilledBytes());
+      }
+      return outcome;
+    }
+  }
+
+  private Outcome loadSnapshot(Worker worker, LoadMemory memory) {
     LoadRequest files = spec.files();
     LoadedEdges edges =
         files != null
-            ? InputReader.readEdges(worker, files, nodeContext)
-            : InputReader.generateEdges(worker, Objects.requireNonNull(spec.generator()));
+            ? InputReader.readEdges(worker, files, nodeContext, memory)
+            : InputReader.generateEdges(worker, Objects.requireNonNull(spec.generator()), memory);
     NameDictionary names = edges.names();
     SnapshotLayout layout =
         SnapshotBuilder.buildSnapshot(
             worker,
-            edges.batches(),
+            memory,
+            edges.chunks(),
             edges.declaredVertices(),
             edges.directed(),
             edges.weightFormat(),

@@ -2,15 +2,21 @@ package io.deltaspan.server.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.SpillStore;
+import io.deltaspan.engine.partition.EdgeChunk;
 import io.deltaspan.graph.EdgeBatch;
 import io.deltaspan.transport.LocalWorkers;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class EdgeBalancerTest {
+  @TempDir Path directory;
+
   @Test
   void spreadsEveryEdgeOnceAndEvenly() {
     long[][] idRanges = {{}, {0, 70_000, 200_000}, {200_000, 200_010}, {200_010, 300_000}, {}};
@@ -20,14 +26,19 @@ class EdgeBalancerTest {
             1,
             exchange -> {
               long[] bounds = idRanges[exchange.getRank()];
-              List<EdgeBatch> batches = new ArrayList<>();
-              for (int index = 1; index < bounds.length; index++) {
-                long[] ids = LongStream.range(bounds[index - 1], bounds[index]).toArray();
-                batches.add(
-                    new EdgeBatch(addOffset(ids, 1), addOffset(ids, 2), addOffset(ids, 3), ids));
+              try (SpillStore store = new SpillStore(directory)) {
+                List<EdgeChunk> chunks = new ArrayList<>();
+                for (int index = 1; index < bounds.length; index++) {
+                  long[] ids = LongStream.range(bounds[index - 1], bounds[index]).toArray();
+                  chunks.add(
+                      EdgeChunk.storeBatch(
+                          store,
+                          new EdgeBatch(
+                              addOffset(ids, 1), addOffset(ids, 2), addOffset(ids, 3), ids)));
+                }
+                EdgeBalancer.balanceEdges(exchange, chunks, store);
+                return chunks.stream().map(EdgeChunk::takeBatch).toList();
               }
-              EdgeBalancer.balanceEdges(exchange, batches);
-              return batches;
             });
     assertThat(shares)
         .allMatch(share -> share.stream().mapToInt(EdgeBatch::getEdgeCount).sum() == 60_000);

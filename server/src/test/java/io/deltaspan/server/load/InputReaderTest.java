@@ -89,7 +89,8 @@ class InputReaderTest extends LoadFixture {
     Outcome generated =
         runWorkers(
             worker ->
-                InputReader.generateEdges(worker, new GenerateRequest("g", "transport", 15, 3)));
+                InputReader.generateEdges(
+                    worker, new GenerateRequest("g", "transport", 15, 3), createMemory(worker)));
     assertThat(generated.edges())
         .hasSizeGreaterThan(100_000)
         .isEqualTo(load(new InputFile(file.toString(), null)).edges());
@@ -219,9 +220,9 @@ class InputReaderTest extends LoadFixture {
 
   @Test
   void refusesInputBeyondTheMemoryBudget() {
-    budgetBytes = 1000;
+    budgetBytes = 500;
     assertThat(load(upload("a", "1,2,3\n".repeat(100))).error())
         .startsWith("INSUFFICIENT_CAPACITY")
-        .contains("3200 bytes");
+        .contains("a load of 100 edges");
   }
 }

@@ -6,7 +6,10 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.LoadRequest.InputFile;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.partition.EdgeChunk;
+import io.deltaspan.engine.partition.LoadMemory;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.EdgeBatch;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +45,7 @@ abstract class LoadFixture {
   private ImportDirectories imports;
   Map<Integer, UploadStore> stores;
   long budgetBytes = 1 << 30;
+  private final List<SpillStore> spillStores = Collections.synchronizedList(new ArrayList<>());
 
   record TestWorker(Exchange getExchange, long getMemoryBudgetBytes, List<byte[]> parts)
       implements Worker {
@@ -114,7 +119,22 @@ abstract class LoadFixture {
                     .getOrDefault(chunk.nodeIds().getFirst(), store)
                     .readFully(chunk, offset, target),
             imports,
-            NODE_ID_OF_RANK));
+            NODE_ID_OF_RANK),
+        createMemory(worker));
+  }
+
+  /** The store spills everything until the input's size is known. */
+  LoadMemory createMemory(Worker worker) {
+    SpillStore store = new SpillStore(directory);
+    spillStores.add(store);
+    LoadMemory memory = LoadMemory.collectBudgets(worker, store);
+    store.setHeapLimit(0);
+    return memory;
+  }
+
+  @AfterEach
+  void closeSpillStores() {
+    spillStores.forEach(SpillStore::close);
   }
 
   Outcome runWorkers(Function<Worker, LoadedEdges> task) {
@@ -127,8 +147,10 @@ abstract class LoadFixture {
               try {
                 TestWorker worker = new TestWorker(exchange, budgetBytes, new ArrayList<>());
                 LoadedEdges loaded = task.apply(worker);
-                Map<Long, String> names = fetchNames(worker, loaded);
-                for (EdgeBatch batch : loaded.batches()) {
+                List<EdgeBatch> batches =
+                    loaded.chunks().stream().map(EdgeChunk::takeBatch).toList();
+                Map<Long, String> names = fetchNames(worker, loaded, batches);
+                for (EdgeBatch batch : batches) {
                   for (int i = 0; i < batch.getEdgeCount(); i++) {
                     String edge =
                         batch.edgeIds()[i]
@@ -161,9 +183,10 @@ abstract class LoadFixture {
   /**
    * Returns the ids of the worker's endpoints; text ids as stored for a cell of them, in quotes.
    */
-  private static Map<Long, String> fetchNames(TestWorker worker, LoadedEdges loaded) {
+  private static Map<Long, String> fetchNames(
+      TestWorker worker, LoadedEdges loaded, List<EdgeBatch> batches) {
     long[] keys =
-        loaded.batches().stream()
+        batches.stream()
             .flatMap(batch -> Stream.of(batch.sources(), batch.targets()))
             .flatMapToLong(Arrays::stream)
             .distinct()

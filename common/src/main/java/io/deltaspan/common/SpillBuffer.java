@@ -1,0 +1,78 @@
+package io.deltaspan.common;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A sequence of bytes in a {@link SpillStore}, which grows at its end and is read as a whole. */
+public final class SpillBuffer {
+  private final SpillStore store;
+  private final List<SpillStore.Page> pages = new ArrayList<>();
+
+  /** The bytes after the last page, which do not count toward the store's limit. */
+  private ByteWriter tail = new ByteWriter(0);
+
+  private int size;
+
+  SpillBuffer(SpillStore store) {
+    this.store = store;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public void appendBytes(byte[] source, int offset, int length) {
+    size = Math.addExact(size, length);
+    for (int start = offset, end = offset + length; start < end; ) {
+      int count = Math.min(end - start, SpillStore.PAGE_BYTES - tail.getSize());
+      tail.putBytes(source, start, count);
+      start += count;
+      if (tail.getSize() == SpillStore.PAGE_BYTES) {
+        flush();
+      }
+    }
+  }
+
+  /** Turns the tail into a page. */
+  void flush() {
+    if (tail.getSize() > 0) {
+      byte[] array = tail.getArray();
+      pages.add(store.addPage(array.length == tail.getSize() ? array : tail.toByteArray()));
+      tail = new ByteWriter(0);
+    }
+  }
+
+  public byte[] readBytes() {
+    byte[] bytes = new byte[size];
+    int offset = 0;
+    for (SpillStore.Page page : pages) {
+      offset += store.readPage(page, bytes, offset);
+    }
+    System.arraycopy(tail.getArray(), 0, bytes, offset, tail.getSize());
+    return bytes;
+  }
+
+  /** Returns the values of {@link SpillStore#storeLongs}. */
+  public long[] readLongs() {
+    return new ByteReader(readBytes()).getPackedLongs();
+  }
+
+  /** Returns the bytes and clears the buffer. */
+  public byte[] takeBytes() {
+    byte[] bytes = readBytes();
+    clear();
+    return bytes;
+  }
+
+  /** Returns the values of {@link SpillStore#storeLongs} and clears the buffer. */
+  public long[] takeLongs() {
+    return new ByteReader(takeBytes()).getPackedLongs();
+  }
+
+  public void clear() {
+    pages.forEach(store::releasePage);
+    pages.clear();
+    tail = new ByteWriter(0);
+    size = 0;
+  }
+}
