@@ -1,5 +1,7 @@
 package io.deltaspan.engine.index;
 
+import java.util.Objects;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,30 +29,53 @@ final class CellSweeper {
         + 8L * program.getPositionCount();
   }
 
-  /** Returns the result of each input; {@code targetPositions} is ascending. */
-  List<SweepResult> sweepCell(
-      SweepProgram program, List<SweepInput> inputs, int[] targetPositions) {
-    @Nullable SweepResult[] results = new SweepResult[inputs.size()];
+  /**
+   * Returns the summary of each source, and leaves the distances of {@code targetPositions} in the
+   * first rows of {@code targetRows}. The parameters are those of {@link SweepTask}.
+   */
+  List<SweepSummary> sweepRows(
+      SweepProgram program,
+      DistanceRows coreRows,
+      List<UpwardSearch> upwardSearches,
+      int[] targetPositions,
+      DistanceRows targetRows) {
+    @Nullable SweepSummary[] summaries = new SweepSummary[coreRows.getWidth()];
+    SweepTask task =
+        new SweepTask(program, coreRows, upwardSearches, targetPositions, targetRows, summaries);
     for (LaneSweep sweep : laneSweeps) {
-      int[] pending =
-          IntStream.range(0, results.length).filter(input -> results[input] == null).toArray();
+      int[] pending = task.listPendingSources();
       for (int first = 0; first + MIN_LANE_COUNT <= pending.length; first += sweep.laneCount) {
         int end = Math.min(pending.length, first + sweep.laneCount);
-        List<SweepInput> group = Arrays.stream(pending, first, end).mapToObj(inputs::get).toList();
-        @Nullable SweepResult[] groupResults = sweep.sweepSources(program, group, targetPositions);
-        for (int lane = 0; lane < groupResults.length; lane++) {
-          results[pending[first + lane]] = groupResults[lane];
-        }
+        sweep.sweepSources(task, Arrays.copyOfRange(pending, first, end));
       }
     }
-    List<SweepResult> completeResults = new ArrayList<>();
-    for (int input = 0; input < results.length; input++) {
-      SweepResult result = results[input];
-      completeResults.add(
-          result != null
-              ? result
-              : ScalarSweep.sweepSource(program, inputs.get(input), targetPositions));
+    for (int source : task.listPendingSources()) {
+      ScalarSweep.sweepSource(task, source);
     }
-    return completeResults;
+    return Arrays.stream(summaries).map(Objects::requireNonNull).toList();
+  }
+
+  /** Like {@link #sweepRows}, for a caller that has one array per source. */
+  List<SweepResult> sweepCell(
+      SweepProgram program, List<SweepInput> inputs, int[] targetPositions) {
+    List<SweepResult> results = new ArrayList<>();
+    DistanceRows coreRows = new DistanceRows();
+    DistanceRows targetRows = new DistanceRows();
+    for (int first = 0; first < inputs.size(); first += GroupOwners.BLOCK_WIDTH) {
+      List<SweepInput> block =
+          inputs.subList(first, Math.min(inputs.size(), first + GroupOwners.BLOCK_WIDTH));
+      coreRows.resize(program.inputCount(), block.size());
+      targetRows.resize(targetPositions.length, block.size());
+      for (int source = 0; source < block.size(); source++) {
+        coreRows.setColumn(source, block.get(source).coreDistances());
+      }
+      List<UpwardSearch> searches = block.stream().map(SweepInput::upwardSearch).toList();
+      List<SweepSummary> summaries =
+          sweepRows(program, coreRows, searches, targetPositions, targetRows);
+      for (int source = 0; source < block.size(); source++) {
+        results.add(new SweepResult(summaries.get(source), targetRows.copyColumn(source)));
+      }
+    }
+    return results;
   }
 }

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.WorkCounters;
@@ -25,25 +26,21 @@ import org.jspecify.annotations.Nullable;
  * searches what remains, and the group's worker sweeps the group and sends each member's distances
  * to the member's worker. A level thus costs two supersteps.
  */
-final class CoreSearch implements WaveSearch {
+final class CoreSearch implements LevelSearch {
   private record Seed(int source, int member, int coreIndex, long distance) {}
 
-  /** A group or member, and a source. */
-  private record ColumnKey(int index, int source) {}
+  private record ColumnKey(int group, int source) {}
 
   private final Worker worker;
   private final Exchange exchange;
   private final IntBinaryOperator rankOfMember;
   private final AssignedLevel level;
-  private final WaveSearch upperSearch;
+  private final LevelSearch upperSearch;
   private final int sourceCount;
-  private final ByteWriter columnBuffer = new ByteWriter();
-  private final List<ByteWriter> memberRecords = new ArrayList<>();
+  private final CellSweeper sweeper;
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<ColumnKey, UpwardSearch> upwardSearches = new HashMap<>();
-
-  /** The encoded distances of this worker's members. */
-  private final Map<ColumnKey, byte[]> columns = new HashMap<>();
+  private final MemberRows memberRows = new MemberRows();
 
   /**
    * @param rankOfMember maps a member and a source to a rank; constant within a block of sources
@@ -53,19 +50,21 @@ final class CoreSearch implements WaveSearch {
       Worker worker,
       IntBinaryOperator rankOfMember,
       AssignedLevel level,
-      WaveSearch upperSearch,
+      LevelSearch upperSearch,
+      CellSweeper sweeper,
       int sourceCount) {
     this.worker = worker;
     exchange = worker.getExchange();
     this.rankOfMember = rankOfMember;
     this.level = level;
     this.upperSearch = upperSearch;
+    this.sweeper = sweeper;
     this.sourceCount = sourceCount;
   }
 
   @Override
-  public void addSeed(int source, int cellIndex, int localIndex, long distance) {
-    seeds.add(new Seed(source, cellIndex, localIndex, distance));
+  public void addSeed(int source, int member, int coreIndex, long distance) {
+    seeds.add(new Seed(source, member, coreIndex, distance));
   }
 
   @Override
@@ -74,21 +73,23 @@ final class CoreSearch implements WaveSearch {
         .forEach(
             (key, starts) -> {
               UpwardSearch search =
-                  UpwardSearch.runSearch(level.getGroup(key.index()).program(), starts);
-              search.addSeeds(upperSearch, key.source(), key.index());
+                  UpwardSearch.runSearch(level.getGroup(key.group()).program(), starts);
+              search.addSeeds(upperSearch, key.source(), key.group());
               upwardSearches.put(key, search.dropCoreDistances());
             });
     WorkCounters work = upperSearch.runSearch(progressListener);
     long[] sweepWork =
-        exchange.runSuperstep(this::sweepGroups, this::receiveColumns, SweepWork.REDUCER);
-    memberRecords.clear();
+        exchange.runSuperstep(this::sweepGroups, memberRows, SweepWork.REDUCER);
     return work.add(SweepWork.toCounters(sweepWork, exchange.getWorkerCount()));
   }
 
   @Override
-  public long[] takeDistances(int cellIndex, int source) {
-    byte[] column = Objects.requireNonNull(columns.remove(new ColumnKey(cellIndex, source)));
-    return DistanceCodec.readDistances(new ByteReader(column));
+  public void takeBlock(int member, int firstSource, DistanceRows output) {
+    memberRows.takeBlock(member, firstSource, output);
+  }
+
+  MemberRows getMemberRows() {
+    return memberRows;
   }
 
   private Map<ColumnKey, List<UpwardSearch.Start>> routeSeeds() {
@@ -123,16 +124,21 @@ final class CoreSearch implements WaveSearch {
 
   /** Sends the members' distances and, on the first level, writes the groups' parts of the wave. */
   private long[] sweepGroups(Exchange.Outbox outbox) {
-    CellSweeper sweeper = new CellSweeper();
+    DistanceRows coreRows = new DistanceRows();
+    DistanceRows groupRows = new DistanceRows();
     SweepWork work = new SweepWork();
     for (int group : level.ownGroups().keySet()) {
+      SweepProgram program = level.getGroup(group).program();
       WavePart part = level.owners().level() == 0 ? new WavePart(sourceCount) : null;
       for (int first = 0; first < sourceCount; first += GroupOwners.BLOCK_WIDTH) {
         if (level.owners().getRank(group, first) == exchange.getRank()) {
           exchange.checkAborted();
-          int end = Math.min(sourceCount, first + GroupOwners.BLOCK_WIDTH);
-          sweepBlock(sweeper, outbox, group, first, end, part);
-          work.addSweep(level.getGroup(group).program(), end - first);
+          int width = Math.min(sourceCount - first, GroupOwners.BLOCK_WIDTH);
+          coreRows.resize(program.inputCount(), width);
+          upperSearch.takeBlock(group, first, coreRows);
+          sweepBlock(group, first, coreRows, groupRows, part);
+          sendBlock(outbox, group, first, groupRows);
+          work.addSweep(program, width);
         }
       }
       if (part != null) {
@@ -142,93 +148,30 @@ final class CoreSearch implements WaveSearch {
     return work.toOperand(exchange);
   }
 
+  /** Gives {@code groupRows} a row for each position, and then for each mirror. */
   private void sweepBlock(
-      CellSweeper sweeper,
-      Exchange.Outbox outbox,
-      int group,
-      int firstSource,
-      int endSource,
-      @Nullable WavePart part) {
+      int group, int firstSource, DistanceRows coreRows, DistanceRows groupRows, @Nullable WavePart part) {
     SweepProgram program = level.getGroup(group).program();
-    List<SweepInput> inputs =
-        IntStream.range(firstSource, endSource)
-            .mapToObj(source -> takeInput(group, source))
+    int width = coreRows.getWidth();
+    List<UpwardSearch> searches =
+        IntStream.range(firstSource, firstSource + width)
+            .mapToObj(source -> upwardSearches.getOrDefault(new ColumnKey(group, source), UpwardSearch.EMPTY))
             .toList();
-    List<SweepResult> results =
-        sweeper.sweepCell(
-            program, inputs, IntStream.range(0, program.getPositionCount()).toArray());
-    for (int lane = 0; part != null && lane < inputs.size(); lane++) {
-      StoredColumn.appendColumn(part, inputs.get(lane), program.inputCount(), results.get(lane));
-    }
-    sendColumns(outbox, group, firstSource, inputs, results);
-  }
-
-  /**
-   * Encodes source by source, so that a source's distances stay in the cache. Sends one record per
-   * member, since a sender waits for a round trip after a large record.
-   */
-  private void sendColumns(
-      Exchange.Outbox outbox,
-      int group,
-      int firstSource,
-      List<SweepInput> inputs,
-      List<SweepResult> results) {
-    GroupIndex index = level.getGroup(group);
-    int firstMember = level.groups().firstCells()[group];
-    int memberCount = index.memberPositions().size();
-    while (memberRecords.size() < memberCount) {
-      memberRecords.add(new ByteWriter());
-    }
-    long[] distances = new long[0];
-    for (int lane = 0; lane < inputs.size(); lane++) {
-      for (int member = 0; member < memberCount; member++) {
-        int[] positions = index.memberPositions().get(member);
-        distances = LongArrays.grow(distances, positions.length, 0);
-        selectDistances(index.program(), positions, inputs.get(lane), results.get(lane), distances);
-        columnBuffer.clear();
-        DistanceCodec.writeDistances(columnBuffer, distances, 0, positions.length);
-        memberRecords
-            .get(member)
-            .putVarLong(firstMember + (long) member)
-            .putVarLong(firstSource + (long) lane)
-            .putVarLong(columnBuffer.getSize())
-            .putBytes(columnBuffer.getArray(), 0, columnBuffer.getSize());
-      }
-    }
-    for (int member = 0; member < memberCount; member++) {
-      ByteWriter record = memberRecords.get(member);
-      outbox
-          .beginRecord(rankOfMember.applyAsInt(firstMember + member, firstSource))
-          .putBytes(record.getArray(), 0, record.getSize());
-      record.clear();
+    int[] positions = IntStream.range(0, program.getPositionCount()).toArray();
+    groupRows.resize(positions.length + program.inputCount() - program.ownedCoreCount(), width);
+    groupRows.copyLastRows(coreRows, program.ownedCoreCount());
+    List<SweepSummary> summaries = sweeper.sweepRows(program, coreRows, searches, positions, groupRows);
+    for (int source = 0; part != null && source < width; source++) {
+      SweepInput input = new SweepInput(coreRows.copyColumn(source), searches.get(source));
+      StoredColumn.appendColumn(part, input, summaries.get(source));
     }
   }
 
-  private SweepInput takeInput(int group, int source) {
-    return new SweepInput(
-        upperSearch.takeDistances(group, source),
-        upwardSearches.getOrDefault(new ColumnKey(group, source), UpwardSearch.EMPTY));
-  }
-
-  private static void selectDistances(
-      SweepProgram program,
-      int[] positions,
-      SweepInput input,
-      SweepResult result,
-      long[] distances) {
-    long[] byPosition = result.targetDistances();
-    for (int coreIndex = 0; coreIndex < positions.length; coreIndex++) {
-      int position = positions[coreIndex];
-      distances[coreIndex] =
-          position < byPosition.length
-              ? byPosition[position]
-              : input.coreDistances()[program.getCoreIndex(position)];
-    }
-  }
-
-  private void receiveColumns(int senderRank, ByteReader records) {
-    while (records.hasRemaining()) {
-      columns.put(new ColumnKey(records.getVarInt(), records.getVarInt()), records.getByteArray());
+  private void sendBlock(Exchange.Outbox outbox, int group, int firstSource, DistanceRows groupRows) {
+    int member = level.groups().firstCells()[group];
+    for (int[] positions : level.getGroup(group).memberPositions()) {
+      ByteWriter output = outbox.beginRecord(rankOfMember.applyAsInt(member, firstSource));
+      memberRows.writeBlock(output, member++, firstSource, groupRows, positions);
     }
   }
 }

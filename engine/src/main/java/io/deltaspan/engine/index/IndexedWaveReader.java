@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.PartSource;
@@ -94,7 +95,7 @@ public final class IndexedWaveReader {
       int row = wholeRows[index];
       SweepResult result = results.get(index);
       DistanceChecksum.verifyChecksum(
-          result.checksum(), columns.get(row).checksum(), cellIndex, sourceIndexesInWave[row]);
+          result.summary().checksum(), columns.get(row).checksum(), cellIndex, sourceIndexesInWave[row]);
       if (restricted
           && !hasSeeds(inputs.get(row))
           && !Arrays.equals(distances[row], result.targetDistances())) {
@@ -185,13 +186,7 @@ public final class IndexedWaveReader {
       }
       results.set(
           row,
-          new SweepResult(
-              result.reachedCount(),
-              result.minDistance(),
-              result.maxDistance(),
-              result.highSum(),
-              result.lowSum(),
-              result.checksum(),
+          new SweepResult(result.summary(),
               distances));
     }
     return results;
@@ -218,7 +213,7 @@ public final class IndexedWaveReader {
       List<SweepResult> results, List<WavePart.Column> columns, int cellIndex, int[] sources) {
     for (int row = 0; row < sources.length; row++) {
       DistanceChecksum.verifyChecksum(
-          results.get(row).checksum(), columns.get(row).checksum(), cellIndex, sources[row]);
+          results.get(row).summary().checksum(), columns.get(row).checksum(), cellIndex, sources[row]);
     }
     return results.stream().map(SweepResult::targetDistances).toArray(long[][]::new);
   }

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.WorkCounters;
@@ -90,10 +91,15 @@ public final class IndexedWaveRunner {
     int width = describeCosts(replicated).chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
     WaveSweep.Result result =
-        new WaveSweep(worker, snapshot, programsByCell, levels)
+        new WaveSweep(worker, snapshot, snapshot.getCellsOfRank(exchange.getRank()), this::loadProgram, levels)
             .sweepSources(createTopSearch(replicated, width, request.delta()), sourceAddresses);
     List<SourceTotals> sources = result.totals().collectTotals(exchange);
     return new WaveOutput(sources, result.work().add(WorkCounters.collectTraffic(exchange)));
+  }
+
+  private SweepProgram loadProgram(int cell) {
+    SweepProgram program = programsByCell.get(cell);
+    return program != null ? program : CellIndex.loadPart(indexParts, cell).program();
   }
 
   /**
@@ -105,6 +111,7 @@ public final class IndexedWaveRunner {
     boolean fits = topBytes <= maxReplicatedBytes;
     for (int level = 1; fits && level < summary.levels.size(); level++) {
       levels.add(AssignedLevel.loadLevel(exchange, indexParts, summary, level, sourceCount));
+      fits = estimateFixedBytes() <= worker.getMemoryBudgetBytes();
     }
     fits &= MERGE_MEMORY_FACTOR * topBytes + estimateFixedBytes() <= worker.getMemoryBudgetBytes();
     if (exchange.allReduce(new long[] {fits ? 1 : 0}, Exchange.Reducer.MIN)[0] == 1) {
@@ -126,7 +133,7 @@ public final class IndexedWaveRunner {
             .mapToLong(
                 program ->
                     CellSweeper.estimateBytes(program)
-                        + 8L * IntLaneSweep.LANE_COUNT * program.inputCount())
+                        + 8L * GroupOwners.BLOCK_WIDTH * program.inputCount())
             .max()
             .orElse(0);
     return programsByCell.values().stream().mapToLong(SweepProgram::getMemoryBytes).sum()

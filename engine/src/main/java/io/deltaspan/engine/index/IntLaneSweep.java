@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+
 import io.deltaspan.engine.sssp.DistanceChecksum;
 import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -151,16 +152,15 @@ final class IntLaneSweep extends LaneSweep {
   }
 
   @Override
-  SweepResult getResult(int lane, long base, long[] targetDistances) {
+  SweepSummary getSummary(int lane, long base) {
     long count = reachedCounts[lane];
-    return new SweepResult(
+    return new SweepSummary(
         count,
         count == 0 ? WeightFormat.UNREACHABLE : base + minOffsets[lane],
         count == 0 ? 0 : base + maxOffsets[lane],
         (base >>> 32) * count,
         (base & 0xffffffffL) * count + offsetSums[lane],
-        checksums[lane],
-        targetDistances);
+        checksums[lane]);
   }
 
   @Override

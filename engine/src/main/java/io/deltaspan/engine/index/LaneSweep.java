@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * quarter of the lane's range. Weights are clamped below infinity, so no addition wraps. Saturation
  * and clamping could still falsify a distance; a lane's result is therefore accepted only if its
  * largest finite offset plus the largest weight stays below infinity, which proves that neither
- * occurred.
+ * occurred. One arc as heavy as infinity thus rejects all lanes of its cell.
  *
  * <p>The vector loops cover one block each. They are short and called often, so the JIT compiler
  * reaches them early, and a block's distances are summarized while they are in the L1 cache.
@@ -49,7 +50,7 @@ abstract sealed class LaneSweep permits IntLaneSweep, LongLaneSweep {
   /** Adds the positions of one block to the summaries. */
   abstract void summarizePositions(SweepProgram program, int from, int to);
 
-  abstract SweepResult getResult(int lane, long base, long[] targetDistances);
+  abstract SweepSummary getSummary(int lane, long base);
 
   /** Returns the base of a lane whose smallest distance is {@code minimum}. */
   abstract long chooseBase(long minimum);
@@ -58,26 +59,24 @@ abstract sealed class LaneSweep permits IntLaneSweep, LongLaneSweep {
   abstract long getMaxDistance(long base);
 
   /**
-   * Sweeps at most {@link #laneCount} sources. An element of the result is null if the distances of
-   * that source do not fit in a lane.
-   *
-   * @param targetPositions ascending
+   * Sweeps at most {@link #laneCount} {@code sources} of a task. Leaves a source's summary null,
+   * and its targets undefined, if its distances do not fit in a lane.
    */
-  final @Nullable SweepResult[] sweepSources(
-      SweepProgram program, List<SweepInput> inputs, int[] targetPositions) {
-    @Nullable SweepResult[] results = new SweepResult[inputs.size()];
+  final void sweepSources(SweepTask task, int[] sources) {
+    SweepProgram program = task.program();
     long offsetLimit = infinity - 1 - program.inArcs().maxWeight;
+    DistanceRows.Ranges ranges = task.coreRows().computeRanges();
     long[] bases = new long[laneCount];
     BitSet fittingLanes = new BitSet();
     List<Seed> seeds = new ArrayList<>();
-    for (int lane = 0; lane < inputs.size(); lane++) {
-      SweepInput input = inputs.get(lane);
-      UpwardSearch search = input.upwardSearch();
-      DistanceRange range = new DistanceRange();
-      range.addDistances(input.coreDistances(), program.inputCount());
-      range.addDistances(search.distances(), search.distances().length);
-      bases[lane] = chooseBase(Math.min(range.minimum, range.maximum));
-      if (range.maximum - bases[lane] < offsetLimit) {
+    for (int lane = 0; lane < sources.length; lane++) {
+      UpwardSearch search = task.upwardSearches().get(sources[lane]);
+      for (long distance : search.distances()) {
+        ranges.addDistance(sources[lane], distance);
+      }
+      long maximum = ranges.getMaximum(sources[lane]);
+      bases[lane] = chooseBase(Math.min(ranges.getMinimum(sources[lane]), maximum));
+      if (maximum - bases[lane] < offsetLimit) {
         fittingLanes.set(lane);
         for (int seed = 0; seed < search.positions().length; seed++) {
           seeds.add(
@@ -86,107 +85,59 @@ abstract sealed class LaneSweep permits IntLaneSweep, LongLaneSweep {
       }
     }
     if (fittingLanes.isEmpty()) {
-      return results;
+      return;
     }
     resetLanes(program.slotCount() + 2, bases);
-    loadInputs(program, inputs, bases, fittingLanes);
-    seeds.sort(Comparator.comparingInt(Seed::position));
-    long[][] targetDistances = new long[inputs.size()][targetPositions.length];
-    runProgram(program, seeds, targetPositions, bases, targetDistances);
-    for (int lane = 0; lane < inputs.size(); lane++) {
-      SweepResult result = getResult(lane, bases[lane], targetDistances[lane]);
-      if (fittingLanes.get(lane)
-          && result.maxDistance() - bases[lane] < offsetLimit
-          && result.maxDistance() <= getMaxDistance(bases[lane])) {
-        results[lane] = result;
-      }
-    }
-    return results;
-  }
-
-  /** The smallest and the largest finite distance; the largest is 0 if there is none. */
-  private static final class DistanceRange {
-    long minimum = UNREACHABLE;
-    long maximum;
-
-    void addDistances(long[] distances, int count) {
-      long smallest = minimum;
-      long largestSuccessor = maximum + 1;
-      for (int index = 0; index < count; index++) {
-        smallest = Math.min(smallest, distances[index]);
-        // The successor of UNREACHABLE is negative.
-        largestSuccessor = Math.max(largestSuccessor, distances[index] + 1);
-      }
-      minimum = smallest;
-      maximum = largestSuccessor - 1;
-    }
-  }
-
-  /** Transposes the core's distances into the lanes, and fills the two extra slots. */
-  private void loadInputs(
-      SweepProgram program, List<SweepInput> inputs, long[] bases, BitSet fittingLanes) {
-    long[] unreached = new long[program.inputCount()];
-    Arrays.fill(unreached, UNREACHABLE);
-    for (int from = 0; from < unreached.length; from += SweepProgram.BLOCK_LENGTH) {
-      int to = Math.min(unreached.length, from + SweepProgram.BLOCK_LENGTH);
-      for (int lane = 0; lane < laneCount; lane++) {
-        long[] distances = fittingLanes.get(lane) ? inputs.get(lane).coreDistances() : unreached;
-        loadLane(lane, distances, bases[lane], from, to);
-      }
+    for (int slot = 0; slot < program.inputCount(); slot++) {
+      loadRow(task.coreRows(), slot, sources, bases);
     }
     for (int lane = 0; lane < laneCount; lane++) {
       setOffset(program.slotCount(), lane, infinity);
       setOffset(program.slotCount() + 1, lane, infinity);
     }
-  }
-
-  private void loadLane(int lane, long[] distances, long base, int from, int to) {
-    for (int slot = from; slot < to; slot++) {
-      setOffset(slot, lane, distances[slot] == UNREACHABLE ? infinity : distances[slot] - base);
+    seeds.sort(Comparator.comparingInt(Seed::position));
+    runProgram(task, seeds, sources, bases);
+    for (int lane = 0; lane < sources.length; lane++) {
+      SweepSummary summary = getSummary(lane, bases[lane]);
+      if (fittingLanes.get(lane)
+          && summary.maxDistance() - bases[lane] < offsetLimit
+          && summary.maxDistance() <= getMaxDistance(bases[lane])) {
+        task.summaries()[sources[lane]] = summary;
+      }
     }
   }
 
-  private void runProgram(
-      SweepProgram program,
-      List<Seed> seeds,
-      int[] targetPositions,
-      long[] bases,
-      long[][] targetDistances) {
+  /** Lanes without a source keep old values, which nothing reads. */
+  private void loadRow(DistanceRows coreRows, int slot, int[] sources, long[] bases) {
+    long[] distances = coreRows.getArray();
+    int start = slot * coreRows.getWidth();
+    for (int lane = 0; lane < sources.length; lane++) {
+      // UNREACHABLE minus any base is at least infinity.
+      setOffset(slot, lane, Math.min(distances[start + sources[lane]] - bases[lane], infinity));
+    }
+  }
+
+  private void storeRow(int slot, DistanceRows targetRows, int row, int[] sources, long[] bases) {
+    long[] distances = targetRows.getArray();
+    int start = row * targetRows.getWidth();
+    for (int lane = 0; lane < sources.length; lane++) {
+      long offset = getOffset(slot, lane);
+      distances[start + sources[lane]] = offset == infinity ? UNREACHABLE : bases[lane] + offset;
+    }
+  }
+
+  private void runProgram(SweepTask task, List<Seed> seeds, int[] sources, long[] bases) {
+    SweepProgram program = task.program();
+    int[] targets = task.targetPositions();
     int seed = 0;
     int target = 0;
     for (int from = 0; from < program.getPositionCount(); from += SweepProgram.BLOCK_LENGTH) {
       int to = Math.min(program.getPositionCount(), from + SweepProgram.BLOCK_LENGTH);
       seed = relaxBlock(program, Math.max(from, program.ownedCoreCount()), to, seeds, seed);
       summarizePositions(program, from, to);
-      int firstTarget = target;
-      while (target < targetPositions.length && targetPositions[target] < to) {
-        target++;
+      for (; target < targets.length && targets[target] < to; target++) {
+        storeRow(program.slots()[targets[target]], task.targetRows(), target, sources, bases);
       }
-      for (int lane = 0; firstTarget < target && lane < targetDistances.length; lane++) {
-        storeLane(
-            program,
-            lane,
-            bases[lane],
-            targetPositions,
-            firstTarget,
-            target,
-            targetDistances[lane]);
-      }
-    }
-  }
-
-  private void storeLane(
-      SweepProgram program,
-      int lane,
-      long base,
-      int[] positions,
-      int from,
-      int to,
-      long[] distances) {
-    int[] slots = program.slots();
-    for (int target = from; target < to; target++) {
-      long offset = getOffset(slots[positions[target]], lane);
-      distances[target] = offset == infinity ? UNREACHABLE : base + offset;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+
 import io.deltaspan.engine.sssp.DistanceChecksum;
 import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -126,15 +127,14 @@ final class LongLaneSweep extends LaneSweep {
   }
 
   @Override
-  SweepResult getResult(int lane, long base, long[] targetDistances) {
-    return new SweepResult(
+  SweepSummary getSummary(int lane, long base) {
+    return new SweepSummary(
         reachedCounts[lane],
         reachedCounts[lane] == 0 ? WeightFormat.UNREACHABLE : minDistances[lane],
         maxDistances[lane],
         highSums[lane],
         wrappingSums[lane] - (highSums[lane] << 32),
-        (int) checksums[lane],
-        targetDistances);
+        (int) checksums[lane]);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+
 import static io.deltaspan.graph.WeightFormat.OVERFLOW;
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
@@ -31,8 +32,18 @@ final class ScalarSweep {
     return distances;
   }
 
-  static SweepResult sweepSource(SweepProgram program, SweepInput input, int[] targetPositions) {
-    long[] distances = computeDistances(program, input);
+  /** Sweeps one source of a task. */
+  static void sweepSource(SweepTask task, int source) {
+    SweepProgram program = task.program();
+    long[] distances = computeDistances(program, task.copyInput(source));
+    for (int target = 0; target < task.targetPositions().length; target++) {
+      long distance = distances[program.localIndexes()[task.targetPositions()[target]]];
+      task.targetRows().setDistance(target, source, distance);
+    }
+    task.summaries()[source] = summarizeDistances(distances);
+  }
+
+  private static SweepSummary summarizeDistances(long[] distances) {
     long reachedCount = 0;
     long maxDistance = 0;
     long highSum = 0;
@@ -45,18 +56,14 @@ final class ScalarSweep {
         lowSum += distance & 0xffffffffL;
       }
     }
-    long[] targetDistances = new long[targetPositions.length];
-    Arrays.setAll(
-        targetDistances, target -> distances[program.localIndexes()[targetPositions[target]]]);
     int checksum = DistanceChecksum.computeChecksum(distances, distances.length);
-    return new SweepResult(
+    return new SweepSummary(
         reachedCount,
         WavePart.findMinimum(distances, distances.length),
         maxDistance,
         highSum,
         lowSum,
-        checksum,
-        targetDistances);
+        checksum);
   }
 
   private static long relaxArcs(SweepArcs arcs, int position, long[] values) {

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+
 import io.deltaspan.engine.sssp.WavePart;
 import java.util.Arrays;
 
@@ -10,8 +11,8 @@ import java.util.Arrays;
 final class StoredColumn {
   private StoredColumn() {}
 
-  /** Appends {@code input} with its first {@code coreCount} core distances. */
-  static void appendColumn(WavePart part, SweepInput input, int coreCount, SweepResult result) {
+  static void appendColumn(WavePart part, SweepInput input, SweepSummary summary) {
+    int coreCount = input.coreDistances().length;
     UpwardSearch search = input.upwardSearch();
     int count = search.positions().length;
     long[] column = Arrays.copyOf(input.coreDistances(), coreCount + 2 * count);
@@ -19,7 +20,7 @@ final class StoredColumn {
       column[coreCount + index] = search.positions()[index];
       column[coreCount + count + index] = search.distances()[index];
     }
-    part.appendColumn(column, column.length, result.checksum(), result.minDistance());
+    part.appendColumn(column, column.length, summary.checksum(), summary.minDistance());
   }
 
   /** Returns the stored upward search, without the distances of its core vertices. */

@@ -1,18 +1,6 @@
 package io.deltaspan.engine.index;
 
-/**
- * The summary of one source's distances to the owned vertices of one cell. The sum of the finite
- * distances is {@code highSum * 2^32 + lowSum}.
- *
- * @param minDistance {@code UNREACHABLE} if no vertex is reached
- * @param checksum the {@link DistanceChecksum}
- * @param targetDistances the distances of the positions that the caller requested
- */
-record SweepResult(
-    long reachedCount,
-    long minDistance,
-    long maxDistance,
-    long highSum,
-    long lowSum,
-    int checksum,
-    long[] targetDistances) {}
+
+
+/** One source's summary of a cell, and its distances to the positions that the caller requested. */
+record SweepResult(SweepSummary summary, long[] targetDistances) {}

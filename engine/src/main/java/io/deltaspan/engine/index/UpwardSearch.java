@@ -1,5 +1,6 @@
 package io.deltaspan.engine.index;
 
+
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.sssp.WaveSearch;
@@ -74,7 +75,7 @@ record UpwardSearch(int[] positions, long[] distances, long[] coreDistances) {
   }
 
   /** Starts {@code source} in the search of the next level where this search ends. */
-  void addSeeds(WaveSearch search, int source, int cellIndex) {
+  void addSeeds(LevelSearch search, int source, int cellIndex) {
     for (int coreIndex = 0; coreIndex < coreDistances.length; coreIndex++) {
       if (coreDistances[coreIndex] != UNREACHABLE) {
         search.addSeed(source, cellIndex, coreIndex, coreDistances[coreIndex]);

@@ -1,5 +1,7 @@
 package io.deltaspan.engine.index;
 
+import java.util.Objects;
+
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
@@ -63,7 +65,8 @@ final class WarmUpWave {
       sourceAddresses[source] = VertexAddress.pack(cell, vertexCounts[cell] / (2 + source));
     }
     Worker discarding = new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes());
-    WaveSweep sweep = new WaveSweep(discarding, snapshot, programsByCell, levels);
+    int[] ownCells = programsByCell.keySet().stream().mapToInt(cell -> cell).toArray();
+    WaveSweep sweep = new WaveSweep(discarding, snapshot, ownCells, cell -> Objects.requireNonNull(programsByCell.get(cell)), levels);
     // One source takes the scalar code.
     for (int width : new int[] {sourceAddresses.length, 1}) {
       sweep.sweepSources(

@@ -1,5 +1,8 @@
 package io.deltaspan.engine.index;
 
+import java.util.Arrays;
+import java.util.function.IntFunction;
+
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
@@ -14,16 +17,18 @@ import java.util.stream.IntStream;
 
 /**
  * One worker's part of a wave below the top graph: the upward searches, a {@link CoreSearch} per
- * level, and the sweeps of its cells.
+ * level, and the {@link CellPhase}.
  *
+ * @param ownCells ascending
  * @param levels the levels below the graph that the top search searches, the lowest first
  */
 record WaveSweep(
     Worker worker,
     AssignedSnapshot snapshot,
-    Map<Integer, SweepProgram> programsByCell,
+    int[] ownCells,
+    IntFunction<SweepProgram> programOfCell,
     List<AssignedLevel> levels) {
-  private static final double SEARCH_PROGRESS_SHARE = 0.5;
+  private static final double SEARCH_PROGRESS_SHARE = 0.25;
 
   /** This worker's share of the totals, and the work of all workers. */
   record Result(WaveTotals totals, WorkCounters work) {}
@@ -31,76 +36,30 @@ record WaveSweep(
   /** Collective: computes the distances, and writes the parts of the wave. */
   Result sweepSources(WaveSearch topSearch, long[] sourceAddresses) {
     int width = sourceAddresses.length;
-    WaveSearch search = topSearch;
+    CellSweeper sweeper = new CellSweeper();
+    LevelSearch upper = new LevelSearch.Top(topSearch);
     for (int level = levels.size() - 1; level > 0; level--) {
-      search =
-          new CoreSearch(
-              worker, levels.get(level - 1).owners()::getRank, levels.get(level), search, width);
+      GroupOwners members = levels.get(level - 1).owners();
+      upper = new CoreSearch(worker, members::getRank, levels.get(level), upper, sweeper, width);
     }
-    search =
+    CoreSearch search =
         new CoreSearch(
-            worker, (cell, _) -> snapshot.rankOfCell()[cell], levels.getFirst(), search, width);
-    UpwardSearch[] upwardSearches = new UpwardSearch[width];
+            worker, (cell, _) -> snapshot.rankOfCell()[cell], levels.getFirst(), upper, sweeper, width);
     for (int source = 0; source < width; source++) {
-      int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
-      SweepProgram program = programsByCell.get(cellIndex);
-      if (program != null) {
-        upwardSearches[source] =
-            UpwardSearch.runSearch(program, VertexAddress.getLocalIndex(sourceAddresses[source]));
-        upwardSearches[source].addSeeds(search, source, cellIndex);
+      int cell = VertexAddress.getCellIndex(sourceAddresses[source]);
+      if (Arrays.binarySearch(ownCells, cell) >= 0) {
+        int localIndex = VertexAddress.getLocalIndex(sourceAddresses[source]);
+        UpwardSearch.runSearch(programOfCell.apply(cell), localIndex).addSeeds(search, source, cell);
       }
     }
     WorkCounters work =
         search.runSearch(
             fraction -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * fraction));
-    WaveTotals totals = sweepCells(search, sourceAddresses, upwardSearches);
-    SweepWork cellWork = new SweepWork();
-    programsByCell.values().forEach(program -> cellWork.addSweep(program, width));
-    Exchange exchange = worker.getExchange();
-    long[] reducedWork = exchange.allReduce(cellWork.toOperand(exchange), SweepWork.REDUCER);
-    return new Result(
-        totals, work.add(SweepWork.toCounters(reducedWork, exchange.getWorkerCount())));
-  }
-
-  private WaveTotals sweepCells(
-      WaveSearch search, long[] sourceAddresses, UpwardSearch[] upwardSearches) {
-    WaveTotals totals = new WaveTotals(snapshot.layout().weightFormat(), sourceAddresses.length);
-    CellSweeper sweeper = new CellSweeper();
-    int remainingCount = programsByCell.size();
-    for (Map.Entry<Integer, SweepProgram> cell : programsByCell.entrySet()) {
-      int cellIndex = cell.getKey();
-
-      WavePart part = new WavePart(sourceAddresses.length);
-      for (int first = 0; first < sourceAddresses.length; first += IntLaneSweep.LANE_COUNT) {
-        worker.getExchange().checkAborted();
-        List<SweepInput> inputs =
-            IntStream.range(
-                    first, Math.min(sourceAddresses.length, first + IntLaneSweep.LANE_COUNT))
-                .mapToObj(
-                    source ->
-                        new SweepInput(
-                            search.takeDistances(cellIndex, source),
-                            VertexAddress.getCellIndex(sourceAddresses[source]) == cellIndex
-                                ? upwardSearches[source]
-                                : UpwardSearch.EMPTY))
-                .toList();
-        List<SweepResult> results = sweeper.sweepCell(cell.getValue(), inputs, new int[0]);
-        for (int lane = 0; lane < inputs.size(); lane++) {
-          int source = first + lane;
-          SweepResult result = results.get(lane);
-          totals.addAggregate(
-              source,
-              result.reachedCount(),
-              result.maxDistance(),
-              result.highSum(),
-              result.lowSum());
-          StoredColumn.appendColumn(part, inputs.get(lane), 0, result);
-        }
-      }
-      worker.writePart(cellIndex, part.toByteArray());
-      double remainingShare = (double) --remainingCount / programsByCell.size();
-      worker.reportProgress("sweep", 1 - (1 - SEARCH_PROGRESS_SHARE) * remainingShare);
-    }
-    return totals;
+    Result cells =
+        new CellPhase(worker, snapshot, programOfCell, search.getMemberRows(), sweeper, sourceAddresses)
+            .sweepCells(
+                ownCells,
+                fraction -> worker.reportProgress("sweep", 1 - (1 - SEARCH_PROGRESS_SHARE) * (1 - fraction)));
+    return new Result(cells.totals(), work.add(cells.work()));
   }
 }

@@ -1,0 +1,129 @@
+package io.deltaspan.engine.index;
+
+
+import java.util.Arrays;
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import io.deltaspan.graph.WeightFormat;
+
+/**
+ * The distances of a block of sources, with one row per vertex. That is the order of a sweep's
+ * lanes, so distances pass from level to level without a transposition (journal/distance-rows.md).
+ * An instance is a reusable buffer.
+ */
+final class DistanceRows {
+  /** The rows of one packed column, whose differences then stay in the L1 cache. */
+  private static final int ROWS_PER_CHUNK = 32;
+
+  private long[] distances = new long[0];
+  private int rowCount;
+  private int width;
+
+  /** Each source's smallest and largest finite distance; the largest is 0 if there is none. */
+  record Ranges(long[] minima, long[] largestSuccessors) {
+    void addDistance(int source, long distance) {
+      minima[source] = Math.min(minima[source], distance);
+      // The successor of UNREACHABLE is negative.
+      largestSuccessors[source] = Math.max(largestSuccessors[source], distance + 1);
+    }
+
+    long getMinimum(int source) {
+      return minima[source];
+    }
+
+    long getMaximum(int source) {
+      return Math.max(0, largestSuccessors[source] - 1);
+    }
+  }
+
+  /** Leaves all distances undefined. */
+  void resize(int newRowCount, int newWidth) {
+    rowCount = newRowCount;
+    width = newWidth;
+    distances = LongArrays.ensureCapacity(distances, Math.multiplyExact(rowCount, width), 0);
+  }
+
+  int getWidth() {
+    return width;
+  }
+
+  /** Returns the backing array, in row-major order. */
+  long[] getArray() {
+    return distances;
+  }
+
+  void setDistance(int row, int source, long distance) {
+    distances[row * width + source] = distance;
+  }
+
+  /** Sets the distances of {@code source} to the first elements of {@code column}. */
+  void setColumn(int source, long[] column) {
+    for (int row = 0; row < rowCount; row++) {
+      setDistance(row, source, column[row]);
+    }
+  }
+
+  long[] copyColumn(int source) {
+    long[] column = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      column[row] = distances[row * width + source];
+    }
+    return column;
+  }
+
+  /** Copies the rows of {@code origin} from {@code firstRow} on to the end of these rows. */
+  void copyLastRows(DistanceRows origin, int firstRow) {
+    int length = (origin.rowCount - firstRow) * width;
+    System.arraycopy(
+        origin.distances, firstRow * width, distances, rowCount * width - length, length);
+  }
+
+  Ranges computeRanges() {
+    Ranges ranges = new Ranges(new long[width], new long[width]);
+    Arrays.fill(ranges.minima(), WeightFormat.UNREACHABLE);
+    for (int start = 0; start < rowCount * width; start += width) {
+      for (int source = 0; source < width; source++) {
+        ranges.addDistance(source, distances[start + source]);
+      }
+    }
+    return ranges;
+  }
+
+  /**
+   * Writes the selected {@code rows}, each as its difference from the one before. Consecutive
+   * vertices of a cell are close, so that difference is small for every source.
+   */
+  void writeRows(ByteWriter output, int[] rows) {
+    output.putVarLong(rows.length).putVarLong(width);
+    long[] previous = new long[width];
+    long[] differences = new long[ROWS_PER_CHUNK * width];
+    for (int first = 0; first < rows.length; first += ROWS_PER_CHUNK) {
+      int count = Math.min(ROWS_PER_CHUNK, rows.length - first);
+      for (int index = 0; index < count; index++) {
+        int start = rows[first + index] * width;
+        for (int source = 0; source < width; source++) {
+          // UNREACHABLE becomes 0, and so does not widen the packing to 64 bits.
+          long code = (distances[start + source] + 1) & Long.MAX_VALUE;
+          differences[index * width + source] = code - previous[source];
+          previous[source] = code;
+        }
+      }
+      output.putPackedLongs(differences, 0, count * width);
+    }
+  }
+
+  /** Replaces these rows by those that {@link #writeRows} wrote. */
+  void readRows(ByteReader input) {
+    resize(input.getVarInt(), input.getVarInt());
+    long[] codes = new long[width];
+    for (int start = 0; start < rowCount * width; ) {
+      for (int end = input.readPackedLongs(distances, start); start < end; start += width) {
+        for (int source = 0; source < width; source++) {
+          codes[source] += distances[start + source];
+          distances[start + source] = (codes[source] - 1) & Long.MAX_VALUE;
+        }
+      }
+    }
+  }
+}

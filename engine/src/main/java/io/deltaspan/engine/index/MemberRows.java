@@ -1,0 +1,51 @@
+package io.deltaspan.engine.index;
+
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.transport.Exchange;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The encoded {@link DistanceRows} that one worker has received for its members of a level. */
+final class MemberRows implements Exchange.FrameHandler {
+  private record BlockKey(int member, int firstSource) {}
+
+  private final Map<BlockKey, byte[]> blocks = new HashMap<>();
+  private final ByteWriter buffer = new ByteWriter();
+
+  /** Writes the record for {@link #handleFrame} that gives a member the selected {@code rows}. */
+  void writeBlock(ByteWriter output, int member, int firstSource, DistanceRows distances, int[] rows) {
+    buffer.clear();
+    distances.writeRows(buffer, rows);
+    writeRecord(output, new BlockKey(member, firstSource), buffer.getArray(), buffer.getSize());
+  }
+
+  /** Removes all blocks of a member, and writes them as records for {@link #handleFrame}. */
+  void moveBlocks(ByteWriter output, int member, int sourceCount) {
+    for (int first = 0; first < sourceCount; first += GroupOwners.BLOCK_WIDTH) {
+      BlockKey key = new BlockKey(member, first);
+      byte[] block = Objects.requireNonNull(blocks.remove(key));
+      writeRecord(output, key, block, block.length);
+    }
+  }
+
+  private static void writeRecord(ByteWriter output, BlockKey key, byte[] block, int length) {
+    output.putVarLong(key.member()).putVarLong(key.firstSource());
+    output.putVarLong(length).putBytes(block, 0, length);
+  }
+
+  @Override
+  public void handleFrame(int senderRank, ByteReader records) {
+    while (records.hasRemaining()) {
+      blocks.put(new BlockKey(records.getVarInt(), records.getVarInt()), records.getByteArray());
+    }
+  }
+
+  /** Removes a block, and decodes it into {@code output}. */
+  void takeBlock(int member, int firstSource, DistanceRows output) {
+    byte[] block = Objects.requireNonNull(blocks.remove(new BlockKey(member, firstSource)));
+    output.readRows(new ByteReader(block));
+  }
+}
