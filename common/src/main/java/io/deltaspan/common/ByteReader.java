@@ -1,6 +1,5 @@
 package io.deltaspan.common;
 
-
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -146,7 +145,7 @@ public final class ByteReader {
       // One unaligned word holds a whole value, and no word ends beyond the array.
       for (int index = 0, bit = 0; index < length; index++, bit += bitWidth) {
         long word = (long) LittleEndian.LONG.get(bytes, firstByte + (bit >>> 3));
-        output[start + index] = minimum + (word >>> (bit & 7) & mask);
+        output[start + index] = minimum + ((word >>> (bit & 7)) & mask);
       }
       return;
     }

@@ -1,6 +1,5 @@
 package io.deltaspan.common;
 
-
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
@@ -151,7 +150,7 @@ public final class ByteWriter {
       long isFull = -(((bit & 63) + bitWidth) >>> 6);
       word = (word & ~isFull) | (offset >>> 1 >>> ~bit);
     }
-    LittleEndian.LONG.set(output, size + ((to - from) * bitWidth >>> 6) * Long.BYTES, word);
+    LittleEndian.LONG.set(output, size + (((to - from) * bitWidth) >>> 6) * Long.BYTES, word);
     size += byteCount;
   }
 

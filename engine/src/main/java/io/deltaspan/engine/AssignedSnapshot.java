@@ -1,8 +1,7 @@
 package io.deltaspan.engine;
 
-import java.util.function.IntFunction;
-
 import io.deltaspan.graph.SnapshotLayout;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -11,7 +10,11 @@ import java.util.stream.IntStream;
  *
  * @param holderRanksOfCell the workers of the nodes that store a cell
  */
-public record AssignedSnapshot(SnapshotLayout layout, PartSource parts, int[] rankOfCell, IntFunction<int[]> holderRanksOfCell) {
+public record AssignedSnapshot(
+    SnapshotLayout layout,
+    PartSource parts,
+    int[] rankOfCell,
+    IntFunction<int[]> holderRanksOfCell) {
   /** Returns the ascending indexes of the cells assigned to {@code rank}. */
   public int[] getCellsOfRank(int rank) {
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();

@@ -1,6 +1,5 @@
 package io.deltaspan.engine;
 
-
 import io.deltaspan.common.Hashing;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
@@ -37,7 +36,8 @@ public final class TestSnapshots {
     public AssignedSnapshot assignCells(int workerCount) {
       int[] ranks =
           IntStream.range(0, layout.countCells()).map(cell -> cell % workerCount).toArray();
-      return new AssignedSnapshot(layout, parts, ranks, _ -> IntStream.range(0, workerCount).toArray());
+      return new AssignedSnapshot(
+          layout, parts, ranks, _ -> IntStream.range(0, workerCount).toArray());
     }
 
     public Cell getCell(int cellIndex) {

@@ -1,16 +1,16 @@
 package io.deltaspan.engine.index;
 
-
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.deltaspan.engine.AssignedSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Moves cells from slow workers to fast ones. The sweeps of the cells are most of a wave, and the
- * slowest machine of a large cluster needs twice the mean time for them (journal/cell-balancing.md).
- * A cell moves only to a node that stores it. All workers compute the same moves.
+ * slowest machine of a large cluster needs twice the mean time for them
+ * (journal/cell-balancing.md). A cell moves only to a node that stores it. All workers compute the
+ * same moves.
  */
 final class CellBalancer {
   /** Reading and decoding a cell's program takes as long as this many blocks of its sweep. */
@@ -62,7 +62,8 @@ final class CellBalancer {
   static int[] balanceCells(AssignedSnapshot snapshot, long[] picosPerEdge, int blockCount) {
     CellBalancer balancer = new CellBalancer(snapshot, picosPerEdge, blockCount);
     double initialPicos = balancer.finishPicos[balancer.findLastRank()];
-    double maxEdgeCount = MAX_SHARE_OF_MEAN * Arrays.stream(balancer.edgeCounts).average().orElse(0);
+    double maxEdgeCount =
+        MAX_SHARE_OF_MEAN * Arrays.stream(balancer.edgeCounts).average().orElse(0);
     boolean moved = true;
     while (moved) {
       moved = balancer.moveCell(balancer.findLastRank(), maxEdgeCount);
@@ -88,7 +89,9 @@ final class CellBalancer {
       long size = getCellSize(snapshot, cell);
       for (int rank : snapshot.holderRanksOfCell().apply(cell)) {
         double picos = finishPicos[rank] + movedCostFactor * estimatePicos(cell, rank);
-        if (picos < bestPicos && picosPerEdge[rank] > 0 && edgeCounts[rank] + size <= maxEdgeCount) {
+        if (picos < bestPicos
+            && picosPerEdge[rank] > 0
+            && edgeCounts[rank] + size <= maxEdgeCount) {
           bestCell = cell;
           bestRank = rank;
           bestPicos = picos;

@@ -1,17 +1,16 @@
 package io.deltaspan.engine.index;
-import java.util.function.DoubleConsumer;
 
-
-import java.util.Arrays;
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.transport.Exchange;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.engine.sssp.WaveTotals;
-import io.deltaspan.engine.Worker;
+import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.transport.Exchange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.DoubleConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** The end of a wave on one worker: the sweeps of the cells, which compute every distance. */
 final class CellPhase {
@@ -62,7 +61,8 @@ final class CellPhase {
       progressListener.accept((index + 1.0) / cells.length);
     }
     long[] reducedWork = exchange.allReduce(work.toOperand(exchange), SweepWork.REDUCER);
-    return new WaveSweep.Result(totals, SweepWork.toCounters(reducedWork, exchange.getWorkerCount()));
+    return new WaveSweep.Result(
+        totals, SweepWork.toCounters(reducedWork, exchange.getWorkerCount()));
   }
 
   /** Collective: sweeps the first of {@code ownCells}, and returns the cells that remain to it. */
@@ -70,7 +70,8 @@ final class CellPhase {
     long[] picosPerEdge = new long[exchange.getWorkerCount()];
     if (ownCells.length > 0) {
       long picos = 1000 * sweepCell(ownCells[0]);
-      picosPerEdge[exchange.getRank()] = 1 + picos / CellBalancer.getCellSize(snapshot, ownCells[0]);
+      picosPerEdge[exchange.getRank()] =
+          1 + picos / CellBalancer.getCellSize(snapshot, ownCells[0]);
     }
     int[] rankOfCell =
         CellBalancer.balanceCells(
@@ -80,7 +81,8 @@ final class CellPhase {
           outbox -> {
             for (int cell : ownCells) {
               if (rankOfCell[cell] != exchange.getRank()) {
-                cellRows.moveBlocks(outbox.beginRecord(rankOfCell[cell]), cell, sourceAddresses.length);
+                cellRows.moveBlocks(
+                    outbox.beginRecord(rankOfCell[cell]), cell, sourceAddresses.length);
               }
             }
           },

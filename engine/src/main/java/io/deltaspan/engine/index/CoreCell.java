@@ -54,4 +54,14 @@ record CoreCell(CellLayout layout, int[] sources, int[] targets, long[] weights)
         input.getPackedInts(),
         input.getPackedLongs());
   }
+
+  /** Writes what {@link #readGraph} reads. */
+  void writeGraph(ByteWriter output, boolean directed) {
+    write(output.putByte(directed ? 1 : 0));
+  }
+
+  static SearchGraph readGraph(ByteReader input) {
+    boolean directed = input.getByte() != 0;
+    return read(input).buildGraph(directed);
+  }
 }

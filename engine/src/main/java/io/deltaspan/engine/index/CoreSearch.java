@@ -1,20 +1,14 @@
 package io.deltaspan.engine.index;
 
-
-import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
-import io.deltaspan.engine.sssp.DistanceCodec;
 import io.deltaspan.engine.sssp.WavePart;
-import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.transport.Exchange;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
@@ -78,8 +72,7 @@ final class CoreSearch implements LevelSearch {
               upwardSearches.put(key, search.dropCoreDistances());
             });
     WorkCounters work = upperSearch.runSearch(progressListener);
-    long[] sweepWork =
-        exchange.runSuperstep(this::sweepGroups, memberRows, SweepWork.REDUCER);
+    long[] sweepWork = exchange.runSuperstep(this::sweepGroups, memberRows, SweepWork.REDUCER);
     return work.add(SweepWork.toCounters(sweepWork, exchange.getWorkerCount()));
   }
 
@@ -150,24 +143,32 @@ final class CoreSearch implements LevelSearch {
 
   /** Gives {@code groupRows} a row for each position, and then for each mirror. */
   private void sweepBlock(
-      int group, int firstSource, DistanceRows coreRows, DistanceRows groupRows, @Nullable WavePart part) {
+      int group,
+      int firstSource,
+      DistanceRows coreRows,
+      DistanceRows groupRows,
+      @Nullable WavePart part) {
     SweepProgram program = level.getGroup(group).program();
     int width = coreRows.getWidth();
     List<UpwardSearch> searches =
         IntStream.range(firstSource, firstSource + width)
-            .mapToObj(source -> upwardSearches.getOrDefault(new ColumnKey(group, source), UpwardSearch.EMPTY))
+            .mapToObj(
+                source ->
+                    upwardSearches.getOrDefault(new ColumnKey(group, source), UpwardSearch.EMPTY))
             .toList();
     int[] positions = IntStream.range(0, program.getPositionCount()).toArray();
     groupRows.resize(positions.length + program.inputCount() - program.ownedCoreCount(), width);
     groupRows.copyLastRows(coreRows, program.ownedCoreCount());
-    List<SweepSummary> summaries = sweeper.sweepRows(program, coreRows, searches, positions, groupRows);
+    List<SweepSummary> summaries =
+        sweeper.sweepRows(program, coreRows, searches, positions, groupRows);
     for (int source = 0; part != null && source < width; source++) {
       SweepInput input = new SweepInput(coreRows.copyColumn(source), searches.get(source));
       StoredColumn.appendColumn(part, input, summaries.get(source));
     }
   }
 
-  private void sendBlock(Exchange.Outbox outbox, int group, int firstSource, DistanceRows groupRows) {
+  private void sendBlock(
+      Exchange.Outbox outbox, int group, int firstSource, DistanceRows groupRows) {
     int member = level.groups().firstCells()[group];
     for (int[] positions : level.getGroup(group).memberPositions()) {
       ByteWriter output = outbox.beginRecord(rankOfMember.applyAsInt(member, firstSource));

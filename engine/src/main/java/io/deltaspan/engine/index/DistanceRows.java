@@ -1,11 +1,10 @@
 package io.deltaspan.engine.index;
 
-
-import java.util.Arrays;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.deltaspan.graph.WeightFormat;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /**
  * The distances of a block of sources, with one row per vertex. That is the order of a sweep's

@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * The sweep of a group: of the cores of consecutive members, merged and contracted again. Its part
- * begins with the graph that remains, which can be read separately.
+ * begins with the graph that remains, for a wave that searches it with distributed Δ-stepping.
  *
  * @param memberPositions per member and core index, the position in {@code program}; mirrors follow
  *     the last position
@@ -42,8 +42,8 @@ record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
   }
 
   byte[] encodePart(CoreCell remaining) {
-    ByteWriter graph = new ByteWriter().putByte(program.isDirected() ? 1 : 0);
-    remaining.write(graph);
+    ByteWriter graph = new ByteWriter();
+    remaining.writeGraph(graph, program.isDirected());
     ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION).putInt(graph.getSize());
     output.putBytes(graph.getArray(), 0, graph.getSize());
     program.write(output);
@@ -51,16 +51,8 @@ record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
     return output.toByteArray();
   }
 
-  /** Reads the remaining graph of a group without its sweep, and bypasses the cache. */
-  static SearchGraph readRemainingGraph(PartSource indexParts, int partIndex) {
-    int graphBytes = openPart(indexParts.readRange(partIndex, 0, HEADER_BYTES)).getInt();
-    return decodeRemainingGraph(indexParts.readRange(partIndex, 0, HEADER_BYTES + graphBytes));
-  }
-
   private static SearchGraph decodeRemainingGraph(byte[] content) {
-    ByteReader input = new ByteReader(content, HEADER_BYTES, openPart(content).getInt());
-    boolean directed = input.getByte() != 0;
-    return CoreCell.read(input).buildGraph(directed);
+    return CoreCell.readGraph(new ByteReader(content, HEADER_BYTES, openPart(content).getInt()));
   }
 
   private static GroupIndex decode(byte[] content) {

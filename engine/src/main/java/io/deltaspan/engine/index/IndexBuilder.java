@@ -70,8 +70,8 @@ public final class IndexBuilder {
   }
 
   /**
-   * Collective: writes a part for each cell, with the cell's index, then the {@link IndexSummary}
-   * and a part for each group of each level.
+   * Collective: writes a part for each cell, with the cell's index, then the {@link IndexSummary},
+   * a part for each group of each level, and the {@link TopGraphStripes}.
    *
    * @throws IllegalArgumentException if the snapshot has float64 weights
    */
@@ -140,6 +140,9 @@ public final class IndexBuilder {
         break;
       }
       top = next.get();
+    }
+    for (CoreCell core : top.cores()) {
+      new TopGraphStripes(top.level()).writeGroup(worker, core, directed);
     }
     if (exchange.getRank() == 0) {
       worker.writePart(cellCount, IndexSummary.encode(levels));

@@ -7,7 +7,6 @@ import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.sssp.MergedGraph;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of an index that every worker reads. It also caches the node's merged top graph. */
@@ -29,11 +28,7 @@ final class IndexSummary {
 
     synchronized MergedGraph getGraph(PartSource indexParts) {
       if (graph == null) {
-        graph =
-            new MergedGraph(
-                IntStream.range(level.firstPart(), level.getEndPart())
-                    .mapToObj(part -> GroupIndex.readRemainingGraph(indexParts, part))
-                    .toList());
+        graph = new TopGraphStripes(level).readGraph(indexParts);
       }
       return graph;
     }

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.index;
 
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.PartSource;
@@ -95,7 +94,10 @@ public final class IndexedWaveReader {
       int row = wholeRows[index];
       SweepResult result = results.get(index);
       DistanceChecksum.verifyChecksum(
-          result.summary().checksum(), columns.get(row).checksum(), cellIndex, sourceIndexesInWave[row]);
+          result.summary().checksum(),
+          columns.get(row).checksum(),
+          cellIndex,
+          sourceIndexesInWave[row]);
       if (restricted
           && !hasSeeds(inputs.get(row))
           && !Arrays.equals(distances[row], result.targetDistances())) {
@@ -184,10 +186,7 @@ public final class IndexedWaveReader {
                 ? result.targetDistances()[index]
                 : inputs.get(row).coreDistances()[program.getCoreIndex(ascending[index])];
       }
-      results.set(
-          row,
-          new SweepResult(result.summary(),
-              distances));
+      results.set(row, new SweepResult(result.summary(), distances));
     }
     return results;
   }
@@ -213,7 +212,10 @@ public final class IndexedWaveReader {
       List<SweepResult> results, List<WavePart.Column> columns, int cellIndex, int[] sources) {
     for (int row = 0; row < sources.length; row++) {
       DistanceChecksum.verifyChecksum(
-          results.get(row).summary().checksum(), columns.get(row).checksum(), cellIndex, sources[row]);
+          results.get(row).summary().checksum(),
+          columns.get(row).checksum(),
+          cellIndex,
+          sources[row]);
     }
     return results.stream().map(SweepResult::targetDistances).toArray(long[][]::new);
   }

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.index;
 
-
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.WorkCounters;
@@ -91,7 +90,12 @@ public final class IndexedWaveRunner {
     int width = describeCosts(replicated).chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
     WaveSweep.Result result =
-        new WaveSweep(worker, snapshot, snapshot.getCellsOfRank(exchange.getRank()), this::loadProgram, levels)
+        new WaveSweep(
+                worker,
+                snapshot,
+                snapshot.getCellsOfRank(exchange.getRank()),
+                this::loadProgram,
+                levels)
             .sweepSources(createTopSearch(replicated, width, request.delta()), sourceAddresses);
     List<SourceTotals> sources = result.totals().collectTotals(exchange);
     return new WaveOutput(sources, result.work().add(WorkCounters.collectTraffic(exchange)));

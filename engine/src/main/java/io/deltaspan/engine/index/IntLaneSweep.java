@@ -1,6 +1,5 @@
 package io.deltaspan.engine.index;
 
-
 import io.deltaspan.engine.sssp.DistanceChecksum;
 import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrays;

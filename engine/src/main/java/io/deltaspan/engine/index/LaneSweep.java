@@ -1,14 +1,11 @@
 package io.deltaspan.engine.index;
 
-
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sweep of several sources at once, one per SIMD lane. A slot is a row of {@link

@@ -1,9 +1,8 @@
 package io.deltaspan.engine.index;
-import java.util.function.DoubleConsumer;
 
-
-import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.sssp.WaveSearch;
+import java.util.function.DoubleConsumer;
 
 /** A {@link WaveSearch} of the graph that a level leaves, which yields blocks of sources. */
 interface LevelSearch {

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.index;
 
-
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.transport.Exchange;
@@ -16,7 +15,8 @@ final class MemberRows implements Exchange.FrameHandler {
   private final ByteWriter buffer = new ByteWriter();
 
   /** Writes the record for {@link #handleFrame} that gives a member the selected {@code rows}. */
-  void writeBlock(ByteWriter output, int member, int firstSource, DistanceRows distances, int[] rows) {
+  void writeBlock(
+      ByteWriter output, int member, int firstSource, DistanceRows distances, int[] rows) {
     buffer.clear();
     distances.writeRows(buffer, rows);
     writeRecord(output, new BlockKey(member, firstSource), buffer.getArray(), buffer.getSize());

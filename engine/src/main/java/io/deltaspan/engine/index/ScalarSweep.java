@@ -1,6 +1,5 @@
 package io.deltaspan.engine.index;
 
-
 import static io.deltaspan.graph.WeightFormat.OVERFLOW;
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.index;
 
-
 import io.deltaspan.engine.sssp.WavePart;
 import java.util.Arrays;
 

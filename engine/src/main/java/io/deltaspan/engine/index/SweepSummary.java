@@ -1,7 +1,5 @@
 package io.deltaspan.engine.index;
 
-
-
 /**
  * The summary of one source's distances to the owned vertices of one cell. The sum of the finite
  * distances is {@code highSum * 2^32 + lowSum}.
@@ -10,4 +8,9 @@ package io.deltaspan.engine.index;
  * @param checksum the {@link DistanceChecksum}
  */
 record SweepSummary(
-    long reachedCount, long minDistance, long maxDistance, long highSum, long lowSum, int checksum) {}
+    long reachedCount,
+    long minDistance,
+    long maxDistance,
+    long highSum,
+    long lowSum,
+    int checksum) {}

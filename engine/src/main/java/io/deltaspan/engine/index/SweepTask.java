@@ -1,8 +1,7 @@
 package io.deltaspan.engine.index;
 
-
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,9 @@ record SweepTask(
     @Nullable SweepSummary[] summaries) {
 
   int[] listPendingSources() {
-    return IntStream.range(0, summaries.length).filter(source -> summaries[source] == null).toArray();
+    return IntStream.range(0, summaries.length)
+        .filter(source -> summaries[source] == null)
+        .toArray();
   }
 
   SweepInput copyInput(int source) {

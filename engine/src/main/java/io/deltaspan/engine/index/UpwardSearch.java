@@ -1,9 +1,7 @@
 package io.deltaspan.engine.index;
 
-
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
-import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,7 +1,5 @@
 package io.deltaspan.engine.index;
 
-import java.util.Objects;
-
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
@@ -11,6 +9,7 @@ import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.DoubleConsumer;
 
 /**
@@ -66,7 +65,13 @@ final class WarmUpWave {
     }
     Worker discarding = new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes());
     int[] ownCells = programsByCell.keySet().stream().mapToInt(cell -> cell).toArray();
-    WaveSweep sweep = new WaveSweep(discarding, snapshot, ownCells, cell -> Objects.requireNonNull(programsByCell.get(cell)), levels);
+    WaveSweep sweep =
+        new WaveSweep(
+            discarding,
+            snapshot,
+            ownCells,
+            cell -> Objects.requireNonNull(programsByCell.get(cell)),
+            levels);
     // One source takes the scalar code.
     for (int width : new int[] {sourceAddresses.length, 1}) {
       sweep.sweepSources(

@@ -1,19 +1,14 @@
 package io.deltaspan.engine.index;
 
-import java.util.Arrays;
-import java.util.function.IntFunction;
-
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
-import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.engine.sssp.WaveTotals;
 import io.deltaspan.graph.VertexAddress;
-import io.deltaspan.transport.Exchange;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 
 /**
  * One worker's part of a wave below the top graph: the upward searches, a {@link CoreSearch} per
@@ -44,22 +39,31 @@ record WaveSweep(
     }
     CoreSearch search =
         new CoreSearch(
-            worker, (cell, _) -> snapshot.rankOfCell()[cell], levels.getFirst(), upper, sweeper, width);
+            worker,
+            (cell, _) -> snapshot.rankOfCell()[cell],
+            levels.getFirst(),
+            upper,
+            sweeper,
+            width);
     for (int source = 0; source < width; source++) {
       int cell = VertexAddress.getCellIndex(sourceAddresses[source]);
       if (Arrays.binarySearch(ownCells, cell) >= 0) {
         int localIndex = VertexAddress.getLocalIndex(sourceAddresses[source]);
-        UpwardSearch.runSearch(programOfCell.apply(cell), localIndex).addSeeds(search, source, cell);
+        UpwardSearch.runSearch(programOfCell.apply(cell), localIndex)
+            .addSeeds(search, source, cell);
       }
     }
     WorkCounters work =
         search.runSearch(
             fraction -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * fraction));
     Result cells =
-        new CellPhase(worker, snapshot, programOfCell, search.getMemberRows(), sweeper, sourceAddresses)
+        new CellPhase(
+                worker, snapshot, programOfCell, search.getMemberRows(), sweeper, sourceAddresses)
             .sweepCells(
                 ownCells,
-                fraction -> worker.reportProgress("sweep", 1 - (1 - SEARCH_PROGRESS_SHARE) * (1 - fraction)));
+                fraction ->
+                    worker.reportProgress(
+                        "sweep", 1 - (1 - SEARCH_PROGRESS_SHARE) * (1 - fraction)));
     return new Result(cells.totals(), work.add(cells.work()));
   }
 }

@@ -1,22 +1,23 @@
 package io.deltaspan.engine.index;
-import io.deltaspan.engine.MemoryArtifact;
 
+import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.MemoryArtifact;
+import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.WeightFormat;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import io.deltaspan.graph.SnapshotLayout;
 import org.junit.jupiter.api.Test;
-import io.deltaspan.graph.WeightFormat;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CellBalancerTest {
   private static final int WORKER_COUNT = 16;
   private static final int CELLS_PER_WORKER = 10;
   private static final int CELL_COUNT = WORKER_COUNT * CELLS_PER_WORKER;
 
-  private final int[] initialRanks = IntStream.range(0, CELL_COUNT).map(cell -> cell / CELLS_PER_WORKER).toArray();
+  private final int[] initialRanks =
+      IntStream.range(0, CELL_COUNT).map(cell -> cell / CELLS_PER_WORKER).toArray();
   private final long[] picosPerEdge = LongStream.generate(() -> 1000).limit(WORKER_COUNT).toArray();
 
   private static int[] listHolders(int cell) {
@@ -25,9 +26,13 @@ class CellBalancerTest {
 
   private int[] balanceCells() {
     int[] sizes = IntStream.generate(() -> 999).limit(CELL_COUNT).toArray();
-    SnapshotLayout layout = new SnapshotLayout(false, WeightFormat.INTEGER, 0, 0, 0, 0, 0, 1, sizes, sizes);
+    SnapshotLayout layout =
+        new SnapshotLayout(false, WeightFormat.INTEGER, 0, 0, 0, 0, 0, 1, sizes, sizes);
     return CellBalancer.balanceCells(
-        new AssignedSnapshot(layout, new MemoryArtifact(), initialRanks, CellBalancerTest::listHolders), picosPerEdge, 8);
+        new AssignedSnapshot(
+            layout, new MemoryArtifact(), initialRanks, CellBalancerTest::listHolders),
+        picosPerEdge,
+        8);
   }
 
   private static long countCells(int[] rankOfCell, int rank) {
@@ -60,6 +65,11 @@ class CellBalancerTest {
 
     int[] rankOfCell = balanceCells();
 
-    assertThat(IntStream.range(0, WORKER_COUNT).mapToLong(rank -> countCells(rankOfCell, rank)).max().orElseThrow()).isBetween(11L, 14L);
+    assertThat(
+            IntStream.range(0, WORKER_COUNT)
+                .mapToLong(rank -> countCells(rankOfCell, rank))
+                .max()
+                .orElseThrow())
+        .isBetween(11L, 14L);
   }
 }

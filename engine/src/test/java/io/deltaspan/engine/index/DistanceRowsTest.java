@@ -1,14 +1,15 @@
 package io.deltaspan.engine.index;
 
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.graph.WeightFormat;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.deltaspan.graph.WeightFormat;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DistanceRowsTest {
   @ParameterizedTest
@@ -22,7 +23,10 @@ class DistanceRowsTest {
     for (int source = 0; source < width; source++) {
       Arrays.setAll(
           columns[source],
-          row -> row > 200 && random.nextInt(9) == 0 ? extremes[random.nextInt(3)] : random.nextLong(1L << 1 + row / 5));
+          row ->
+              row > 200 && random.nextInt(9) == 0
+                  ? extremes[random.nextInt(3)]
+                  : random.nextLong(2L << (row / 5)));
       rows.setColumn(source, columns[source]);
     }
     int[] selected = IntStream.range(0, 250).map(index -> index + random.nextInt(50)).toArray();
@@ -34,7 +38,8 @@ class DistanceRowsTest {
 
     for (int source = 0; source < width; source++) {
       long[] column = columns[source];
-      assertThat(copy.copyColumn(source)).isEqualTo(Arrays.stream(selected).mapToLong(row -> column[row]).toArray());
+      assertThat(copy.copyColumn(source))
+          .isEqualTo(Arrays.stream(selected).mapToLong(row -> column[row]).toArray());
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.deltaspan.server.step;
 
-import java.util.function.IntFunction;
-
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
@@ -21,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -99,7 +98,8 @@ final class StepContext {
                 .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
                 .filter(index -> index >= 0)
                 .toArray();
-    int[] threadCounts = assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray();
+    int[] threadCounts =
+        assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray();
     int[] endRanks = threadCounts.clone();
     Arrays.parallelPrefix(endRanks, Integer::sum);
     int[] rankOfCell =
@@ -114,7 +114,8 @@ final class StepContext {
         rankOfCell,
         cell ->
             Arrays.stream(holdersOfCell.apply(cell))
-                .flatMap(node -> IntStream.range(endRanks[node] - threadCounts[node], endRanks[node]))
+                .flatMap(
+                    node -> IntStream.range(endRanks[node] - threadCounts[node], endRanks[node]))
                 .toArray());
   }
 
