@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -200,6 +201,20 @@ class FaultToleranceTest {
     testEnd.complete(null);
     assertThat(job.state()).isEqualTo(JobState.COMPLETE);
     assertThat(job.attemptCount()).isGreaterThan(1);
+  }
+
+  @Test
+  void probesANodeAgainAfterTheLeaderHadNoMemoryToSendItsProbe() {
+    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    AtomicInteger probeCount = new AtomicInteger();
+    cluster.network.setSendHook(
+        (_, method) -> {
+          if (method.equals("control.probe") && probeCount.incrementAndGet() == 1) {
+            throw new OutOfMemoryError("injected");
+          }
+        });
+    waitUntil("the node is probed again", () -> probeCount.get() > 1);
+    cluster.waitUntilHealthy();
   }
 
   @Test

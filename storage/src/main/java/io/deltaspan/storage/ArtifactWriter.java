@@ -1,6 +1,7 @@
 package io.deltaspan.storage;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.PeerUnreachableException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,8 +56,13 @@ public final class ArtifactWriter {
   }
 
   private boolean recordFailure(StorageNode node, Throwable failure) {
-    String message = "replica write failed: " + DeltaspanException.from(failure).getMessage();
-    return abort(new PeerUnreachableException(node.address(), message));
+    DeltaspanException cause = DeltaspanException.from(failure);
+    // Every node would refuse a part of that size, so another attempt cannot succeed.
+    return abort(
+        cause.getCode() == ErrorCode.TOO_LARGE
+            ? cause
+            : new PeerUnreachableException(
+                node.address(), "replica write failed: " + cause.getMessage()));
   }
 
   /** Makes waiting and later calls throw {@code cause}; returns whether it is the first failure. */

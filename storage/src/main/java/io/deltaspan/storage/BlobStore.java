@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's blobs, one file each. A copy that turns out damaged or missing leaves the listing, so
- * that the repairer replaces it. Thread-safe.
+ * This node's blobs, one file each. A copy that turns out damaged, missing or unreadable leaves the
+ * listing, so that the repairer replaces it. Thread-safe.
  */
 public final class BlobStore {
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
@@ -28,6 +29,10 @@ public final class BlobStore {
 
   private final Path directory;
   private final Set<BlobId> blobs = ConcurrentHashMap.newKeySet();
+
+  /** Copies that left the listing because of I/O errors, and return if the disk recovers. */
+  private final Set<BlobId> unreadableBlobs = ConcurrentHashMap.newKeySet();
+
   private final AtomicLong lossCount = new AtomicLong();
 
   /** Opens or creates the store, and removes the files of unfinished writes. */
@@ -58,6 +63,7 @@ public final class BlobStore {
         DurableFiles.createDirectories(directory);
       }
       BlobFile.writeBlob(resolveFile(id, ""), id, content);
+      unreadableBlobs.remove(id);
       blobs.add(id);
       Files.deleteIfExists(resolveFile(id, DAMAGED_SUFFIX));
     } catch (IOException failure) {
@@ -74,13 +80,34 @@ public final class BlobStore {
       if (!(failure instanceof BlobFile.DamagedException) && !Files.notExists(file)) {
         throw describeFailure("read " + id + " from", failure);
       }
-      if (blobs.remove(id)) {
+      if (blobs.remove(id) || unreadableBlobs.remove(id)) {
         boolean retained = file.toFile().renameTo(resolveFile(id, DAMAGED_SUFFIX).toFile());
         LOG.warn("lost the copy of {} (file retained: {}): {}", id, retained, failure.getMessage());
         lossCount.incrementAndGet();
       }
       throw new DeltaspanException(ErrorCode.DATA_LOST, "no intact copy: " + failure.getMessage());
     }
+  }
+
+  /** Removes a copy from the listing after repeated I/O errors. Its file stays unchanged. */
+  void markUnreadable(BlobId id, String reason) {
+    if (blobs.remove(id)) {
+      unreadableBlobs.add(id);
+      LOG.warn("the copy of {} is unreadable: {}", id, reason);
+      lossCount.incrementAndGet();
+    }
+  }
+
+  /** Returns an unreadable copy to the listing, after all its content was verified. */
+  void markReadable(BlobId id) {
+    if (unreadableBlobs.remove(id)) {
+      blobs.add(id);
+    }
+  }
+
+  /** Returns the listed copies and the unreadable ones. */
+  List<BlobId> listBlobsToScrub() {
+    return Stream.concat(blobs.stream(), unreadableBlobs.stream()).toList();
   }
 
   public boolean containsBlob(BlobId id) {
@@ -107,13 +134,16 @@ public final class BlobStore {
     }
   }
 
-  /** Returns how many copies were found damaged or missing since the store was opened. */
+  /**
+   * Returns how many copies were found damaged, missing or unreadable since the store was opened.
+   */
   public long getLossCount() {
     return lossCount.get();
   }
 
   public void deleteBlob(BlobId id) {
     blobs.remove(id);
+    unreadableBlobs.remove(id);
     try {
       Files.deleteIfExists(resolveFile(id, ""));
     } catch (IOException failure) {
@@ -123,6 +153,7 @@ public final class BlobStore {
 
   public void deleteArtifact(long artifactId) {
     blobs.removeIf(id -> id.artifactId() == artifactId);
+    unreadableBlobs.removeIf(id -> id.artifactId() == artifactId);
     try {
       for (Path file : listFiles(artifactId + "-*")) {
         Files.deleteIfExists(file);
@@ -138,7 +169,7 @@ public final class BlobStore {
 
   private List<Path> listFiles(String glob) throws IOException {
     List<Path> files = new ArrayList<>();
-    try (java.nio.file.DirectoryStream<Path> entries = Files.newDirectoryStream(directory, glob)) {
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, glob)) {
       entries.forEach(files::add);
     }
     return files;

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,7 +68,7 @@ class BlobStoreTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Timeout(60)
+  @Timeout(60)
   void scrubberFindsMissingFile() throws Exception {
     BlobStore store = new BlobStore(directory);
     store.writeBlob(ID, createContent(10));
@@ -78,6 +80,30 @@ class BlobStoreTest {
       }
     }
     assertThat(store.listBlobs()).containsExactly(new BlobId(8, 0));
+  }
+
+  @Test
+  @Timeout(30)
+  void scrubberUnlistsAnUnreadableCopyUntilItIsReadableAgain() throws Exception {
+    BlobStore store = new BlobStore(directory);
+    store.writeBlob(ID, createContent(10));
+    Path file = directory.resolve("7-3.blob");
+    Path movedFile = Files.move(file, directory.resolve("moved"));
+    Files.createSymbolicLink(file, directory);
+    assertThatThrownBy(() -> store.readRange(ID, 0, 10)).hasMessageStartingWith("cannot read");
+    assertThat(store.listBlobs()).as("one failed read may be transient").containsExactly(ID);
+    try (Scrubber _ = new Scrubber(store, Duration.ofMillis(1))) {
+      while (store.getLossCount() == 0) {
+        Thread.sleep(5);
+      }
+      assertThat(store.listBlobs()).isEmpty();
+      Files.move(movedFile, file, StandardCopyOption.ATOMIC_MOVE);
+      while (!store.containsBlob(ID)) {
+        Thread.sleep(5);
+      }
+    }
+    assertThat(store.readRange(ID, 0, 10)).isEqualTo(createContent(10));
+    assertThat(store.getLossCount()).isEqualTo(1);
   }
 
   @Test

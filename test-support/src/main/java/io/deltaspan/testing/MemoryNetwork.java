@@ -22,6 +22,7 @@ public final class MemoryNetwork {
   private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
   private volatile BiConsumer<String, String> deliveryHook = (_, _) -> {};
+  private volatile BiConsumer<String, String> sendHook = (_, _) -> {};
 
   public RpcEndpoint openEndpoint(String address) {
     Endpoint endpoint = new Endpoint(address);
@@ -42,6 +43,11 @@ public final class MemoryNetwork {
   /** Calls {@code hook} with the destination and method name before a request; it may throw. */
   public void setDeliveryHook(BiConsumer<String, String> hook) {
     deliveryHook = hook;
+  }
+
+  /** Like {@link #setDeliveryHook}, but runs in the caller's thread, to which it may throw. */
+  public void setSendHook(BiConsumer<String, String> hook) {
+    sendHook = hook;
   }
 
   private final class Endpoint implements RpcEndpoint {
@@ -83,6 +89,7 @@ public final class MemoryNetwork {
     @Override
     public <Q, R> CompletableFuture<R> call(
         String destination, RpcMethod<Q, R> method, Q request, Duration timeout) {
+      sendHook.accept(destination, method.name());
       byte[] bytes = method.requestCodec().encoder().apply(request);
       CompletableFuture<byte[]> response = new CompletableFuture<>();
       if (!cutLinks.contains(new Link(address, destination))) {

@@ -25,6 +25,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int CHUNKS_PER_TASK = 4;
   private static final int MAX_PAYLOAD_BYTES = Integer.MAX_VALUE - 8;
+  private static final String OUT_OF_MEMORY_REASON = "the heap is exhausted";
   private static final Duration HELD_RETRY_INTERVAL = Duration.ofMillis(2);
 
   final Network network;
@@ -41,6 +42,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
   private final int timeoutTickCount;
   private @Nullable Channel channel;
+  private boolean isConnected;
   private boolean isClosed;
   private boolean isTimerRunning;
   private boolean hasReadSinceTick;
@@ -85,7 +87,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
           try {
             task.run();
           } catch (RuntimeException | Error failure) {
-            close(failure.toString());
+            closeAfterFailure(failure);
           }
         };
     try {
@@ -103,7 +105,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     isWriteScheduled.set(false);
     startTimer();
     Channel socket = channel;
-    if (socket == null) {
+    if (socket == null || !isConnected) {
       return;
     }
     LinkFaults faults = network.getLinkFaults();
@@ -141,7 +143,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     boolean isExpectingInput = !isClosed && handleTick(hasRead);
     silentTickCount = isExpectingInput && !(hasRead && isAuthenticated) ? silentTickCount + 1 : 0;
     // A peer that accepted the socket is reachable, and may have hundreds of handshakes to compute.
-    int tickLimit = channel != null && !isAuthenticated ? HANDSHAKE_TICK_COUNT : timeoutTickCount;
+    int tickLimit = isConnected && !isAuthenticated ? HANDSHAKE_TICK_COUNT : timeoutTickCount;
     if (silentTickCount >= tickLimit) {
       close("no response for " + network.getTickInterval().toMillis() * tickLimit + " ms");
     } else if (isExpectingInput) {
@@ -155,19 +157,40 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     }
     isClosed = true;
     sendQueue.close();
-    if (channel != null) {
-      // Closing from the head of the pipeline skips the TLS shutdown, which waits for the peer.
-      var _ = channel.pipeline().firstContext().close();
-    }
+    closeSocket();
     handleClose(reason);
+  }
+
+  /** A failed read or write leaves a gap in the stream, so this must not depend on free memory. */
+  private void closeAfterFailure(Throwable failure) {
+    String reason = OUT_OF_MEMORY_REASON;
+    try {
+      reason =
+          failure instanceof DeltaspanException coded ? coded.getMessage() : failure.toString();
+    } finally {
+      close(reason);
+    }
+  }
+
+  private void closeSocket() {
+    if (channel != null && channel.isOpen()) {
+      // Closing from the head of the pipeline skips the TLS shutdown, which waits for the peer.
+      var _ = isConnected ? channel.pipeline().firstContext().close() : channel.close();
+    }
+  }
+
+  /** Runs before the socket connects, which the kernel would otherwise try for minutes. */
+  @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+    if (isClosed) {
+      closeSocket();
+    }
   }
 
   @Override
   public final void channelActive(ChannelHandlerContext context) {
-    channel = context.channel();
-    if (isClosed) {
-      var _ = context.close();
-    }
+    isConnected = true;
     scheduleWrite(Duration.ZERO);
   }
 
@@ -175,8 +198,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   public final void channelRead(ChannelHandlerContext context, Object input) {
     ByteBuf bytes = (ByteBuf) input;
     hasReadSinceTick = true;
-    startTimer();
     try {
+      startTimer();
       while (!isClosed && bytes.isReadable()) {
         int limit = isAuthenticated ? MAX_PAYLOAD_BYTES : Handshake.MAX_PAYLOAD_BYTES;
         Message message = decoder.readMessage(bytes, limit);
@@ -203,6 +226,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    close(failure instanceof DeltaspanException coded ? coded.getMessage() : failure.toString());
+    closeAfterFailure(failure);
   }
 }

@@ -10,19 +10,10 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -91,11 +82,7 @@ final class Network implements AutoCloseable {
     this.timeoutScale = timeoutScale;
     resolver.allowCoreThreadTimeOut(true);
     tlsContexts = tls ? TlsContexts.create(credentials) : null;
-    loops =
-        new MultiThreadIoEventLoopGroup(
-            ioThreadCount,
-            new DefaultThreadFactory("network", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    loops = EventLoops.createGroup(ioThreadCount);
   }
 
   /** Port 0 in {@code advertisedAddress} stands for the port that was bound. */
@@ -104,8 +91,7 @@ final class Network implements AutoCloseable {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(EventLoops.getListenerType())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
                 createInitializer(
@@ -166,7 +152,7 @@ final class Network implements AutoCloseable {
     var _ =
         new Bootstrap()
             .group(connection.loop)
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channel(EventLoops.getSocketType())
             .disableResolver()
             // The connection's own timer limits the wait, and follows the timeout scale.
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)

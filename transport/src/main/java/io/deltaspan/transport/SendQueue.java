@@ -88,7 +88,10 @@ final class SendQueue {
   private synchronized @Nullable Message pollMessage(
       int availableBytes, boolean isAuthenticated, Predicate<Message> isHeld) {
     Message link = linkMessages.peek();
-    boolean isLinkNext = !isAuthenticated || (link != null && !isHeld.test(link));
+    // User messages may overtake a held acknowledgment, but not the end of the handshake.
+    boolean isLinkNext =
+        !isAuthenticated
+            || (link != null && (link.type() == Message.Type.PROOF || !isHeld.test(link)));
     Deque<Message> queue = isLinkNext ? linkMessages : userMessages;
     Message next = queue.peek();
     return next == null

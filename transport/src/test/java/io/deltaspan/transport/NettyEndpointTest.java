@@ -16,10 +16,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,6 +155,35 @@ class NettyEndpointTest {
       var heldCall = callEcho(cluster, 1_000_000);
       Files.writeString(file, cluster.getAddress(0) + " 20\n");
       assertThat(heldCall.join()).isEqualTo(generateBytes(1_000_000));
+    }
+  }
+
+  @Test
+  void completesTheHandshakeOverADelayedLink() {
+    try (TestCluster cluster = startCluster(true)) {
+      Map<String, Duration> delays = Map.of(cluster.getAddress(1), Duration.ofMillis(100));
+      cluster.getEndpoint(0).setLinkFaults(new LinkFaults(Set.of(), delays));
+      assertThat(callEcho(cluster, 1).join()).hasSize(1);
+    }
+  }
+
+  @Test
+  void avoidsAConnectionThatDiedSilentlyOnceItIsRetired() throws IOException {
+    try (TestCluster cluster = startCluster(true);
+        PowerLossProxy proxy = new PowerLossProxy(cluster.getAddress(1))) {
+      NettyEndpoint caller = cluster.getEndpoint(0);
+      Supplier<CompletableFuture<byte[]>> echo =
+          () -> caller.call(proxy.getAddress(), ECHO, new byte[1], TIMEOUT);
+      assertThat(echo.get().join()).hasSize(1);
+
+      proxy.forgetConnections();
+      assertThat(caller.countConnections()).isEqualTo(1);
+      assertFailure(echo.get(), ErrorCode.UNAVAILABLE, "cannot reach " + proxy.getAddress());
+      assertThat(echo.get().join()).hasSize(1);
+
+      proxy.forgetConnections();
+      caller.retireConnections(proxy.getAddress());
+      assertThat(echo.get().join()).hasSize(1);
     }
   }
 

@@ -11,9 +11,13 @@ import java.util.TreeMap;
 /**
  * Artifact ids, placements and tombstones.
  *
- * <p>The ids of a Raft term start at {@code term * IDS_PER_TERM}, so that a catalog that lost its
- * latest entries, in a failure beyond the fault tolerance, neither reuses nor collects their ids.
- * Tombstones are explicit and stored as ranges, of which there are at most as many as live
+ * <p>A node trusts its own copy of a blob, so an id must never name two contents, even in another
+ * history: that of an earlier cluster whose blobs were left in the directory, or that of a catalog
+ * that lost its latest entries in a failure beyond the fault tolerance. Each Raft term therefore
+ * has its own range of ids. Another history can repeat the term, so the first id within the range
+ * follows the clock, which advances faster than attempts start.
+ *
+ * <p>Tombstones are explicit and stored as ranges, of which there are at most as many as live
  * artifacts and terms.
  */
 final class ArtifactTable {
@@ -32,9 +36,11 @@ final class ArtifactTable {
 
   private long lastId;
 
-  long allocateId(long term) {
-    lastId = Math.max(lastId, term * IDS_PER_TERM) + 1;
-    return lastId;
+  long allocateId(long term, long nowMillis) {
+    if (lastId < term * IDS_PER_TERM) {
+      lastId = term * IDS_PER_TERM + Math.floorMod(nowMillis, IDS_PER_TERM / 2);
+    }
+    return ++lastId;
   }
 
   Optional<ArtifactEntry> findArtifact(long id) {

@@ -108,7 +108,7 @@ final class JobTable {
       throw createConflict("job " + jobId + " has finished");
     }
     abortIntent(entry);
-    long artifactId = artifacts.allocateId(term);
+    long artifactId = artifacts.allocateId(term, nowMillis);
     putJob(entry.startAttempt(artifactId, nowMillis));
     return artifactId;
   }

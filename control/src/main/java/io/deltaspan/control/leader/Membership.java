@@ -141,13 +141,22 @@ final class Membership {
               voterAddresses,
               context.endpoint().getTimeoutScale());
       for (Peer peer : peers.values()) {
-        if (!peer.probing && clockNanos >= peer.nextProbeNanos) {
+        if (isProbeDue(peer)) {
           sends.add(prepareProbe(peer, tombstoneCount, directory));
         }
       }
     }
     sends.forEach(Runnable::run);
     LockSupport.parkNanos(members.size() * TICK_SPACING_NANOS);
+  }
+
+  /**
+   * A probe that is pending long after its timeout was lost in this process, for lack of memory.
+   */
+  private boolean isProbeDue(Peer peer) {
+    return peer.probing
+        ? clockNanos - peer.sentProbeNanos > 2 * context.timings().probeTimeout().toNanos()
+        : clockNanos >= peer.nextProbeNanos;
   }
 
   private void advanceClock() {

@@ -202,7 +202,6 @@ final class Scheduler {
         .filter(other -> other.attempt != null)
         .forEach(other -> other.overlapped = true);
     StepAttempt attempt = new StepAttempt(services, job, plan);
-    task.attempt = attempt;
     context
         .tasks()
         .startTask(
@@ -217,6 +216,8 @@ final class Scheduler {
                 finishAttempt(job, task, attempt, failure.orElse(null));
               }
             });
+    // Only an attempt whose thread has started takes a slot. It cannot finish before this line.
+    task.attempt = attempt;
   }
 
   private synchronized void finishAttempt(

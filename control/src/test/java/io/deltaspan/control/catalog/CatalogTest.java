@@ -107,6 +107,16 @@ class CatalogTest {
   }
 
   @Test
+  void givesALaterClusterInTheSameTermOtherArtifactIds() {
+    String jobId = submitJob(createLoad("roads", null));
+    List<Long> earlierIds = List.of(startAttempt(jobId), startAttempt(jobId));
+    catalog = new Catalog(() -> {});
+    timeMillis += 60_000;
+    registerNodes();
+    assertThat(startAttempt(submitJob(createLoad("roads", null)))).isNotIn(earlierIds);
+  }
+
+  @Test
   void refusesACommitWithoutCopiesOnThreeMachines() {
     registerNode("disk6", "machine1", "address6");
     String jobId = submitJob(createLoad("roads", null));
