@@ -8,6 +8,9 @@
   </parent>
   <artifactId>deltaspan-formats</artifactId>
   <description>Edge readers, graph generators and result writers.</description>
+  <properties>
+    <brotli.version>1.23.0</brotli.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.deltaspan</groupId>
@@ -43,6 +46,22 @@
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
       <version>1.14.1</version>
+    </dependency>
+    <!-- It adds the build host's native library; the two below serve nodes on other hosts. -->
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>brotli4j</artifactId>
+      <version>${brotli.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-x86_64</artifactId>
+      <version>${brotli.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-aarch64</artifactId>
+      <version>${brotli.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -70,7 +70,10 @@ def write_arrow_samples() -> None:
     write_arrow("bad-nan", {"weight": [float("nan"), 1, 1]})
     write_arrow("bad-id", {"target": [2, 2.0**53, 1]})
     write_arrow("bad-type", {"weight": [datetime.date(2024, 1, 1)] * 3})
-    write_arrow("bad-brotli", {}, compression="brotli")
+    write_arrow("arrow-brotli", {}, compression="brotli")
+    write_arrow(
+        "arrow-checksum", {"weight": [1, 1200, 2]}, compression="none", write_page_checksum=True
+    )
 
 
 def write_frame_samples() -> None:

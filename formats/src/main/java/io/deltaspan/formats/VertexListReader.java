@@ -8,6 +8,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.formats.edges.ColumnRole;
 import io.deltaspan.formats.edges.InvalidRowException;
 import io.deltaspan.formats.edges.Lines;
+import io.deltaspan.formats.edges.NumberParser;
 import io.deltaspan.formats.edges.Separator;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -46,11 +48,11 @@ public final class VertexListReader {
   }
 
   /**
-   * Returns the ids in {@code file} in order, as written. Blank lines, comments, a header and
-   * titles above it are skipped. Throws INVALID_INPUT if the file is unreadable, ambiguous or has
-   * no ids.
+   * Returns the ids in {@code file} in order, as written, except that the integer id 12.0 is 12.
+   * Blank lines, comments, a header and titles above it are skipped. Throws INVALID_INPUT if the
+   * file is unreadable, ambiguous or has no ids.
    *
-   * @param hasTextIds asked only about a line that is an id if the snapshot's ids are text
+   * @param hasTextIds asked only about a line whose meaning depends on the snapshot's id type
    */
   public static List<String> readIds(Path file, BooleanSupplier hasTextIds) {
     List<String> ids = new VertexListReader(file, hasTextIds).parseIds();
@@ -124,7 +126,9 @@ public final class VertexListReader {
       if (column >= fields.size() || fields.get(column).isEmpty()) {
         throw createError(line, "the vertex id is empty");
       }
-      ids.add(fields.get(column));
+      String id = fields.get(column);
+      OptionalLong integer = NumberParser.findPrintedDoubleId(id);
+      ids.add(integer.isPresent() && !hasTextIds() ? Long.toString(integer.getAsLong()) : id);
     }
     return ids;
   }

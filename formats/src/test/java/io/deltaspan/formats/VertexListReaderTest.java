@@ -57,6 +57,13 @@ class VertexListReaderTest {
   }
 
   @Test
+  void readsIntegerIdsThatWerePrintedAsDoubles() throws IOException {
+    Path file = Files.writeString(directory.resolve("ids"), "depot\n7.0\n1.000\n");
+    assertThat(VertexListReader.readIds(file, () -> false)).containsExactly("7", "1.000");
+    assertThat(VertexListReader.readIds(file, () -> true)).containsExactly("7.0", "1.000");
+  }
+
+  @Test
   void decodesByTheByteOrderMark() throws IOException {
     Path file =
         Files.writeString(directory.resolve("ids"), "\ufeff7\r\n8\r\n", StandardCharsets.UTF_16LE);

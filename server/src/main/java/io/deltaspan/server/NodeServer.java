@@ -58,6 +58,7 @@ public final class NodeServer implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration HTTP_WRITE_TIMEOUT = Duration.ofMinutes(5);
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
@@ -169,7 +170,8 @@ public final class NodeServer implements AutoCloseable {
             config.tls() ? credentials.createServerSslContext() : null,
             authenticator,
             metrics,
-            new OperationRoutes(node, authenticator, metrics).extendRoutes(routes.listRoutes())));
+            new OperationRoutes(node, authenticator, metrics).extendRoutes(routes.listRoutes()),
+            HTTP_WRITE_TIMEOUT));
     LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
   }
 

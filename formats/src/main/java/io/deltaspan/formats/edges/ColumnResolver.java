@@ -53,6 +53,11 @@ public final class ColumnResolver {
     return isOptionGiven() && names.stream().allMatch(name -> findColumn(fields, name) >= 0);
   }
 
+  /** Returns whether the roles follow the option's order alone, so {@code header} may be a row. */
+  boolean isPositional(List<String> header) {
+    return isOptionGiven() && namesByRole.isEmpty() && !recognizesHeader(header);
+  }
+
   /** Returns the role of each column; {@code header} is empty if the file has none. */
   List<ColumnRole> resolveRoles(List<String> header, int fieldCount) {
     if (!isOptionGiven()) {

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /** Converts fields to ids and weights, and explains why a field is neither. */
-final class NumberParser {
+public final class NumberParser {
   private static final int MAX_WEIGHT_LENGTH = 1100;
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern NUMERIC =
@@ -44,7 +44,7 @@ final class NumberParser {
   }
 
   /** Returns the id that {@code name} stands for if it is an integer printed as a double: 12.0. */
-  static OptionalLong findPrintedDoubleId(String name) {
+  public static OptionalLong findPrintedDoubleId(String name) {
     return PRINTED_DOUBLE.matcher(name).matches()
         ? OptionalLong.of(Long.parseLong(name, 0, name.length() - 2, 10))
         : OptionalLong.empty();

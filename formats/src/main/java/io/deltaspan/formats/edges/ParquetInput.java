@@ -23,7 +23,9 @@ import java.util.TreeMap;
 /**
  * Gives the Parquet library the footer of a file, and then only pages whose sizes were checked.
  * Hardwood 1.1.0.Beta3 loops forever on a page that exceeds its column chunk, and lets native code
- * write past its buffer if a snappy page is longer than its header says.
+ * write past its buffer if a snappy page is longer than its header says. Its public API does not
+ * expose page headers, hence the internal classes. Version 1.1.0.Final checks both itself, and
+ * needs only the methods of {@link InputFile}.
  */
 final class ParquetInput implements InputFile {
 

@@ -195,10 +195,9 @@ public final class ParquetReader implements AutoCloseable {
                 + MAX_COLUMN_BYTES
                 + " bytes; write smaller row groups");
       }
-      CompressionCodec codec = column.metaData().codec();
-      if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
+      if (column.metaData().codec() == CompressionCodec.LZO) {
         throw new InvalidRowException(
-            codec + " compression is not supported; write the file with snappy, zstd, gzip or lz4");
+            "LZO compression is not supported; write the file with snappy or zstd");
       }
     }
   }
@@ -207,7 +206,7 @@ public final class ParquetReader implements AutoCloseable {
   private <T> T translateFailures(Read<T> read) {
     try {
       return read.run();
-    } catch (InvalidRowException e) {
+    } catch (InvalidRowException | UnsupportedOperationException e) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, file.getName() + ": " + e.getMessage());
     } catch (IOException | RuntimeException failure) {
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {

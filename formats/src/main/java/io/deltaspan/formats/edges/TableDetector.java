@@ -194,18 +194,25 @@ final class TableDetector {
     } catch (InvalidRowException e) {
       throw first.line().createError(fileName, e.getMessage());
     }
-    int preambleLineCount = first.line().index() + (isHeader ? 1 : 0);
+    HeadLine start = isHeader ? first.line() : findFirstCommentAbove(first.line());
     return new FileLayout(
         Dialect.EDGE_LIST,
         first.separator(),
         roles,
         header,
         hasDecimalComma(first, roles.indexOf(ColumnRole.WEIGHT)),
-        isHeader ? first.line().endOffset() : first.line().startOffset(),
-        preambleLineCount,
+        isHeader ? start.endOffset() : start.startOffset(),
+        start.index() + (isHeader ? 1 : 0),
         FileLayout.UNDECLARED,
         FileLayout.UNDECLARED,
         createNotes(first, header, roles));
+  }
+
+  /** A comment above the first row may itself be a row, such as #12,#13,5; the parser decides. */
+  private HeadLine findFirstCommentAbove(HeadLine firstRow) {
+    return lines.subList(0, firstRow.index()).reversed().stream()
+        .takeWhile(line -> line.text().isBlank() || Lines.isComment(line.text()))
+        .reduce(firstRow, (_, above) -> above);
   }
 
   private boolean hasDecimalComma(Row first, int weightIndex) {
@@ -243,6 +250,14 @@ final class TableDetector {
               + (first.line().index() + 1)
               + ", starting with "
               + InvalidRowException.quoteText(content.getFirst().text()));
+    }
+    if (!header.isEmpty() && columns.isPositional(header)) {
+      notes.add(
+          "%s: skipped line %d, %s, as the header"
+              .formatted(
+                  fileName,
+                  first.line().index() + 1,
+                  InvalidRowException.quoteText(first.line().text())));
     }
     if (first.separator() == Separator.SEMICOLON
         && mayHaveThousandsPoints(first, roles.indexOf(ColumnRole.WEIGHT))) {

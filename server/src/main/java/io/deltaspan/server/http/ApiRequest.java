@@ -1,11 +1,9 @@
 package io.deltaspan.server.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import io.deltaspan.api.Identity;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
 import java.io.IOException;
@@ -23,6 +21,7 @@ record ApiRequest(HttpExchange exchange, MatchResult path, Authenticator authent
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_JSON_BYTES = 16 << 20;
   private static final int MAX_HEADER_LENGTH = 200;
+  private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
   String getPathParameter() {
     return path.group(1);
@@ -32,8 +31,14 @@ record ApiRequest(HttpExchange exchange, MatchResult path, Authenticator authent
     return Stream.ofNullable(exchange.getRequestURI().getRawQuery())
         .flatMap(query -> Arrays.stream(query.split("&")))
         .filter(pair -> pair.startsWith(name + "="))
-        .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), StandardCharsets.UTF_8))
+        .map(pair -> decodeQueryValue(pair.substring(name.length() + 1)))
         .findFirst();
+  }
+
+  /** The server reads a request line as ISO 8859-1, and curl does not escape UTF-8 in a query. */
+  private static String decodeQueryValue(String value) {
+    byte[] bytes = value.getBytes(StandardCharsets.ISO_8859_1);
+    return URLDecoder.decode(new String(bytes, StandardCharsets.UTF_8), StandardCharsets.UTF_8);
   }
 
   String getQueryParameter(String name) {
@@ -50,21 +55,7 @@ record ApiRequest(HttpExchange exchange, MatchResult path, Authenticator authent
       throw new DeltaspanException(
           ErrorCode.TOO_LARGE, "a JSON body has at most " + MAX_JSON_BYTES + " bytes");
     }
-    JsonNode tree =
-        body.length == 0 ? Json.MAPPER.createObjectNode() : Json.decode(body, JsonNode.class);
-    if (!tree.isObject()) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the body must be a JSON object");
-    }
-    // An unknown field is refused: a misspelled filter must not select everything.
-    try {
-      return Json.MAPPER
-          .readerFor(type)
-          .with(com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .readValue(tree);
-    } catch (com.fasterxml.jackson.core.JsonProcessingException failure) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "invalid request: " + failure.getOriginalMessage(), failure);
-    }
+    return JsonBodies.parseObject(body.length == 0 ? EMPTY_OBJECT : body, type);
   }
 
   /** Fails with {@code UNAUTHORIZED} unless the request has a valid token. */

@@ -12,8 +12,11 @@ import io.deltaspan.common.Json;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.metrics.NodeMetrics;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -28,6 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final int BACKLOG = 1024;
+  private static final String MAX_CONNECTION_COUNT = "2000";
+  private static final int NO_BODY = -1;
   private static final String RETRY_AFTER_SECONDS = "5";
 
   /** A browser runs only the dashboard's own files, and stores no response. */
@@ -41,10 +46,17 @@ public final class ApiServer implements AutoCloseable {
   static {
     // The JDK's server reads its limits from system properties, once.
     Map.of(
-            "sun.net.httpserver.nodelay", "true",
-            "sun.net.httpserver.maxReqTime", "600",
-            "sun.net.httpserver.drainAmount", Integer.toString(UploadedChunk.MAX_SIZE_BYTES),
-            "jdk.httpserver.maxConnections", "2000")
+            "sun.net.httpserver.nodelay",
+            "true",
+            "sun.net.httpserver.maxReqTime",
+            "600",
+            "sun.net.httpserver.drainAmount",
+            Integer.toString(UploadedChunk.MAX_SIZE_BYTES),
+            "jdk.httpserver.maxConnections",
+            MAX_CONNECTION_COUNT,
+            // Above this count, the server closes a kept-alive connection without announcing it.
+            "sun.net.httpserver.maxIdleConnections",
+            MAX_CONNECTION_COUNT)
         .forEach(System.getProperties()::putIfAbsent);
   }
 
@@ -52,17 +64,24 @@ public final class ApiServer implements AutoCloseable {
   private final List<Route> routes;
   private final Authenticator authenticator;
   private final NodeMetrics metrics;
+  private final Duration writeTimeout;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory());
 
-  /** Serves HTTPS if there is a {@code tlsContext}. */
+  /**
+   * Serves HTTPS if there is a {@code tlsContext}.
+   *
+   * @param writeTimeout how long a client may block one write of a streamed response
+   */
   public ApiServer(
       InetSocketAddress address,
       @Nullable SSLContext tlsContext,
       Authenticator authenticator,
       NodeMetrics metrics,
-      List<Route> routes)
+      List<Route> routes,
+      Duration writeTimeout)
       throws IOException {
+    this.writeTimeout = writeTimeout;
     this.routes = routes;
     this.authenticator = authenticator;
     this.metrics = metrics;
@@ -78,12 +97,21 @@ public final class ApiServer implements AutoCloseable {
     server.start();
   }
 
+  int getPort() {
+    return server.getAddress().getPort();
+  }
+
   private void handleExchange(HttpExchange exchange) throws IOException {
     SECURITY_HEADERS.forEach(exchange.getResponseHeaders()::set);
     String path = String.valueOf(exchange.getRequestURI().getPath());
+    String method = isHeadRequest(exchange) ? "GET" : exchange.getRequestMethod();
+    List<String> otherMethods = new ArrayList<>();
     for (Route route : routes) {
       Matcher match = route.path().matcher(path);
-      if (route.method().equals(exchange.getRequestMethod()) && match.matches()) {
+      if (!match.matches()) {
+        continue;
+      }
+      if (route.method().equals(method)) {
         long startNanos = System.nanoTime();
         try {
           serveRequest(route, new ApiRequest(exchange, match, authenticator));
@@ -93,30 +121,31 @@ public final class ApiServer implements AutoCloseable {
         }
         return;
       }
+      otherMethods.add(route.method());
     }
+    String hint =
+        otherMethods.isEmpty() ? "" : "; the path takes " + String.join(" or ", otherMethods);
     sendError(
         exchange,
-        new DeltaspanException(
-            ErrorCode.NOT_FOUND, "no route for " + exchange.getRequestMethod() + " " + path));
+        new DeltaspanException(ErrorCode.NOT_FOUND, "no route for " + method + " " + path + hint));
     exchange.close();
   }
 
-  private static void serveRequest(Route route, ApiRequest request) throws IOException {
+  private static boolean isHeadRequest(HttpExchange exchange) {
+    return exchange.getRequestMethod().equals("HEAD");
+  }
+
+  private void serveRequest(Route route, ApiRequest request) throws IOException {
     HttpExchange exchange = request.exchange();
     try {
       request.checkAccess(route.access());
       Object response = route.handler().handleRequest(request);
       if (response instanceof Route.StreamedBody body) {
-        body.writeTo(
-            (contentType, sizeBytes) -> {
-              exchange.getResponseHeaders().set("Content-Type", contentType);
-              exchange.sendResponseHeaders(200, sizeBytes);
-              return exchange.getResponseBody();
-            });
+        body.writeTo((contentType, sizeBytes) -> openStream(exchange, contentType, sizeBytes));
       } else if (response instanceof Route.Content content) {
         sendContent(exchange, 200, content);
       } else if (response.equals(Route.NO_CONTENT)) {
-        exchange.sendResponseHeaders(204, -1);
+        exchange.sendResponseHeaders(204, NO_BODY);
       } else {
         sendJson(exchange, 200, response);
       }
@@ -124,6 +153,18 @@ public final class ApiServer implements AutoCloseable {
       sendError(exchange, failure);
     }
     exchange.close();
+  }
+
+  private OutputStream openStream(HttpExchange exchange, String contentType, long sizeBytes)
+      throws IOException {
+    if (sizeBytes == 0 && exchange.getProtocol().equalsIgnoreCase("HTTP/1.0")) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "this request needs HTTP/1.1, since HTTP/1.0 cannot tell a truncated response from a whole one; in nginx, set proxy_http_version 1.1");
+    }
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(200, sizeBytes);
+    return new TimeoutOutputStream(exchange.getResponseBody(), writeTimeout);
   }
 
   private static void sendError(HttpExchange exchange, Throwable failure) throws IOException {
@@ -140,6 +181,8 @@ public final class ApiServer implements AutoCloseable {
     }
     if (error.getCode() == ErrorCode.BUSY) {
       exchange.getResponseHeaders().set("Retry-After", RETRY_AFTER_SECONDS);
+    } else if (error.getCode() == ErrorCode.UNAUTHORIZED) {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
     }
     sendJson(
         exchange,
@@ -154,8 +197,12 @@ public final class ApiServer implements AutoCloseable {
   private static void sendContent(HttpExchange exchange, int status, Route.Content content)
       throws IOException {
     exchange.getResponseHeaders().set("Content-Type", content.contentType());
-    exchange.sendResponseHeaders(status, content.body().length);
-    exchange.getResponseBody().write(content.body());
+    if (isHeadRequest(exchange)) {
+      exchange.sendResponseHeaders(status, NO_BODY);
+    } else {
+      exchange.sendResponseHeaders(status, content.body().length);
+      exchange.getResponseBody().write(content.body());
+    }
   }
 
   @Override

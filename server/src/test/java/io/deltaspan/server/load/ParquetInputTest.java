@@ -4,6 +4,7 @@ import static io.deltaspan.testing.ParquetSamples.readSample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.formats.edges.ColumnResolver;
 import io.deltaspan.formats.edges.FileContent;
 import io.deltaspan.formats.edges.FileLayout;
@@ -12,6 +13,7 @@ import io.deltaspan.formats.edges.ParsedChunk;
 import io.deltaspan.formats.edges.WeightOptions;
 import io.deltaspan.graph.WeightFormat;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ class ParquetInputTest extends LoadFixture {
   @ValueSource(
       strings = {
         "arrow-groups",
+        "arrow-brotli",
         "arrow-narrow-gzip",
         "arrow-decimal-zstd",
         "arrow-strings-lz4",
@@ -121,10 +124,19 @@ class ParquetInputTest extends LoadFixture {
         "bad-nan | , row 1: weight 'NaN' is not a finite number",
         "bad-id | , row 2: target 9.007199254740992E15 is not an exact integer",
         "bad-type | : the weight column 'weight' has the type",
-        "bad-brotli | : BROTLI compression is not supported",
       })
   void namesTheRowAndTheCause(String name, String expectedMessage) {
     assertThat(loadSample(name).error()).startsWith("INVALID_INPUT a.parquet" + expectedMessage);
+  }
+
+  @Test
+  void refusesPageWithWrongChecksum() {
+    byte[] bytes = readSample("arrow-checksum");
+    String weight =
+        new String(new ByteWriter().putLong(1200).toByteArray(), StandardCharsets.ISO_8859_1);
+    bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf(weight)]++;
+    assertThat(loadSample("arrow-checksum").edges()).contains("1:2>30:1200");
+    assertThat(load(upload("a", bytes)).error()).contains("truncated or damaged", "CRC");
   }
 
   @Test

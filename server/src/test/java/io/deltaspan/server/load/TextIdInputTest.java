@@ -64,6 +64,16 @@ class TextIdInputTest extends LoadFixture {
     assertThat(loadAs("auto", "a,b,3\n# c,d,6\n\"#e\",f,1\n").edges()).hasSize(2);
     assertThat(loadAs("auto", "a,b,3\n#c,d,6\n").error())
         .contains("line 2: the line may be a comment or a row");
+    assertThat(loadAs("auto", "# ports\n#c,d,6\n\na,b,3\n").error())
+        .contains("line 2: the line may be a comment or a row");
+  }
+
+  @Test
+  void notesAFirstRowThatIsTakenForAHeader() {
+    List<LoadRequest.InputFile> files = List.of(upload("a", "AMS,RTM,n/a\nRTM,HAM,5\n"));
+    List<String> columns = List.of("source", "target", "weight");
+    assertThat(load(new LoadRequest("g", true, files, columns, null, null, null)).notes())
+        .contains("a: skipped line 1, 'AMS,RTM,n/a', as the header");
   }
 
   @Test

@@ -1,0 +1,92 @@
+package io.deltaspan.server.http;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * Parses request bodies strictly, since a misspelled, repeated or trailing filter must not select
+ * everything. Errors name the JSON field, not the Java type.
+ */
+final class JsonBodies {
+  private static final ObjectReader READER =
+      Json.MAPPER
+          .reader()
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+
+  private JsonBodies() {}
+
+  /** A number in a string field keeps its text, so the id 1.10 does not become 1.1. */
+  static <T> T parseObject(byte[] body, Class<T> type) throws IOException {
+    try (JsonParser parser = READER.createParser(body)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the body must be a JSON object");
+      }
+      T value = READER.readValue(parser, type);
+      if (parser.nextToken() != null) {
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT, "the body has more content after the JSON object");
+      }
+      return value;
+    } catch (JsonProcessingException failure) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, describeFailure(failure), failure);
+    } catch (CharConversionException failure) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the body is not UTF-8 text", failure);
+    }
+  }
+
+  private static String describeFailure(JsonProcessingException failure) {
+    if (failure instanceof UnrecognizedPropertyException unknown) {
+      return "unknown field '%s'; the fields are %s"
+          .formatted(
+              formatPath(unknown),
+              unknown.getKnownPropertyIds().stream()
+                  .map(String::valueOf)
+                  .sorted()
+                  .collect(Collectors.joining(", ")));
+    }
+    if (failure instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
+      return "field '%s' must be %s"
+          .formatted(formatPath(mismatch), describeType(mismatch.getTargetType()));
+    }
+    JsonLocation location = Objects.requireNonNullElse(failure.getLocation(), JsonLocation.NA);
+    return "malformed JSON at line %d, column %d: %s"
+        .formatted(location.getLineNr(), location.getColumnNr(), failure.getOriginalMessage());
+  }
+
+  private static String formatPath(JsonMappingException failure) {
+    return failure.getPath().stream()
+        .map(step -> step.getIndex() >= 0 ? "[" + step.getIndex() + "]" : "." + step.getFieldName())
+        .collect(Collectors.joining())
+        .replaceFirst("^\\.", "");
+  }
+
+  private static String describeType(Class<?> type) {
+    if (Collection.class.isAssignableFrom(type)) {
+      return "an array";
+    }
+    return switch (type.getSimpleName()) {
+      case "String" -> "a string";
+      case "boolean", "Boolean" -> "true or false";
+      case "int", "Integer", "long", "Long" -> "an integer";
+      default -> "an object";
+    };
+  }
+}
