@@ -3,6 +3,7 @@ package io.deltaspan.storage;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
+import io.deltaspan.transport.ScalingRules;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,9 +12,6 @@ import java.util.stream.IntStream;
 
 /** Chooses the nodes of a blob's replicas, by machine. */
 public final class ReplicaSelector {
-  /** Up to this many nodes, a writer's replicas may be on any of them. */
-  private static final int MAX_UNRESTRICTED_NODE_COUNT = 256;
-
   private static final int PARTNERS_PER_COPY = 8;
 
   private ReplicaSelector() {}
@@ -25,7 +23,7 @@ public final class ReplicaSelector {
    */
   public static int[] listPreferredIds(List<StorageNode> candidates, int writerId, int partIndex) {
     int nodeCount = candidates.size();
-    if (nodeCount <= MAX_UNRESTRICTED_NODE_COUNT) {
+    if (ScalingRules.allowsFullMesh(nodeCount)) {
       return new int[] {writerId};
     }
     int writerIndex = candidates.stream().map(StorageNode::id).toList().indexOf(writerId);

@@ -45,17 +45,6 @@ record ExchangeTuning(
 
   private static final int DIRECT_WEIGHT = 256 << 10;
 
-  /**
-   * Up to this many nodes a bulk transfer may connect every pair. At 400 machines that stalled
-   * links for over 30 s (journal/large-cluster-timeouts.md).
-   */
-  private static final int MAX_BULK_MESH_NODE_COUNT = 256;
-
-  /** Returns with how many nodes outside the grid one node may exchange frames directly. */
-  static int computeDirectPeerLimit(int memberCount) {
-    return memberCount <= MAX_BULK_MESH_NODE_COUNT ? memberCount : (int) Math.sqrt(memberCount);
-  }
-
   /** Divides a budget among the peers, so that memory is bounded whatever their number. */
   static ExchangeTuning forMembers(
       List<GroupMember> members, long workerMemoryBytes, int timeoutScale) {
@@ -87,7 +76,7 @@ record ExchangeTuning(
 
   /**
    * Returns the weight of a frame for {@link FrameRouter#sendMessage}. In a superstep with few
-   * destinations a relay saves no writes and costs a hop, so 8 to 16 frames earn a direct
+   * destinations a relay saves no writes and costs a hop, so 8 to 16 frames justify a direct
    * connection.
    */
   long computeWeight(GroupMessage frame, boolean hasFewDestinations) {

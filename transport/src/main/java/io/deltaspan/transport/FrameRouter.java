@@ -1,8 +1,9 @@
 package io.deltaspan.transport;
 
-import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one node's frames and credits to other nodes, directly or over a two-level grid.
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * connections and as many writes. Relaying doubles the bytes, so a pair of nodes changes to a
  * direct connection once its traffic repays the handshake: bulk transfers, and cell neighbors that
  * exchange frames again and again. Small frames of a dense superstep always take the grid. In a
- * large group only a limited number of peers get a direct connection, the earliest to earn one.
+ * large group only a limited number of peers get a direct connection, the earliest to qualify.
  *
  * <p>Small frames wait so that they travel in bundles: at the source for its last worker, and at
  * the relay for the barrier's release. No sender waits for their credit, so this cannot deadlock.
@@ -29,7 +30,10 @@ final class FrameRouter {
   /** For each member, the sum of the weights of the messages sent to it. */
   private final AtomicLongArray trafficWeights;
 
-  private final BitSet directPeers = new BitSet();
+  /** For each member that has reached its threshold, whether it got a direct connection. */
+  private final AtomicReferenceArray<@Nullable Boolean> admissions;
+
+  private int remainingDirectPeerCount;
 
   private final AtomicLong earliestRelayedSuperstep = new AtomicLong(Long.MAX_VALUE);
   private volatile long releasedSuperstep = -1;
@@ -38,7 +42,11 @@ final class FrameRouter {
     this.topology = topology;
     this.tuning = tuning;
     this.link = link;
-    trafficWeights = new AtomicLongArray(topology.getMemberCount());
+    int memberCount = topology.getMemberCount();
+    trafficWeights = new AtomicLongArray(memberCount);
+    admissions = new AtomicReferenceArray<>(memberCount);
+    remainingDirectPeerCount =
+        ScalingRules.allowsFullMesh(memberCount) ? memberCount : (int) Math.sqrt(memberCount);
   }
 
   /**
@@ -63,17 +71,23 @@ final class FrameRouter {
     int distance = Math.floorMod(member - topology.getLocalMember(), topology.getMemberCount());
     long threshold =
         tuning.directWeight() + (long) tuning.directWeight() * distance / topology.getMemberCount();
-    boolean hasEarnedConnection =
-        weight > 0 && trafficWeights.addAndGet(member, weight) >= threshold;
-    return hasEarnedConnection && admitDirectPeer(member) ? member : topology.findRelay(member);
+    boolean exceedsThreshold = weight > 0 && trafficWeights.addAndGet(member, weight) >= threshold;
+    return exceedsThreshold && isDirectPeer(member) ? member : topology.findRelay(member);
   }
 
+  private boolean isDirectPeer(int member) {
+    Boolean isAdmitted = admissions.get(member);
+    return isAdmitted != null ? isAdmitted : admitDirectPeer(member);
+  }
+
+  /** Decides once per member. */
   private synchronized boolean admitDirectPeer(int member) {
-    if (directPeers.cardinality()
-        < ExchangeTuning.computeDirectPeerLimit(topology.getMemberCount())) {
-      directPeers.set(member);
+    Boolean isAdmitted = admissions.get(member);
+    if (isAdmitted == null) {
+      isAdmitted = --remainingDirectPeerCount >= 0;
+      admissions.set(member, isAdmitted);
     }
-    return directPeers.get(member);
+    return isAdmitted;
   }
 
   /** Precedes each worker's arrival at the barrier. */

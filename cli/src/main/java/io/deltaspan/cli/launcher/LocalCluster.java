@@ -9,6 +9,7 @@ import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
+import io.deltaspan.transport.ScalingRules;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -54,7 +55,6 @@ public final class LocalCluster {
   /** Addresses given to clients and to joining nodes; both learn the others from the cluster. */
   private static final int MAX_SEED_COUNT = 32;
 
-  private static final int WORKERS_PER_TIMEOUT_SCALE = 4;
   private static final Duration BASE_START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration FORMATION_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
@@ -259,13 +259,16 @@ public final class LocalCluster {
     return arguments;
   }
 
-  /** With many workers on each processor, a healthy node's garbage collection can take seconds. */
+  /**
+   * Returns the timeout scale that nodes need before a leader sets one. Half of the rule's value
+   * suffices there, and keeps the election timeout, which is fixed at the start, short.
+   */
   private int computeTimeoutScale() {
-    int workersPerProcessor =
-        Math.ceilDiv(countWorkers(), Runtime.getRuntime().availableProcessors());
+    double workersPerProcessor =
+        (double) countWorkers() / Runtime.getRuntime().availableProcessors();
     return nodes.size() <= MAX_SEED_COUNT
         ? 1
-        : Math.min(100, Math.ceilDiv(workersPerProcessor, WORKERS_PER_TIMEOUT_SCALE));
+        : Math.min(100, Math.ceilDiv(ScalingRules.computeTimeoutScale(workersPerProcessor), 2));
   }
 
   /** Waits until every node's current process has joined and the cluster accepts work. */

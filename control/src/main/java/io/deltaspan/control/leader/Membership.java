@@ -49,7 +49,6 @@ final class Membership {
 
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration TICK = Duration.ofMillis(50);
-  private static final Duration SCALE_STEP_INTERVAL = Duration.ofSeconds(1);
 
   /** The most that one tick advances the clock, so that the leader's own pause is not silence. */
   private static final long MAX_TICK_NANOS = 5 * TICK.toNanos();
@@ -65,6 +64,7 @@ final class Membership {
 
   private final LeaderContext context;
   private final AttemptFences fences;
+  private final TimeoutScale timeoutScale = new TimeoutScale();
   private final Signal probeRequests = new Signal();
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private volatile Map<Integer, Member> members = Map.of();
@@ -72,8 +72,6 @@ final class Membership {
   private volatile List<NodeRecord> nodeRecords = List.of();
   private long nodeListSequence;
   private long clockNanos;
-  private int timeoutScale = 1;
-  private long scaleChangedAtNanos;
   private long tickedAtNanos = System.nanoTime();
 
   Membership(LeaderContext context, AttemptFences fences) {
@@ -247,21 +245,13 @@ final class Membership {
     }
   }
 
-  /**
-   * Raises the scale at once, and lowers it in steps. Each step probes all nodes, since a probe
-   * interval of the previous scale could exceed the new timeout.
-   */
   private void updateTimeoutScale(boolean isBuilding) {
     int targetScale = TimeoutScale.computeScale(members.values(), isBuilding);
-    if (targetScale >= timeoutScale) {
-      timeoutScale = targetScale;
-      scaleChangedAtNanos = clockNanos;
-    } else if (clockNanos - scaleChangedAtNanos > SCALE_STEP_INTERVAL.toNanos()) {
-      timeoutScale--;
-      scaleChangedAtNanos = clockNanos;
+    if (timeoutScale.approachTarget(targetScale, clockNanos)) {
+      // A probe interval of the previous scale could exceed the new timeout.
       peers.values().forEach(peer -> peer.nextProbeNanos = 0);
     }
-    context.endpoint().setTimeoutScale(timeoutScale);
+    context.endpoint().setTimeoutScale(timeoutScale.getScale());
   }
 
   private boolean isLeader(Peer peer) {

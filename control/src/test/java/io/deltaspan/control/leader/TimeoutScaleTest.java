@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,5 +34,28 @@ class TimeoutScaleTest {
     List<Member> members =
         IntStream.range(0, machineCount).mapToObj(TestMembers::createOnOwnMachine).toList();
     assertThat(TimeoutScale.computeScale(members, isBuilding)).isEqualTo(expectedScale);
+  }
+
+  @Test
+  void risesAtOnceAndFallsByOnePerInterval() {
+    long intervalNanos = TimeoutScale.DECREASE_INTERVAL.toNanos();
+    TimeoutScale scale = new TimeoutScale();
+    assertThat(scale.approachTarget(4, 0)).isFalse();
+    assertThat(scale.getScale()).isEqualTo(4);
+
+    // The interval starts when the target was last at the current scale.
+    long nowNanos = 10 * intervalNanos;
+    assertThat(scale.approachTarget(4, nowNanos)).isFalse();
+    for (int expectedScale = 3; expectedScale >= 2; expectedScale--) {
+      assertThat(scale.approachTarget(2, nowNanos + intervalNanos)).isFalse();
+      assertThat(scale.getScale()).isEqualTo(expectedScale + 1);
+      nowNanos += 5 * intervalNanos;
+      assertThat(scale.approachTarget(2, nowNanos)).isTrue();
+      assertThat(scale.getScale()).isEqualTo(expectedScale);
+    }
+    assertThat(scale.approachTarget(2, nowNanos + 5 * intervalNanos)).isFalse();
+    assertThat(scale.getScale()).isEqualTo(2);
+    assertThat(scale.approachTarget(8, nowNanos + 5 * intervalNanos)).isFalse();
+    assertThat(scale.getScale()).isEqualTo(8);
   }
 }
