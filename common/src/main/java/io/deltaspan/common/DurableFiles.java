@@ -1,5 +1,6 @@
 package io.deltaspan.common;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ public final class DurableFiles {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Path temporary = Files.createTempFile(directory, null, TEMPORARY_SUFFIX);
     try {
-      try (java.io.FileOutputStream output = new java.io.FileOutputStream(temporary.toFile())) {
+      try (FileOutputStream output = new FileOutputStream(temporary.toFile())) {
         for (byte[] piece : pieces) {
           output.write(piece);
         }

@@ -2,6 +2,7 @@ package io.deltaspan.common;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class PartFiles {
     }
     try (Stream<Path> entries = Files.list(directory)) {
       for (Path entry : entries.filter(PartFiles::isPart).sorted().toList()) {
-        if (Files.isDirectory(entry, java.nio.file.LinkOption.NOFOLLOW_LINKS)) {
+        if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
           addParts(entry, parts);
         } else {
           parts.add(entry);

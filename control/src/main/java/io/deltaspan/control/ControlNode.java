@@ -2,11 +2,11 @@ package io.deltaspan.control;
 
 import io.deltaspan.consensus.RatisLog;
 import io.deltaspan.consensus.ReplicatedLog;
-import io.deltaspan.control.agent.BlobKeeper;
 import io.deltaspan.control.agent.LeaderClient;
 import io.deltaspan.control.agent.NodeAgent;
 import io.deltaspan.control.agent.NodeIdentity;
 import io.deltaspan.control.agent.RemoteControlPlane;
+import io.deltaspan.control.agent.ReplicaHost;
 import io.deltaspan.control.agent.StepHost;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.leader.LeaderService;
@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * One node's share of the control plane: an agent that registers the node and obeys the leader, its
- * access to the replicated log, and the leader's services while it is elected.
+ * One node's share of the control plane: an agent that registers the node and serves the leader,
+ * its access to the replicated log, and the leader's services while it is elected.
  */
 public final class ControlNode implements AutoCloseable {
   /**
@@ -77,7 +77,7 @@ public final class ControlNode implements AutoCloseable {
     controlPlane = new RemoteControlPlane(leader);
     AssignmentCodec assignments = new AssignmentCodec(endpoint, timings.callTimeout());
     steps = new StepHost(driver, assignments::decodeAssignment);
-    BlobKeeper blobs = new BlobKeeper(store, blobClient, registration.incarnation());
+    ReplicaHost blobs = new ReplicaHost(store, blobClient, registration.incarnation());
     agent =
         new NodeAgent(
             endpoint,

@@ -147,7 +147,7 @@ class SchedulingTest {
   }
 
   @Test
-  void failsWithTheRootCauseRatherThanItsEchoes() {
+  void failsWithTheRootCauseRatherThanASecondaryFailure() {
     cluster.setHook(
         (_, rank, _) -> {
           throw new DeltaspanException(

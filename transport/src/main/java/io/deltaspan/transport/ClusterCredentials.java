@@ -105,9 +105,13 @@ public record ClusterCredentials(
       context.init(keys.getKeyManagers(), null, null);
       return context;
     } catch (GeneralSecurityException | IOException failure) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "invalid cluster certificate or key: " + failure, failure);
+      throw describeInvalidKey(failure);
     }
+  }
+
+  static DeltaspanException describeInvalidKey(Exception failure) {
+    return new DeltaspanException(
+        ErrorCode.INVALID_INPUT, "invalid cluster certificate or key: " + failure, failure);
   }
 
   X509Certificate parseCertificate() throws GeneralSecurityException {

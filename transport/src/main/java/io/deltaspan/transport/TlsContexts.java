@@ -1,7 +1,5 @@
 package io.deltaspan.transport;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.security.GeneralSecurityException;
@@ -28,8 +26,7 @@ record TlsContexts(SslContext server, SslContext client) {
               .protocols(PROTOCOL)
               .build());
     } catch (GeneralSecurityException | SSLException failure) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "invalid cluster certificate or key: " + failure, failure);
+      throw ClusterCredentials.describeInvalidKey(failure);
     }
   }
 }

@@ -200,9 +200,10 @@ class NettyEndpointTest {
             keys.certificatePem(),
             keys.privateKeyPem());
     try (TestCluster cluster = startCluster(true);
-        var outsider = NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", other, true, 1, 1)) {
+        var foreignEndpoint =
+            NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", other, true, 1, 1)) {
       assertFailure(
-          outsider.call(cluster.getAddress(1), ECHO, Message.EMPTY, TIMEOUT),
+          foreignEndpoint.call(cluster.getAddress(1), ECHO, Message.EMPTY, TIMEOUT),
           ErrorCode.UNAVAILABLE,
           messagePart);
     }

@@ -33,7 +33,7 @@ public final class NodeAgent {
   private final int faultTolerance;
   private final LeaderClient leader;
   private final StepHost steps;
-  private final BlobKeeper blobs;
+  private final ReplicaHost blobs;
   private final ControlTimings timings;
   private final Signal collectionRequests = new Signal();
   private volatile int nodeId;
@@ -56,7 +56,7 @@ public final class NodeAgent {
       int faultTolerance,
       LeaderClient leader,
       StepHost steps,
-      BlobKeeper blobs,
+      ReplicaHost blobs,
       ControlTimings timings) {
     this.endpoint = endpoint;
     this.identity = identity;

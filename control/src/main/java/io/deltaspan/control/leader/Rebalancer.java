@@ -63,14 +63,14 @@ final class Rebalancer {
     final int share;
     private final ReplicaView view;
     private final ArtifactEntry snapshot;
-    private final List<ArtifactEntry> family;
+    private final List<ArtifactEntry> colocatedArtifacts;
     private final Map<Integer, Integer> copyCounts = new HashMap<>();
     private final BitSet movedParts = new BitSet();
 
     Batch(ReplicaView view, ArtifactEntry snapshot, List<ArtifactEntry> artifacts, int nodeCount) {
       this.view = view;
       this.snapshot = snapshot;
-      family =
+      colocatedArtifacts =
           artifacts.stream()
               .filter(other -> other.id() == snapshot.id() || other.baseId() == snapshot.id())
               .toList();
@@ -118,7 +118,7 @@ final class Rebalancer {
     /** Returns the bytes that move. */
     private long movePart(int partIndex, int donorId, Member target) {
       long byteCount = 0;
-      for (ArtifactEntry artifact : family) {
+      for (ArtifactEntry artifact : colocatedArtifacts) {
         PartPlacement part =
             partIndex < artifact.parts().size() ? artifact.parts().get(partIndex) : null;
         if (part != null && canMove(artifact, part, donorId, target)) {

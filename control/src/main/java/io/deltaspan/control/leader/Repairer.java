@@ -69,7 +69,7 @@ final class Repairer {
 
   private void repairCluster() {
     if (moveInDoubt) {
-      // Once a later entry is applied, the doubtful one has been applied or never will be.
+      // Once a later entry is applied, the one in doubt has been applied or never will be.
       commitMoves(List.of());
     }
     while (runBatch()) {

@@ -9,7 +9,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether and when one step of a job is attempted again. A committed step starts afresh.
+ * Decides whether and when one step of a job is attempted again. A committed step resets the
+ * counts.
  */
 final class RetryPolicy {
   /** Attempts at one step, under all leaders together. */
@@ -65,8 +66,8 @@ final class RetryPolicy {
       blockedSinceNanos = nowNanos;
     }
     // With every node up, only the adoption of a surplus copy can still bring a part back.
-    boolean hopeless = reason.getCode() == ErrorCode.DATA_LOST && !hasDownNodes;
-    Duration timeout = hopeless ? timings.replacementDelay() : timings.blockedTimeout();
+    boolean isLossPermanent = reason.getCode() == ErrorCode.DATA_LOST && !hasDownNodes;
+    Duration timeout = isLossPermanent ? timings.replacementDelay() : timings.blockedTimeout();
     return nowNanos - blockedSinceNanos <= timeout.toNanos()
         ? Optional.empty()
         : Optional.of(

@@ -153,7 +153,7 @@ final class Scheduler {
   }
 
   private boolean hasFreeSlot(JobRequest request) {
-    List<JobRequest> rivals =
+    List<JobRequest> sameClassRequests =
         listAttempts().stream()
             .map(StepAttempt::getRequest)
             .filter(
@@ -162,10 +162,10 @@ final class Scheduler {
                         && other.kind().isBuild() == request.kind().isBuild())
             .toList();
     if (!request.interactive()) {
-      return rivals.isEmpty();
+      return sameClassRequests.isEmpty();
     }
-    return rivals.size() < MAX_INTERACTIVE_STEPS
-        && rivals.stream().filter(other -> other.user().equals(request.user())).count()
+    return sameClassRequests.size() < MAX_INTERACTIVE_STEPS
+        && sameClassRequests.stream().filter(other -> other.user().equals(request.user())).count()
             < MAX_INTERACTIVE_STEPS_PER_USER;
   }
 

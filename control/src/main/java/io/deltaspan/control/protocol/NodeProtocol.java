@@ -60,7 +60,7 @@ public final class NodeProtocol {
       long referenceNanos,
       Map<Long, JobRecord.Progress> progress) {}
 
-  /** Where a node believes the leader and the voters to be. */
+  /** The addresses of the leader and the voters, as last known to one node. */
   public record LeaderHint(@Nullable String leaderAddress, List<String> voterAddresses) {}
 
   /**

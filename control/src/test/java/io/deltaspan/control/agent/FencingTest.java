@@ -31,22 +31,22 @@ class FencingTest {
   @Test
   void refusesADeletionThatALaterRepairHasSuperseded() {
     BlobStore store = new BlobStore(directory);
-    BlobKeeper keeper =
-        new BlobKeeper(
+    ReplicaHost replicas =
+        new ReplicaHost(
             store, new BlobClient(new MemoryNetwork().openEndpoint("node"), store), "process");
     store.writeBlob(BLOB, new byte[1]);
-    keeper.makeCopy(
+    replicas.makeCopy(
         new NodeProtocol.CopyRequest(new RepairFence("process", new Epoch(2, 1)), BLOB, List.of()));
     assertFails(
         ErrorCode.UNAVAILABLE,
         "superseded",
-        () -> keeper.deleteCopies(createDeletion("process", new Epoch(1, 9))));
+        () -> replicas.deleteCopies(createDeletion("process", new Epoch(1, 9))));
     assertFails(
         ErrorCode.UNAVAILABLE,
         "not earlier",
-        () -> keeper.deleteCopies(createDeletion("earlier", new Epoch(3, 1))));
+        () -> replicas.deleteCopies(createDeletion("earlier", new Epoch(3, 1))));
     assertThat(store.containsBlob(BLOB)).isTrue();
-    keeper.deleteCopies(createDeletion("process", new Epoch(2, 2)));
+    replicas.deleteCopies(createDeletion("process", new Epoch(2, 2)));
     assertThat(store.containsBlob(BLOB)).isFalse();
   }
 

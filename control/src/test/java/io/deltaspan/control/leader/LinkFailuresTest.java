@@ -12,7 +12,7 @@ class LinkFailuresTest {
   private final List<Member> members = TestMembers.createUp(1, 2, 3, 4, 5, 12);
 
   @Test
-  void excludesTheMachineOfTheAccusedPeerUntilTheReportExpires() {
+  void excludesTheMachineOfTheReportedPeerUntilTheReportExpires() {
     failures.recordFailure(1, 2, 10);
     assertThat(selectIds(110)).containsExactly(1, 3, 4, 5);
     assertThat(selectIds(111)).hasSize(6);
@@ -22,7 +22,7 @@ class LinkFailuresTest {
   }
 
   @Test
-  void excludesAReporterThatAccusesSeveralPeers() {
+  void excludesAReporterOfSeveralPeers() {
     failures.recordFailure(1, 2, 10);
     failures.recordFailure(1, 3, 11);
     assertThat(selectIds(20)).containsExactly(2, 3, 4, 5, 12);

@@ -83,18 +83,19 @@ class RepairPlannerTest {
                         10,
                         new int[] {1 + index % 4, 1 + (index + 1) % 4, 1 + (index + 2) % 4}))
             .toList();
-    List<ArtifactEntry> family =
+    List<ArtifactEntry> artifacts =
         List.of(new ArtifactEntry(1, 0, 0, parts), new ArtifactEntry(2, 1, 0, parts));
     Rebalancer rebalancer = new Rebalancer();
     assertThat(
-            rebalancer.planCopies(createView(TestMembers.createUp(1, 2, 3, 4)), family, Set.of()))
+            rebalancer.planCopies(
+                createView(TestMembers.createUp(1, 2, 3, 4)), artifacts, Set.of()))
         .isEmpty();
 
     // Node 11 shares the machine of node 1.
     for (int newId : new int[] {5, 11}) {
       List<RepairPlanner.Copy> copies =
           rebalancer.planCopies(
-              createView(TestMembers.createUp(1, 2, 3, 4, newId)), family, Set.of());
+              createView(TestMembers.createUp(1, 2, 3, 4, newId)), artifacts, Set.of());
       Map<Long, List<Integer>> movedParts =
           copies.stream()
               .collect(

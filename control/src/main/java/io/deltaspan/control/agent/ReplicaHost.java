@@ -22,13 +22,13 @@ import java.util.stream.Collectors;
  * count again. Copies and deletions therefore carry an epoch, and a deletion that is older than any
  * request seen is refused.
  */
-public final class BlobKeeper {
+public final class ReplicaHost {
   private final BlobStore store;
   private final BlobClient blobClient;
   private final String incarnation;
   private Epoch latestEpoch = Epoch.ZERO;
 
-  public BlobKeeper(BlobStore store, BlobClient blobClient, String incarnation) {
+  public ReplicaHost(BlobStore store, BlobClient blobClient, String incarnation) {
     this.store = store;
     this.blobClient = blobClient;
     this.incarnation = incarnation;
