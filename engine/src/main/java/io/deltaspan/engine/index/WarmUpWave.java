@@ -1,11 +1,11 @@
 package io.deltaspan.engine.index;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.DiscardingWorker;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.graph.VertexAddress;
-import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +20,6 @@ import java.util.function.DoubleConsumer;
 final class WarmUpWave {
   /** The cells that each worker sweeps. */
   static final int CELL_COUNT = 2;
-
-  private record DiscardingWorker(Exchange getExchange, long getMemoryBudgetBytes)
-      implements Worker {
-    @Override
-    public void reportProgress(String phase, double fraction) {}
-
-    @Override
-    public void writePart(int partIndex, byte[] content) {}
-  }
 
   /**
    * Replaces the search of the top graph, whose parts other nodes cannot read before the commit.

@@ -54,6 +54,9 @@ final class CutEdgeJoin {
           long[] words = reports.elements();
           for (int offset = 0; offset < reports.size(); offset += 4) {
             int cell = (int) words[offset];
+            if (rankOfCell[cell] == WarmUpForest.NO_RANK) {
+              continue;
+            }
             ByteWriter record = outbox.beginRecord(rankOfCell[cell]).putVarLong(cell);
             record
                 .putLong(words[offset + 1])

@@ -7,6 +7,7 @@ import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.index.IndexBuilder;
 import io.deltaspan.engine.index.IndexCache;
 import io.deltaspan.engine.index.IndexOutput;
+import io.deltaspan.engine.mst.WarmUpForest;
 import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.storage.BlobId;
 
@@ -29,6 +30,8 @@ final class IndexProgram implements StepProgram, IndexCache {
 
   @Override
   public Outcome runWorker(Worker worker) {
+    // First, so that its compilations end during the build and not during the next job.
+    WarmUpForest.runIfWorthwhile(worker, snapshot);
     IndexOutput index =
         IndexBuilder.isWorthBuilding(snapshot.layout())
             ? IndexBuilder.buildIndex(worker, snapshot, this)

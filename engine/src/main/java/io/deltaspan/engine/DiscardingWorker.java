@@ -1,0 +1,12 @@
+package io.deltaspan.engine;
+
+import io.deltaspan.transport.Exchange;
+
+/** A worker whose parts and progress are discarded, for a run that only warms up the JVM. */
+public record DiscardingWorker(Exchange getExchange, long getMemoryBudgetBytes) implements Worker {
+  @Override
+  public void reportProgress(String phase, double fraction) {}
+
+  @Override
+  public void writePart(int partIndex, byte[] content) {}
+}

@@ -1,0 +1,50 @@
+package io.deltaspan.engine.mst;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.DiscardingWorker;
+import io.deltaspan.engine.Worker;
+import java.util.Arrays;
+
+/**
+ * Forests of one cell per worker, whose results are discarded. They make the JIT compiler compile
+ * the forest's code with the branch profiles of the new snapshot. Without them, the first tree
+ * takes three times the CPU time of a later one (journal/first-tree.md).
+ */
+public final class WarmUpForest {
+  /** The rank of a cell that is not in the sample. */
+  static final int NO_RANK = -1;
+
+  /** Below this size, a worker's share of a tree costs less than the compilation. */
+  private static final long MIN_EDGES_PER_WORKER = 400_000;
+
+  /** A method is first compiled for the loop that is running, and as a whole in a later run. */
+  private static final int RUN_COUNT = 4;
+
+  private WarmUpForest() {}
+
+  /** Collective: does nothing on a small snapshot. */
+  public static void runIfWorthwhile(Worker worker, AssignedSnapshot snapshot) {
+    int workerCount = worker.getExchange().getWorkerCount();
+    if (snapshot.layout().edgeCount() >= MIN_EDGES_PER_WORKER * workerCount) {
+      for (int run = 0; run < RUN_COUNT; run++) {
+        var _ = runSample(worker, snapshot);
+      }
+    }
+  }
+
+  /** Collective. A primary cut edge to a cell outside the sample leads to hub 0 instead. */
+  static ForestOutput runSample(Worker worker, AssignedSnapshot snapshot) {
+    int[] rankOfCell = snapshot.rankOfCell().clone();
+    boolean[] hasCell = new boolean[worker.getExchange().getWorkerCount()];
+    Arrays.setAll(
+        rankOfCell,
+        cell -> {
+          boolean isFirstCell = !hasCell[rankOfCell[cell]];
+          hasCell[rankOfCell[cell]] = true;
+          return isFirstCell ? rankOfCell[cell] : NO_RANK;
+        });
+    return ForestRunner.runForest(
+        new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes()),
+        new AssignedSnapshot(snapshot.layout(), snapshot.parts(), rankOfCell, snapshot.holderRanksOfCell()));
+  }
+}
