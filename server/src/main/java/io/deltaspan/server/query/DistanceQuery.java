@@ -1,24 +1,22 @@
 package io.deltaspan.server.query;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.common.Futures;
-import io.deltaspan.engine.path.CellTracer;
 import io.deltaspan.engine.path.PathArc;
 import io.deltaspan.engine.path.PathCells;
 import io.deltaspan.engine.path.PathTracer;
 import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.server.query.ColumnService.Column;
+import io.deltaspan.server.query.ColumnService.HubLookup;
+import io.deltaspan.server.query.ColumnService.VertexLookup;
 import io.deltaspan.transport.RpcMethod;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,30 +28,10 @@ public final class DistanceQuery {
   /** A route that has needed this many calls is taken to be long, and its cells are prefetched. */
   private static final int PREFETCH_CALL_COUNT = 3;
 
-  /** The distances of one source in one cell. */
-  private record Column(String jobId, int sourceIndex, int cellIndex) {}
-
-  private record VertexLookup(Column column, int[] localIndexes) {}
-
-  private record HubLookup(Column column, int[] hubIndexes, long[] hubDistances) {}
-
-  private static final RpcMethod.Codec<List<PathArc>> ARCS =
-      new RpcMethod.Codec<>(PathArc::encodeArcs, PathArc::decodeArcs);
-  private static final RpcMethod<VertexLookup, long[]> READ_DISTANCES =
-      RpcMethod.forJson("query.distances", VertexLookup.class, long[].class);
-  private static final RpcMethod<VertexLookup, List<PathArc>> TRACE_VERTICES =
-      new RpcMethod<>("query.trace", RpcMethod.Codec.forJson(VertexLookup.class), ARCS);
-  private static final RpcMethod<HubLookup, List<PathArc>> TRACE_HUBS =
-      new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), ARCS);
-
-  private static final RpcMethod<Column, Integer> PREFETCH =
-      RpcMethod.forJson("query.prefetch", Column.class, Integer.class);
-
   private final ResultCatalog results;
   private final VertexResolver resolver;
   private final HolderCaller caller;
   private final ReadLimiter limiter;
-  private final Cache<Column, long[]> columns;
 
   public DistanceQuery(
       ResultCatalog results, VertexResolver resolver, HolderCaller caller, ReadLimiter limiter) {
@@ -61,17 +39,7 @@ public final class DistanceQuery {
     this.resolver = resolver;
     this.caller = caller;
     this.limiter = limiter;
-    columns =
-        Caffeine.newBuilder()
-            .maximumWeight(limiter.getRequestBytes() / Long.BYTES)
-            .weigher((Column _, long[] distances) -> distances.length + 32)
-            .softValues()
-            .executor(Runnable::run)
-            .build();
-    caller.endpoint().register(READ_DISTANCES, this::serveDistances);
-    caller.endpoint().register(TRACE_VERTICES, this::serveVertices);
-    caller.endpoint().register(TRACE_HUBS, this::serveHubs);
-    caller.endpoint().register(PREFETCH, this::servePrefetch);
+    new ColumnService(results, limiter).registerMethods(caller.getEndpoint());
   }
 
   public Distance readDistance(String jobId, String source, String vertex) {
@@ -126,98 +94,6 @@ public final class DistanceQuery {
         : result.layout().weightFormat().format(distance);
   }
 
-  private long[] serveDistances(VertexLookup lookup) {
-    long[] distances = serveColumn(lookup.column(), (_, stored) -> stored.readDistances());
-    return Arrays.stream(lookup.localIndexes()).mapToLong(index -> distances[index]).toArray();
-  }
-
-  private List<PathArc> serveVertices(VertexLookup lookup) {
-    int cellIndex = lookup.column().cellIndex();
-    return serveColumn(
-        lookup.column(),
-        (result, stored) ->
-            CellTracer.traceVertices(
-                result.layout(), result.cells(), cellIndex, stored, lookup.localIndexes()));
-  }
-
-  private List<PathArc> serveHubs(HubLookup lookup) {
-    return serveColumn(
-        lookup.column(),
-        (result, stored) ->
-            CellTracer.traceHubs(
-                result.layout(),
-                result.cells(),
-                lookup.column().cellIndex(),
-                stored,
-                lookup.hubIndexes(),
-                lookup.hubDistances()));
-  }
-
-  /** Starts to decode the cell, and returns the one that probably precedes it on the route. */
-  private int servePrefetch(Column column) {
-    return results.readResult(
-        column.jobId(),
-        result -> {
-          DistanceResult distances = result.requireDistances();
-          int previousCell =
-              CellTracer.predictPreviousCell(
-                  result.cells(),
-                  column.cellIndex(),
-                  cell -> distances.readMinimum(cell, column.sourceIndex()));
-          // A failure is left for the search to meet, if it needs this cell.
-          var _ =
-              CompletableFuture.runAsync(
-                  () ->
-                      serveColumn(
-                          column,
-                          (_, stored) -> {
-                            CellTracer.loadEdges(
-                                result.layout(), result.cells(), column.cellIndex());
-                            return stored.readDistances();
-                          }),
-                  Thread::startVirtualThread);
-          return previousCell;
-        });
-  }
-
-  private <T> T serveColumn(
-      Column column, BiFunction<ResultCatalog.Result, CellTracer.Distances, T> reader) {
-    return results.readResult(
-        column.jobId(),
-        result ->
-            limiter.runQuery(
-                () -> reader.apply(result, new StoredColumn(result.requireDistances(), column))));
-  }
-
-  /** A column on this node, decoded on first use. */
-  private final class StoredColumn implements CellTracer.Distances {
-    private final DistanceResult result;
-    private final Column column;
-    private long @Nullable [] distances;
-
-    StoredColumn(DistanceResult result, Column column) {
-      this.result = result;
-      this.column = column;
-    }
-
-    @Override
-    public long getMinimum() {
-      return result.readMinimum(column.cellIndex(), column.sourceIndex());
-    }
-
-    @Override
-    public long[] readDistances() {
-      if (distances == null) {
-        distances = columns.getIfPresent(column);
-      }
-      if (distances == null) {
-        distances = result.readDistances(column.cellIndex(), column.sourceIndex());
-        columns.put(column, distances);
-      }
-      return distances;
-    }
-  }
-
   /** The cells of one source, on their holders. */
   private final class RemoteCells implements PathCells {
     final int sourceIndex;
@@ -232,7 +108,10 @@ public final class DistanceQuery {
 
     @Override
     public CompletableFuture<long[]> readDistances(int cellIndex, int[] localIndexes) {
-      return callCell(cellIndex, READ_DISTANCES, column -> new VertexLookup(column, localIndexes));
+      return callCell(
+          cellIndex,
+          ColumnService.READ_DISTANCES,
+          column -> new VertexLookup(column, localIndexes));
     }
 
     @Override
@@ -240,13 +119,18 @@ public final class DistanceQuery {
       if (++traceCount >= PREFETCH_CALL_COUNT) {
         prefetchRoute(cellIndex);
       }
-      return callCell(cellIndex, TRACE_VERTICES, column -> new VertexLookup(column, localIndexes));
+      return callCell(
+          cellIndex,
+          ColumnService.TRACE_VERTICES,
+          column -> new VertexLookup(column, localIndexes));
     }
 
     /** Runs ahead of the search, so that the cells of a route are decoded in parallel. */
     private void prefetchRoute(int cellIndex) {
       if (prefetchedCells.add(cellIndex)) {
-        var _ = callCell(cellIndex, PREFETCH, column -> column).thenAccept(this::prefetchRoute);
+        var _ =
+            callCell(cellIndex, ColumnService.PREFETCH, column -> column)
+                .thenAccept(this::prefetchRoute);
       }
     }
 
@@ -254,7 +138,9 @@ public final class DistanceQuery {
     public CompletableFuture<List<PathArc>> traceHubs(
         int cellIndex, int[] hubIndexes, long[] hubDistances) {
       return callCell(
-          cellIndex, TRACE_HUBS, column -> new HubLookup(column, hubIndexes, hubDistances));
+          cellIndex,
+          ColumnService.TRACE_HUBS,
+          column -> new HubLookup(column, hubIndexes, hubDistances));
     }
 
     private <Q, R> CompletableFuture<R> callCell(

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +114,7 @@ public final class DistanceResult {
       int[] sourceIndexes,
       int[] localIndexes,
       long limit,
-      java.util.function.ObjIntConsumer<long[]> consumer) {
+      ObjIntConsumer<long[]> consumer) {
     int batchLimit = getBatchLimit(localIndexes.length);
     for (int start = 0; start < sourceIndexes.length; ) {
       Map.Entry<Integer, StoredWave> wave = findWave(sourceIndexes[start]);

@@ -58,8 +58,8 @@ public final class Exporter {
     this.artifacts = artifacts;
     this.caller = caller;
     this.limiter = limiter;
-    caller.endpoint().register(ENCODE, call -> encodePiece(call.jobId(), call.piece()));
-    caller.endpoint().register(COUNT_SOURCES, this::countSourcesInRange);
+    caller.getEndpoint().register(ENCODE, call -> encodePiece(call.jobId(), call.piece()));
+    caller.getEndpoint().register(COUNT_SOURCES, this::countSourcesInRange);
   }
 
   public ExportPlan planExport(String jobId, ExportRequest request) {

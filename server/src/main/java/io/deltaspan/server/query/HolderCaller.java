@@ -10,6 +10,7 @@ import io.deltaspan.transport.RpcEndpoint;
 import io.deltaspan.transport.RpcMethod;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a remote call where a blob is stored, so that the blob itself need not be transferred. */
@@ -18,6 +19,10 @@ public final class HolderCaller {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Errors of the request or of the job, which every holder would repeat. */
+  private static final Set<ErrorCode> FINAL_ERRORS =
+      Set.of(ErrorCode.INVALID_INPUT, ErrorCode.NOT_FOUND, ErrorCode.CONFLICT);
 
   private final RpcEndpoint endpoint;
   private final CatalogLocator locator;
@@ -28,7 +33,7 @@ public final class HolderCaller {
     this.locator = locator;
   }
 
-  RpcEndpoint endpoint() {
+  RpcEndpoint getEndpoint() {
     return endpoint;
   }
 
@@ -66,7 +71,7 @@ public final class HolderCaller {
         .call(addresses.getFirst(), method, request, timeout)
         .exceptionallyCompose(
             failure ->
-                DeltaspanException.from(failure).getCode() == ErrorCode.INVALID_INPUT
+                FINAL_ERRORS.contains(DeltaspanException.from(failure).getCode())
                     ? CompletableFuture.failedFuture(failure)
                     : callInTurn(addresses.subList(1, addresses.size()), method, request, timeout));
   }

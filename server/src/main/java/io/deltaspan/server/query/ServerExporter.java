@@ -42,8 +42,11 @@ import org.slf4j.LoggerFactory;
  * request on any node resumes the export.
  */
 public final class ServerExporter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ServerExporter.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ServerExporter.class);
   private static final int PIECES_PER_PART = 16;
+
+  /** How long a failed run waits for the next poll; a later request resumes the export. */
+  private static final Duration FAILURE_RETENTION = Duration.ofMinutes(1);
 
   /** A part has the pieces from {@code firstPiece} to {@code endIndex}, exclusive. */
   private record PartCall(
@@ -79,7 +82,7 @@ public final class ServerExporter {
     this.exporter = exporter;
     this.caller = caller;
     this.knownNodes = knownNodes;
-    caller.endpoint().register(WRITE_PART, this::writePart);
+    caller.getEndpoint().register(WRITE_PART, this::writePart);
   }
 
   /** Deletes what unfinished exports have left in the export directory, once it has expired. */
@@ -89,7 +92,7 @@ public final class ServerExporter {
         ExportDirectory.deleteAbandonedStaging(root);
       }
     } catch (IOException | UncheckedIOException failure) {
-      LOGGER.warn("cannot delete the abandoned exports in {}", root, failure);
+      LOG.warn("cannot delete the abandoned exports in {}", root, failure);
     }
   }
 
@@ -177,10 +180,17 @@ public final class ServerExporter {
       runs.remove(directory, run);
       run.completion().complete(null);
     } catch (IOException failure) {
-      run.completion().completeExceptionally(describeFailure(directory, failure));
+      failRun(directory, run, describeFailure(directory, failure));
     } catch (RuntimeException | OutOfMemoryError failure) {
-      run.completion().completeExceptionally(failure);
+      failRun(directory, run, failure);
     }
+  }
+
+  private void failRun(ExportDirectory directory, Run run, Throwable failure) {
+    LOG.warn("the export to {} failed: {}", directory.getPath(), failure.toString());
+    run.completion().completeExceptionally(failure);
+    CompletableFuture.delayedExecutor(FAILURE_RETENTION.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> runs.remove(directory, run));
   }
 
   private ExportDirectory.Part writePart(PartCall call) {
@@ -212,7 +222,7 @@ public final class ServerExporter {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           "node %s has no export directory; start every node with --export-dir"
-              .formatted(caller.endpoint().getAddress()));
+              .formatted(caller.getEndpoint().getAddress()));
     }
     return new ExportDirectory(root, name, fingerprint);
   }

@@ -72,7 +72,7 @@ public final class VertexResolver {
     this.caller = caller;
     this.artifacts = artifacts;
     caller
-        .endpoint()
+        .getEndpoint()
         .register(
             RESOLVE,
             lookup -> {
@@ -82,7 +82,7 @@ public final class VertexResolver {
                   .toArray(Long[]::new);
             });
     caller
-        .endpoint()
+        .getEndpoint()
         .register(
             READ_NAMES,
             lookup -> {
