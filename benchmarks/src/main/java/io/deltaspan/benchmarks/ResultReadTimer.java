@@ -12,8 +12,10 @@ import io.deltaspan.client.ProgressListener;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Times reads of a depot run's result through the Java client, and checks what they return. */
@@ -32,6 +35,7 @@ record ResultReadTimer(
     AnswerChecker checker,
     Measurements measurements) {
   private static final long EXPORT_ROW_COUNT = 64L << 20;
+  private static final long SERVER_EXPORT_ROW_COUNT = 256L << 20;
   private static final int PATH_COUNT = 100;
 
   void timePointReads() {
@@ -39,46 +43,50 @@ record ResultReadTimer(
     timeRequests(
         "reads",
         samples,
-        expected ->
-            AnswerChecker.requireEqual(
-                "distance",
-                expected,
-                client.getDistance(jobId, expected.source(), expected.vertex())));
-    timeRequests("path", samples.subList(0, Math.min(PATH_COUNT, samples.size())), this::readPath);
+        sample -> client.getDistance(jobId, sample.source(), sample.vertex()),
+        distance -> distance);
+    timeRequests(
+        "path",
+        samples.subList(0, Math.min(PATH_COUNT, samples.size())),
+        sample -> client.getPath(jobId, sample.source(), sample.vertex()),
+        ResultReadTimer::sumPath);
   }
 
-  private void timeRequests(String label, List<Distance> samples, Consumer<Distance> request) {
-    double[] latencyMillis =
-        samples.stream()
-            .mapToDouble(sample -> 1000 * measureSeconds(() -> request.accept(sample)))
-            .sorted()
-            .toArray();
+  /** Times {@code request} alone, and then compares its response with the oracle's sample. */
+  private <T> void timeRequests(
+      String label,
+      List<Distance> samples,
+      Function<Distance, T> request,
+      Function<T, Distance> toDistance) {
+    double[] latencyMillis = new double[samples.size()];
+    for (int index = 0; index < latencyMillis.length; index++) {
+      long startNanos = System.nanoTime();
+      T response = request.apply(samples.get(index));
+      latencyMillis[index] = (System.nanoTime() - startNanos) / 1e6;
+      AnswerChecker.requireEqual(label, samples.get(index), toDistance.apply(response));
+    }
+    Arrays.sort(latencyMillis);
     measurements.addValue(label + " p50 ms", latencyMillis[latencyMillis.length / 2]);
     measurements.addValue(label + " p99 ms", latencyMillis[latencyMillis.length * 99 / 100]);
   }
 
-  /** Checks that the edges connect the two vertices and add up to the oracle's distance. */
-  private void readPath(Distance expected) {
-    ShortestPath path = client.getPath(jobId, expected.source(), expected.vertex());
-    String vertex = expected.source();
+  /** Checks that the edges are consecutive, and returns their last vertex and total weight. */
+  private static Distance sumPath(ShortestPath path) {
+    String vertex = path.source();
     long length = 0;
     for (ShortestPath.Edge edge : path.edges()) {
       AnswerChecker.requireEqual("path vertex", vertex, edge.source());
       vertex = edge.target();
       length += Long.parseLong(edge.weight());
     }
-    Distance actual =
-        path.distance() == null
-            ? new Distance(path.source(), path.vertex(), null)
-            : new Distance(path.source(), vertex, Long.toString(length));
-    AnswerChecker.requireEqual("path", expected, actual);
+    return path.distance() == null
+        ? new Distance(path.source(), path.vertex(), null)
+        : new Distance(path.source(), vertex, Long.toString(length));
   }
 
   /** Exports as many depots as give about {@link #EXPORT_ROW_COUNT} rows, to synced files. */
   void timeExports(List<String> depots) throws IOException {
-    long vertexCount = client.getSnapshot(Workload.SNAPSHOT).vertexCount();
-    List<String> sources =
-        depots.subList(0, Math.clamp(EXPORT_ROW_COUNT / vertexCount, 1, depots.size()));
+    List<String> sources = selectSources(depots, EXPORT_ROW_COUNT);
     for (String format : List.of("csv", "parquet")) {
       ExportRequest request = new ExportRequest(sources, null, null, format);
       Path file = directory.resolve("export." + format);
@@ -87,6 +95,15 @@ record ResultReadTimer(
       measurements.addValue("export " + format + " M rows/s", rowCount / seconds / 1e6);
       Files.delete(file);
     }
+    timeServerExport(selectSources(depots, SERVER_EXPORT_ROW_COUNT));
+  }
+
+  private List<String> selectSources(List<String> depots, long rowCount) {
+    long vertexCount = client.getSnapshot(Workload.SNAPSHOT).vertexCount();
+    return depots.subList(0, Math.clamp(rowCount / vertexCount, 1, depots.size()));
+  }
+
+  private void timeServerExport(List<String> sources) throws IOException {
     ExportRequest request = new ExportRequest(sources, null, null, "parquet");
     long startNanos = System.nanoTime();
     Path parts =
@@ -102,13 +119,21 @@ record ResultReadTimer(
     TemporaryCluster.deleteRecursively(parts);
   }
 
-  private long checkDistances(List<Path> files, List<String> sources) throws IOException {
-    ExactSum sum = new ExactSum();
-    for (Path file : files) {
-      sum.addAll(file.toString().endsWith(".csv") ? sumCsvDistances(file) : sumDistances(file));
-    }
+  private long checkDistances(List<Path> files, List<String> sources) {
+    ExactSum sum =
+        files.parallelStream()
+            .map(ResultReadTimer::sumDistances)
+            .collect(ExactSum::new, ExactSum::addAll, ExactSum::addAll);
     checker.checkExport(sum.getCount(), sum.getValue(), sources);
     return sum.getCount();
+  }
+
+  private static ExactSum sumDistances(Path file) {
+    try {
+      return file.toString().endsWith(".csv") ? sumCsvDistances(file) : sumParquetDistances(file);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private static ExactSum sumCsvDistances(Path file) throws IOException {
@@ -121,7 +146,7 @@ record ResultReadTimer(
     }
   }
 
-  private static ExactSum sumDistances(Path parquetFile) throws IOException {
+  private static ExactSum sumParquetDistances(Path parquetFile) throws IOException {
     ExactSum sum = new ExactSum();
     readRows(
         parquetFile,
