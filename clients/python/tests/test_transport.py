@@ -161,3 +161,14 @@ def test_reports_bad_configuration_without_token(tmp_path):
         deltaspan.Client(path)
     assert "secret" not in str(raised.value)
     assert "secret" not in repr(deltaspan.ClientConfig(addresses=["a:1"], token="secret"))
+
+
+def test_reads_configuration_from_directory(tmp_path):
+    (tmp_path / "client.json").write_text('{"addresses": ["127.0.0.1:1"], "token": "secret"}')
+    assert deltaspan.ClientConfig.read_file(tmp_path).addresses == ["127.0.0.1:1"]
+
+
+def test_refuses_export_name_of_unsupported_format(server, tmp_path):
+    with pytest.raises(deltaspan.InvalidInputError, match="uncompressed CSV"):
+        create_result(server).select_rows().export_file(tmp_path / "rows.csv.gz")
+    assert not list(tmp_path.iterdir())

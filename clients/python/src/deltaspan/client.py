@@ -207,7 +207,7 @@ class Client:
     ) -> tuple[Job, Snapshot]:
         job = self.wait_for_job(job, timeout=timeout)
         if job.kind != kind:
-            raise InvalidInputError(f"job {job.job_id} is of kind {job.kind}, not {kind}")
+            raise InvalidInputError(f"{job.job_id} is of kind {job.kind}, not {kind}")
         return job, self.get_snapshot(job.snapshot)
 
     def _upload_and_load(self, data: Input | Iterable[Input], body: Mapping[str, Any]) -> None:

@@ -19,10 +19,12 @@ class ClientConfig(Model):
 
     @classmethod
     def read_file(cls, path: str | os.PathLike[str] | None = None) -> Self:
-        """Read ``path``, or else ``$DELTASPAN_CONFIG``, or else ``~/.deltaspan/client.json``."""
-        path = Path(path or os.environ.get("DELTASPAN_CONFIG") or "~/.deltaspan/client.json")
+        """Read a file, or a directory's: ``path``, ``$DELTASPAN_CONFIG`` or ``~/.deltaspan``."""
+        path = Path(path or os.environ.get("DELTASPAN_CONFIG") or "~/.deltaspan").expanduser()
+        if path.is_dir():
+            path /= "client.json"
         try:
-            return cls.model_validate_json(path.expanduser().read_text("utf-8-sig"))
+            return cls.model_validate_json(path.read_text("utf-8-sig"))
         except OSError as error:
             raise InvalidInputError(
                 f"cannot read the client configuration {path}: {error.strerror}; pass the path of"

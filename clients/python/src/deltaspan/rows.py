@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
 
 from deltaspan.connector import MAX_CONNECTION_COUNT
+from deltaspan.errors import InvalidInputError
 from deltaspan.models import CellPieces, ExportPlan, ServerExport
 from deltaspan.parallel import map_in_order
 from deltaspan.session import POLL_MILLIS, Session
@@ -70,6 +71,10 @@ class Rows:
         """
         path = Path(path).expanduser()
         if file_format is None:
+            if path.suffix.lower() in (".gz", ".zst", ".zip", ".xls", ".xlsx", ".json"):
+                raise InvalidInputError(
+                    f"path is {path}, but only Parquet and uncompressed CSV can be written"
+                )
             file_format = "parquet" if path.suffix.lower() in (".parquet", ".pq") else "csv"
         export = self._create_export(file_format, verbatim_ids)
         with _open_atomically(path) as file:

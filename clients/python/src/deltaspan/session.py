@@ -53,7 +53,7 @@ class Session:
     def wait_until_finished(self, job_id: str, timeout: float | None = None) -> Job:
         """Return the job once it is complete, failed or cancelled."""
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-        with self.create_bar(f"job {job_id}", 1, bar_format=_JOB_BAR_FORMAT) as bar:
+        with self.create_bar(job_id, 1, bar_format=_JOB_BAR_FORMAT) as bar:
             while True:
                 remaining_millis = max(0, 1000 * (deadline - time.monotonic()))
                 job = self.fetch_job(job_id, int(min(POLL_MILLIS, remaining_millis)))
@@ -61,7 +61,7 @@ class Session:
                 if job.is_finished:
                     return job
                 if time.monotonic() >= deadline:
-                    error = WaitTimeoutError(f"job {job_id} is {job.state} after {timeout} s")
+                    error = WaitTimeoutError(f"{job_id} is {job.state} after {timeout} s")
                     error.job = job
                     raise error
 
@@ -71,7 +71,7 @@ class Session:
         if job.state == "complete":
             return job
         cause = job.error or ErrorResponse(code="CANCELLED", message="it was cancelled")
-        raise create_error(cause.code, f"{job.kind} job {job_id}: {cause.message}", job)
+        raise create_error(cause.code, f"{job.kind} {job_id}: {cause.message}", job)
 
 
 def _update_job_bar(bar: tqdm[NoReturn], job: Job) -> None:

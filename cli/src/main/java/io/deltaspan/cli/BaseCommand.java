@@ -36,12 +36,14 @@ abstract class BaseCommand {
   }
 
   final Job awaitCompletion(DeltaspanClient client, Job job) {
-    return client.awaitCompletion(job, getConsole().createProgressListener("job " + job.jobId()));
+    return client.awaitCompletion(job, getConsole().createProgressListener(job.jobId()));
   }
 
-  /** Prints the complete job or, with {@code noWait}, the id of the accepted one. */
-  final void reportSubmission(DeltaspanClient client, Job job, boolean noWait) {
-    if (noWait) {
+  /** Submits a job, and prints it once it is complete or, with {@code --no-wait}, its id. */
+  final void runJob(String kind, Object request, SubmissionOptions options) {
+    DeltaspanClient client = createClient();
+    Job job = options.submitJob(client, kind, request);
+    if (options.noWait) {
       getConsole().printResult(job, job.jobId());
     } else {
       printJob(awaitCompletion(client, job));

@@ -8,6 +8,7 @@ import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,14 @@ final class ClusterCommand extends BaseCommand {
     LocalCluster cluster = LocalCluster.configure(directory.path, options);
     getConsole().printNote(cluster.describeNodes());
     printStatus(cluster.start().createClient());
-    getConsole().printNote("ready; clients use --config " + cluster.getClientConfigFile());
+    boolean isDefault =
+        directory.path.equals(Main.getDefaultDataDirectory())
+            && System.getenv("DELTASPAN_CONFIG") == null;
+    getConsole()
+        .printNote(
+            isDefault
+                ? "ready"
+                : "ready; to use it: export DELTASPAN_CONFIG=" + cluster.getClientConfigFile());
   }
 
   @Command(
@@ -76,13 +84,32 @@ final class ClusterCommand extends BaseCommand {
     printStatus(
         directory == null
             ? createClient()
-            : new DeltaspanClient(ClientConfig.read(directory.resolve(ClientConfig.FILE_NAME))));
+            : getMain().createClient(ClientConfig.read(directory.resolve(ClientConfig.FILE_NAME))));
+  }
+
+  @Command(
+      name = "wait",
+      description =
+          "Wait until the cluster has all its copies and voters, and no node is draining. Exits with 1 after the timeout.",
+      footer = {"%nExample:", "  deltaspan cluster drain 7 && deltaspan cluster wait --timeout 1h"})
+  void waitForRedundancy(
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = "10m",
+              converter = DurationConverter.class,
+              description = "Such as 90s or 1h (default: 10m).")
+          Duration timeout) {
+    ClusterStatus status =
+        Redundancy.waitUntilFull(
+            createClient()::getClusterStatus, timeout, getConsole()::printNote);
+    getConsole().printResult(status, "redundancy is full");
   }
 
   @Command(
       name = "drain",
       description =
-          "Move a node's data and duties to the others. It may be shut down once 'cluster status' shows it as drained.",
+          "Move a node's data and duties to the others. It may be stopped once 'cluster wait' returns.",
       footer = {"%nExample:", "  deltaspan cluster drain 7"})
   void drainNode(
       @Parameters(paramLabel = "NODE", description = "The id in 'cluster status'.") int nodeId) {
@@ -113,13 +140,20 @@ final class ClusterCommand extends BaseCommand {
               description =
                   "Node addresses for client.json, as passed to 'node --join' (default: this host's name and port 7400).")
           @Nullable List<String> nodeAddresses,
-      @Option(names = "--no-tls", description = "The nodes will run with --no-tls.")
-          boolean noTls) {
+      @Option(
+              names = "--tls",
+              negatable = true,
+              description =
+                  "As the nodes will be started (default: TLS unless --join is on loopback).")
+          @Nullable Boolean tlsOption) {
     List<HostAndPort> addresses =
         nodeAddresses == null
             ? List.of(new HostAndPort(HostAndPort.getLocalHostName(), HostAndPort.DEFAULT_PORT))
             : nodeAddresses.stream().map(HostAndPort::parse).toList();
-    boolean tls = !noTls && (nodeAddresses == null || !addresses.getFirst().isLoopback());
+    boolean tls =
+        tlsOption != null
+            ? tlsOption
+            : (nodeAddresses == null || !addresses.getFirst().isLoopback());
     Path credentialsFile = directory.resolve(ClusterBootstrap.CREDENTIALS_FILE_NAME);
     Path clientFile = directory.resolve(ClientConfig.FILE_NAME);
     ClusterBootstrap.formatCluster(credentialsFile, directory);

@@ -2,7 +2,6 @@ package io.deltaspan.cli;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.client.ClientConfig;
-import io.deltaspan.client.DeltaspanClient;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -15,11 +14,10 @@ final class DashboardCommand extends BaseCommand implements Runnable {
   public void run() {
     ClientConfig config = getMain().readConfig();
     List<String> liveAddresses =
-        new DeltaspanClient(config)
-            .getClusterStatus().nodes().stream()
-                .filter(node -> !node.state().equals("down"))
-                .map(ClusterStatus.Node::httpAddress)
-                .toList();
+        getMain().createClient(config).getClusterStatus().nodes().stream()
+            .filter(node -> !node.state().equals("down"))
+            .map(ClusterStatus.Node::httpAddress)
+            .toList();
     // The configured addresses are the ones known to be reachable from this computer.
     String address =
         config.addresses().stream()

@@ -28,7 +28,6 @@ final class DemoCommand extends BaseCommand implements Callable<Integer> {
   private static final String SNAPSHOT = "demo";
   private static final String MODEL = "transport";
   private static final long SEED = 1;
-  private static final int SHOWN_SOURCE_COUNT = 5;
 
   @Option(names = "--scale", paramLabel = "S", description = "About 2^S vertices (default: 16).")
   int scale = 16;
@@ -75,7 +74,7 @@ final class DemoCommand extends BaseCommand implements Callable<Integer> {
 
         Graph: %,d vertices, %,d edges
 
-        Shortest paths from %d depots took %.2f s. The first %d:
+        Shortest paths from %d depots took %.2f s:
         %s
 
         The minimum spanning tree took %.2f s:
@@ -86,8 +85,7 @@ final class DemoCommand extends BaseCommand implements Callable<Integer> {
         snapshot.edgeCount(),
         sources.size(),
         sssp.metrics().elapsedSeconds(),
-        SHOWN_SOURCE_COUNT,
-        TextFormats.formatSources(sources.subList(0, SHOWN_SOURCE_COUNT)),
+        TextFormats.formatSources(sources),
         mst.metrics().elapsedSeconds(),
         TextFormats.tabulateFields(Objects.requireNonNull(mst.summary())),
         valid ? "Both results are verified." : "VERIFICATION FAILED.");

@@ -83,9 +83,9 @@ final class ExportCommand extends BaseCommand implements Runnable {
   @Override
   public void run() {
     requireUsage(
-        (outputFile == null) != (serverOutput == null), "give either --output or --server-output");
+        (outputFile == null) != (serverOutput == null), "pass either --output or --server-output");
     Console console = getConsole();
-    ProgressListener listener = console.createProgressListener("job " + jobId);
+    ProgressListener listener = console.createProgressListener(jobId);
     if (serverOutput != null) {
       ServerExport export =
           createClient().exportOnServer(jobId, serverOutput, createRequest(serverOutput), listener);

@@ -4,7 +4,9 @@ import io.deltaspan.api.Job;
 import io.deltaspan.client.DeltaspanClient;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -12,12 +14,30 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND",
     footer = {"%nExample:", "  deltaspan mst roads --no-wait", "  deltaspan job wait job-3 --json"})
 final class JobCommand extends BaseCommand {
+  private static final String JOB_DESCRIPTION = "A job id, such as job-3.";
+  private static final List<String> STATES =
+      List.of("queued", "running", "complete", "failed", "cancelled");
+
   @Command(
       name = "list",
-      description = "List all jobs.",
-      footer = {"%nExample:", "  deltaspan job list --json"})
-  void listJobs() {
-    List<Job> jobs = createClient().listJobs();
+      description = "List jobs, oldest first.",
+      footer = {"%nExample:", "  deltaspan job list --snapshot roads --state complete --json"})
+  void listJobs(
+      @Option(names = "--snapshot", paramLabel = "NAME", description = "Only this snapshot's jobs.")
+          @Nullable String snapshot,
+      @Option(
+              names = "--state",
+              paramLabel = "STATE",
+              description = "Only queued, running, complete, failed or cancelled jobs.")
+          @Nullable String state) {
+    requireUsage(
+        state == null || STATES.contains(state),
+        "--state must be one of " + String.join(", ", STATES) + ", but is '" + state + "'");
+    List<Job> jobs =
+        createClient().listJobs().stream()
+            .filter(job -> snapshot == null || job.snapshot().equals(snapshot))
+            .filter(job -> state == null || job.state().equals(state))
+            .toList();
     getConsole().printResult(jobs, TextFormats.formatJobs(jobs));
   }
 
@@ -25,7 +45,7 @@ final class JobCommand extends BaseCommand {
       name = "show",
       description = "Show a job's state, counters and summary.",
       footer = {"%nExample:", "  deltaspan job show job-3"})
-  void showJob(@Parameters(paramLabel = "JOB") String jobId) {
+  void showJob(@Parameters(paramLabel = "JOB", description = JOB_DESCRIPTION) String jobId) {
     printJob(createClient().getJob(jobId));
   }
 
@@ -36,7 +56,7 @@ final class JobCommand extends BaseCommand {
         "%nExample:",
         "  deltaspan job wait job-3 && deltaspan export job-3 --output distances.csv"
       })
-  void waitForJob(@Parameters(paramLabel = "JOB") String jobId) {
+  void waitForJob(@Parameters(paramLabel = "JOB", description = JOB_DESCRIPTION) String jobId) {
     DeltaspanClient client = createClient();
     printJob(awaitCompletion(client, client.getJob(jobId)));
   }
@@ -45,16 +65,25 @@ final class JobCommand extends BaseCommand {
       name = "cancel",
       description = "Cancel a job that has not finished.",
       footer = {"%nExample:", "  deltaspan job cancel job-3"})
-  void cancelJob(@Parameters(paramLabel = "JOB") String jobId) {
-    printJob(createClient().cancelJob(jobId));
+  void cancelJob(@Parameters(paramLabel = "JOB", description = JOB_DESCRIPTION) String jobId) {
+    Job job = createClient().cancelJob(jobId);
+    if (!job.state().equals("cancelled")) {
+      getConsole().printNote("note: " + jobId + " had already finished; it stays " + job.state());
+    }
+    printJob(job);
   }
 
   @Command(
       name = "delete",
-      description = "Delete a finished job and its result.",
-      footer = {"%nExample:", "  deltaspan job delete job-3"})
-  void deleteJob(@Parameters(paramLabel = "JOB") String jobId) {
-    createClient().deleteJob(jobId);
-    getConsole().printResult(Map.of("deleted", jobId), "deleted job " + jobId);
+      description =
+          "Delete finished jobs and their results. Stops at the first that cannot be deleted.",
+      footer = {"%nExample:", "  deltaspan job delete job-3 job-4"})
+  void deleteJobs(
+      @Parameters(paramLabel = "JOB", arity = "1..*", description = JOB_DESCRIPTION)
+          List<String> jobIds) {
+    List<String> distinctIds = jobIds.stream().distinct().toList();
+    distinctIds.forEach(createClient()::deleteJob);
+    getConsole()
+        .printResult(Map.of("deleted", distinctIds), "deleted " + String.join(", ", distinctIds));
   }
 }

@@ -1,5 +1,6 @@
 package io.deltaspan.cli;
 
+import io.deltaspan.api.Job;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
@@ -71,6 +72,11 @@ final class LoadCommand extends BaseCommand implements Runnable {
   @Option(names = "--wait-for-index", description = "Also wait until the index is built.")
   boolean waitForIndex;
 
+  @Option(
+      names = "--if-absent",
+      description = "If NAME exists or is being loaded, show that snapshot and do not read FILE.")
+  boolean ifAbsent;
+
   @Override
   public void run() {
     requireUsage(!(directed && undirected), "pass only one of --directed and --undirected");
@@ -78,7 +84,9 @@ final class LoadCommand extends BaseCommand implements Runnable {
     LoadOptions options =
         new LoadOptions(name, direction, columns, weightType, weightDecimals, idType);
     DeltaspanClient client = createClient();
-    if (serverSide) {
+    if (ifAbsent && awaitEarlierLoad(client)) {
+      getConsole().printNote("note: snapshot '" + name + "' already exists; nothing was loaded");
+    } else if (serverSide) {
       List<LoadRequest.InputFile> inputs =
           files.stream().map(file -> new LoadRequest.InputFile(file.toString(), null)).toList();
       awaitCompletion(client, client.submitLoad(options.createRequest(inputs)));
@@ -86,5 +94,15 @@ final class LoadCommand extends BaseCommand implements Runnable {
       client.loadFiles(files, options, getConsole().createProgressListener("load"));
     }
     reportSnapshot(client, name, waitForIndex);
+  }
+
+  /** Waits for an unfinished load of {@code name}, and returns whether the snapshot exists. */
+  private boolean awaitEarlierLoad(DeltaspanClient client) {
+    for (Job job : client.listJobs()) {
+      if (job.kind().equals("load") && job.snapshot().equals(name) && !job.hasFinished()) {
+        client.awaitJob(job.jobId(), getConsole().createProgressListener(job.jobId()));
+      }
+    }
+    return client.hasSnapshot(name);
   }
 }

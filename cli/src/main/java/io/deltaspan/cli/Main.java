@@ -6,14 +6,18 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.JobFailedException;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -36,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       "3 busy; 4 cluster unreachable."
     })
 public final class Main {
+  private static final int HELP_WIDTH = 100;
   private static final Map<String, Class<?>> COMMANDS = listCommands();
 
   @Option(
@@ -52,8 +57,7 @@ public final class Main {
       names = "--config",
       paramLabel = "FILE",
       scope = ScopeType.INHERIT,
-      description =
-          "The cluster's client.json (default: $DELTASPAN_CONFIG, or the one in ~/.deltaspan).")
+      description = "A client.json or its directory (default: $DELTASPAN_CONFIG or ~/.deltaspan).")
   @Nullable Path configFile;
 
   @Option(
@@ -89,6 +93,7 @@ public final class Main {
     commands.put("mst", MstCommand.class);
     commands.put("job", JobCommand.class);
     commands.put("snapshot", SnapshotCommand.class);
+    commands.put("prune", PruneCommand.class);
     commands.put("export", ExportCommand.class);
     commands.put("distance", DistanceCommand.class);
     commands.put("path", PathCommand.class);
@@ -103,21 +108,26 @@ public final class Main {
     if (arguments.length > 0 && !arguments[0].equals("node")) {
       StartupPreloader.startPreloading(List.of(arguments));
     }
-    OutputStream standardOutput = new java.io.FileOutputStream(java.io.FileDescriptor.out);
+    OutputStream standardOutput = new FileOutputStream(FileDescriptor.out);
     System.exit(runCommand(standardOutput, System.err, arguments));
   }
 
   /** Runs one command line and returns its exit code. */
   public static int runCommand(
       OutputStream standardOutput, PrintStream standardError, String... arguments) {
+    if (arguments.length > 0 && arguments[0].equals("help")) {
+      Stream<String> command = Stream.of(arguments).skip(1);
+      arguments = Stream.concat(command, Stream.of("--help")).toArray(String[]::new);
+    }
     Main main = new Main(standardOutput, standardError);
     // Building a command's model is slow, so the others are skipped when the command is evident.
     String selected =
         arguments.length > 0 && COMMANDS.containsKey(arguments[0]) ? arguments[0] : null;
     return main.createCommandLine(selected)
         .setExpandAtFiles(false)
-        .setOut(new java.io.PrintWriter(standardOutput, true, StandardCharsets.UTF_8))
-        .setErr(new java.io.PrintWriter(standardError, true, StandardCharsets.UTF_8))
+        .setUsageHelpWidth(HELP_WIDTH)
+        .setOut(new PrintWriter(standardOutput, true, StandardCharsets.UTF_8))
+        .setErr(new PrintWriter(standardError, true, StandardCharsets.UTF_8))
         .setParameterExceptionHandler((failure, ignored) -> main.reportUsageError(failure))
         .setExecutionExceptionHandler((failure, command, result) -> main.reportFailure(failure))
         .execute(arguments);
@@ -141,14 +151,20 @@ public final class Main {
   }
 
   DeltaspanClient createClient() {
-    return new DeltaspanClient(readConfig());
+    return createClient(readConfig());
+  }
+
+  DeltaspanClient createClient(ClientConfig config) {
+    return new DeltaspanClient(config)
+        .setRetryListener(message -> standardError.println("note: " + message));
   }
 
   /** Returns the file that the option or the environment names, or else the default one. */
   static Path findConfigFile(@Nullable Path option) {
     String variable = System.getenv().getOrDefault("DELTASPAN_CONFIG", "");
     if (option != null || !variable.isEmpty()) {
-      return option != null ? option : Path.of(variable);
+      Path path = option != null ? option : Path.of(variable);
+      return Files.isDirectory(path) ? path.resolve(ClientConfig.FILE_NAME) : path;
     }
     Path file = getDefaultDataDirectory().resolve(ClientConfig.FILE_NAME);
     if (!Files.exists(file)) {
@@ -169,10 +185,16 @@ public final class Main {
   }
 
   private int reportUsageError(CommandLine.ParameterException failure) {
-    String command = failure.getCommandLine().getCommandSpec().qualifiedName();
+    CommandLine command = failure.getCommandLine();
     String message = String.valueOf(failure.getMessage()).replaceFirst("^Error: ", "");
     int exitCode = reportFailure(new DeltaspanException(ErrorCode.INVALID_INPUT, message));
-    standardError.println("Run '" + command + " --help' for usage.");
+    if (CommandLine.UnmatchedArgumentException.printSuggestions(failure, standardError)
+        || command.getSubcommands().isEmpty()) {
+      standardError.println(
+          "Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
+    } else {
+      command.usage(standardError);
+    }
     return exitCode;
   }
 

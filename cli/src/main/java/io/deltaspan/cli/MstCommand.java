@@ -1,9 +1,8 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.MstRequest;
-import io.deltaspan.client.DeltaspanClient;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -14,12 +13,10 @@ final class MstCommand extends BaseCommand implements Runnable {
   @Parameters(paramLabel = "SNAPSHOT", description = "The graph's name.")
   String snapshot;
 
-  @Option(names = "--no-wait", description = "Print the job's id as soon as it is accepted.")
-  boolean noWait;
+  @Mixin SubmissionOptions submission;
 
   @Override
   public void run() {
-    DeltaspanClient client = createClient();
-    reportSubmission(client, client.submitMst(new MstRequest(snapshot)), noWait);
+    runJob("mst", new MstRequest(snapshot), submission);
   }
 }

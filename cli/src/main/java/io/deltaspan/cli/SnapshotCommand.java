@@ -24,7 +24,8 @@ final class SnapshotCommand extends BaseCommand {
       name = "show",
       description = "Show a snapshot's size, weight type and index state.",
       footer = {"%nExample:", "  deltaspan snapshot show roads --json"})
-  void showSnapshot(@Parameters(paramLabel = "NAME") String name) {
+  void showSnapshot(
+      @Parameters(paramLabel = "NAME", description = "The snapshot's name.") String name) {
     reportSnapshot(createClient(), name, false);
   }
 
@@ -32,8 +33,9 @@ final class SnapshotCommand extends BaseCommand {
       name = "delete",
       description = "Delete a snapshot that no job or result uses.",
       footer = {"%nExample:", "  deltaspan snapshot delete roads"})
-  void deleteSnapshot(@Parameters(paramLabel = "NAME") String name) {
+  void deleteSnapshot(
+      @Parameters(paramLabel = "NAME", description = "The snapshot's name.") String name) {
     createClient().deleteSnapshot(name);
-    getConsole().printResult(Map.of("deleted", name), "deleted snapshot " + name);
+    getConsole().printResult(Map.of("deleted", List.of(name)), "deleted snapshot " + name);
   }
 }

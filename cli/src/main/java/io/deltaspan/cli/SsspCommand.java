@@ -1,12 +1,12 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.SsspRequest;
-import io.deltaspan.client.DeltaspanClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -37,8 +37,7 @@ final class SsspCommand extends BaseCommand implements Runnable {
   @Option(names = "--no-index", description = "Search the full graph. Affects only the time.")
   boolean noIndex;
 
-  @Option(names = "--no-wait", description = "Print the job's id as soon as it is accepted.")
-  boolean noWait;
+  @Mixin SubmissionOptions submission;
 
   @Override
   public void run() {
@@ -47,8 +46,6 @@ final class SsspCommand extends BaseCommand implements Runnable {
             collectVertexIds(sources, sourcesFile, () -> createClient().getSnapshot(snapshot)),
             List.of());
     requireUsage(!ids.isEmpty(), "name at least one source with --source or --sources-file");
-    DeltaspanClient client = createClient();
-    reportSubmission(
-        client, client.submitSssp(new SsspRequest(snapshot, ids, delta, noIndex)), noWait);
+    runJob("sssp", new SsspRequest(snapshot, ids, delta, noIndex), submission);
   }
 }

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 
 /** The output of the commands without {@code --json}. */
 final class TextFormats {
+  private static final int SHOWN_SOURCE_COUNT = 10;
+
   private TextFormats() {}
 
   /** Lists the scalar fields of a record under their JSON names. */
@@ -46,14 +48,17 @@ final class TextFormats {
     return fields + "\n\n" + formatSources(summary.sources());
   }
 
+  /** Shows only the first sources, so that the job's id stays on the screen. */
   static String formatSources(List<Job.SourceSummary> sources) {
     TextTable table =
         new TextTable().addRow("source", "reached_count", "max_distance", "distance_sum");
-    for (Job.SourceSummary source : sources) {
+    for (Job.SourceSummary source : sources.stream().limit(SHOWN_SOURCE_COUNT).toList()) {
       table.addRow(
           source.source(), source.reachedCount(), source.maxDistance(), source.distanceSum());
     }
-    return table.toString();
+    int omittedCount = sources.size() - SHOWN_SOURCE_COUNT;
+    return table
+        + (omittedCount > 0 ? "\n(" + omittedCount + " more sources; --json lists all)" : "");
   }
 
   static String formatJobs(List<Job> jobs) {
@@ -98,6 +103,9 @@ final class TextFormats {
           node.pid(),
           node.dataDirectory());
     }
-    return table + "\n\n" + tabulateFields(status);
+    return table
+        + "\n\n"
+        + tabulateFields(status)
+            .addRow("redundancy", Redundancy.findDeficit(status).orElse("full"));
   }
 }

@@ -45,7 +45,7 @@ final class TokenCommand extends BaseCommand {
       Path directory = outputFile.toAbsolutePath().resolveSibling(".");
       requireUsage(Files.isWritable(directory), "cannot write --output " + outputFile);
     }
-    DeltaspanClient client = new DeltaspanClient(config);
+    DeltaspanClient client = getMain().createClient(config);
     ClientConfig current = ClusterCommand.refreshAddresses(config, client);
     Token token = client.createToken(new TokenRequest(name, admin));
     String secret = Objects.requireNonNull(token.token());
@@ -75,7 +75,8 @@ final class TokenCommand extends BaseCommand {
       name = "revoke",
       description = "Revoke a token within 5 s. The user's jobs and snapshots stay.",
       footer = {"%nExample:", "  deltaspan token revoke ada"})
-  void revokeToken(@Parameters(paramLabel = "NAME") String name) {
+  void revokeToken(
+      @Parameters(paramLabel = "NAME", description = "The token's name.") String name) {
     createClient().revokeToken(name);
     getConsole().printResult(Map.of("revoked", name), "revoked token " + name);
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,32 @@ class HelpTest {
             .toList();
     assertThat(examples).anyMatch(example -> ("deltaspan " + example).startsWith(name));
     examples.forEach(example -> createModel().parseArgs(example.split(" +")));
+    CommandLine command =
+        listWithDescendants(createModel())
+            .filter(each -> each.getCommandSpec().qualifiedName().equals(name))
+            .findFirst()
+            .orElseThrow();
+    for (String line : command.getCommandSpec().usageMessage().footer()) {
+      assertThat(help).as("the example is not wrapped").contains(line.formatted());
+    }
+    assertThat(command.getCommandSpec().args())
+        .allMatch(argument -> argument.hidden() || argument.description().length > 0);
+  }
+
+  @Test
+  void acceptsHelpAsCommand() {
+    assertThat(runCommand("help job list")).isEqualTo(runCommand("job list --help"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ssp, deltaspan sssp", "job, Commands:", "mst roads --nowait, --no-wait"})
+  void suggestsCorrection(String typed, String expected) {
+    ByteArrayOutputStream error = new ByteArrayOutputStream();
+    assertThat(
+            Main.runCommand(
+                OutputStream.nullOutputStream(), new PrintStream(error), typed.split(" ")))
+        .isEqualTo(2);
+    assertThat(error.toString(StandardCharsets.UTF_8)).contains(expected);
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.Identity;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * The Java client of the HTTP API. It is thread-safe and holds nothing that needs closing.
@@ -64,6 +66,16 @@ public final class DeltaspanClient {
   /** With the root token, acts as {@code userName}; a named token determines its own user. */
   public DeltaspanClient(ClientConfig config, Duration retryTimeout, String userName) {
     transport = new FailoverTransport(config, retryTimeout, userName);
+  }
+
+  /** Passes one message to {@code listener} for each call that keeps failing for seconds. */
+  public DeltaspanClient setRetryListener(Consumer<String> listener) {
+    transport.setRetryListener(listener);
+    return this;
+  }
+
+  public Identity getIdentity() {
+    return get("/v1/identity", Identity.class);
   }
 
   public ClusterStatus getClusterStatus() {
@@ -106,7 +118,7 @@ public final class DeltaspanClient {
 
   /** Saves an upload that the submission would refuse. */
   private void requireUnboundName(String name) {
-    if (listSnapshots().stream().anyMatch(snapshot -> snapshot.snapshot().equals(name))) {
+    if (hasSnapshot(name)) {
       throw new DeltaspanException(ErrorCode.CONFLICT, "snapshot '" + name + "' already exists");
     }
   }
@@ -204,13 +216,11 @@ public final class DeltaspanClient {
   }
 
   public Distance getDistance(String jobId, String source, String vertex) {
-    String query = "/distance?source=" + encode(source) + "&vertex=" + encode(vertex);
-    return get(getJobPath(jobId) + query, Distance.class);
+    return get(getJobPath(jobId) + "/distance" + encodeVertexQuery(source, vertex), Distance.class);
   }
 
   public ShortestPath getPath(String jobId, String source, String vertex) {
-    String path =
-        getJobPath(jobId) + "/path?source=" + encode(source) + "&vertex=" + encode(vertex);
+    String path = getJobPath(jobId) + "/path" + encodeVertexQuery(source, vertex);
     return transport.send(
         new HttpCall<>(
             "GET",
@@ -281,6 +291,10 @@ public final class DeltaspanClient {
     return List.of(get("/v1/snapshots", Snapshot[].class));
   }
 
+  public boolean hasSnapshot(String name) {
+    return listSnapshots().stream().anyMatch(snapshot -> snapshot.snapshot().equals(name));
+  }
+
   public Snapshot getSnapshot(String name) {
     return get("/v1/snapshots/" + encode(name), Snapshot.class);
   }
@@ -324,6 +338,10 @@ public final class DeltaspanClient {
 
   private static String getJobPath(String jobId) {
     return "/v1/jobs/" + encode(jobId);
+  }
+
+  private static String encodeVertexQuery(String source, String vertex) {
+    return "?source=" + encode(source) + "&vertex=" + encode(vertex);
   }
 
   private static String encode(String text) {

@@ -5,19 +5,17 @@ import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.ConnectException;
-import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** Repeats a call on one node after another until one answers or the retry timeout expires. */
 final class FailoverTransport {
@@ -25,6 +23,7 @@ final class FailoverTransport {
   private static final int MIN_PROBE_SECONDS = 2;
   private static final int MAX_PROBE_SECONDS = 10;
   private static final long MAX_BACKOFF_MILLIS = 500;
+  private static final Duration REPORT_DELAY = Duration.ofSeconds(3);
 
   private final NodeConnector connector;
   private final List<String> configuredAddresses;
@@ -32,11 +31,16 @@ final class FailoverTransport {
   private final int firstAddressIndex = ThreadLocalRandom.current().nextInt(1 << 20);
   private final Map<String, Long> failureNanosByAddress = new ConcurrentHashMap<>();
   private volatile boolean hasReachedCluster;
+  private volatile Consumer<String> retryListener = _ -> {};
 
   FailoverTransport(ClientConfig config, Duration retryTimeout, String userName) {
     this.connector = new NodeConnector(config, userName);
     this.configuredAddresses = List.copyOf(config.addresses());
     this.retryTimeout = retryTimeout;
+  }
+
+  void setRetryListener(Consumer<String> listener) {
+    retryListener = listener;
   }
 
   /** Treats {@code addresses} as responsive until they fail again. */
@@ -63,14 +67,10 @@ final class FailoverTransport {
 
   private <T> T sendUntilTimeout(HttpCall<T> call, List<String> preferredAddresses, int rotation)
       throws InterruptedException {
-    Long firstFailureNanos = null;
-    String nodeError = null;
-    String networkError = "";
-    boolean mayHaveExecuted = false;
+    FailedAttempts attempts = new FailedAttempts();
     for (int round = 0; ; round++) {
       Duration probeTimeout =
           Duration.ofSeconds(Math.min(MAX_PROBE_SECONDS, MIN_PROBE_SECONDS * (round + 1L)));
-      boolean anyNodeListens = hasReachedCluster;
       for (String address : orderAddresses(preferredAddresses, rotation)) {
         try {
           T response = connector.sendAttempt(address, call, probeTimeout);
@@ -79,7 +79,7 @@ final class FailoverTransport {
           return response;
         } catch (DeltaspanException failure) {
           hasReachedCluster = true;
-          if (mayHaveExecuted
+          if (attempts.mayHaveExecuted()
               && call.method().equals("DELETE")
               && failure.getCode() == ErrorCode.NOT_FOUND) {
             return readEmptyResponse(call);
@@ -87,30 +87,37 @@ final class FailoverTransport {
           if (failure.getCode() != ErrorCode.UNAVAILABLE) {
             throw failure;
           }
-          nodeError = failure.getMessage();
-          mayHaveExecuted = true;
-          anyNodeListens = true;
+          attempts.recordNodeError(failure);
         } catch (IOException failure) {
-          networkError = address + ": " + failure.getMessage();
-          boolean wasRejected =
-              failure instanceof ConnectException
-                  || failure instanceof java.net.UnknownHostException
-                  || failure.getCause() instanceof CertificateException;
-          mayHaveExecuted |= !wasRejected;
-          anyNodeListens |= !wasRejected;
+          attempts.recordNetworkError(address, failure);
         }
-        long nowNanos = System.nanoTime();
-        failureNanosByAddress.put(address, nowNanos);
-        firstFailureNanos = Objects.requireNonNullElse(firstFailureNanos, nowNanos);
-        if (nowNanos - firstFailureNanos > retryTimeout.toNanos()) {
-          throw describeOutage(nodeError, networkError);
+        failureNanosByAddress.put(address, System.nanoTime());
+        if (attempts.hasLasted(retryTimeout)) {
+          throw attempts.describeOutage();
         }
       }
-      if (!anyNodeListens) {
-        throw describeOutage(nodeError, networkError);
+      if (!hasReachedCluster) {
+        requirePlausibleConfig(attempts);
+      }
+      if (attempts.hasLasted(REPORT_DELAY) && attempts.markReported()) {
+        retryListener.accept(
+            "%s; retrying for up to %d s"
+                .formatted(attempts.describeOutage().getMessage(), retryTimeout.toSeconds()));
       }
       Thread.sleep(Math.min(MAX_BACKOFF_MILLIS, 50L * (round + 1)));
     }
+  }
+
+  /** Fails without further retries if no node listens, or none agrees about TLS. */
+  private void requirePlausibleConfig(FailedAttempts attempts) {
+    for (String address : attempts.drainListeningAddresses()) {
+      Optional<String> mismatch = connector.findTlsMismatch(address);
+      if (mismatch.isEmpty()) {
+        return;
+      }
+      attempts.recordRejection(address, mismatch.get());
+    }
+    throw attempts.describeOutage();
   }
 
   /** The response of a deletion that an earlier attempt performed. */
@@ -120,15 +127,6 @@ final class FailoverTransport {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-  }
-
-  private static DeltaspanException describeOutage(
-      @Nullable String nodeError, String networkError) {
-    return new DeltaspanException(
-        ErrorCode.UNAVAILABLE,
-        nodeError != null
-            ? "the cluster is unavailable: " + nodeError
-            : "no node of the cluster is reachable (" + networkError + ")");
   }
 
   private Set<String> orderAddresses(List<String> preferredAddresses, int rotation) {

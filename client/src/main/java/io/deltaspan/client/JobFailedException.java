@@ -12,8 +12,8 @@ public final class JobFailedException extends DeltaspanException {
     super(
         job.error() == null ? ErrorCode.CANCELLED : job.error().code(),
         job.error() == null
-            ? "job " + job.jobId() + " was cancelled"
-            : "job " + job.jobId() + " " + job.state() + ": " + job.error().message());
+            ? job.jobId() + " was cancelled"
+            : job.jobId() + " " + job.state() + ": " + job.error().message());
     this.job = job;
   }
 

@@ -11,7 +11,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -19,12 +21,15 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.HostnameVerifier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeConnector {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
+  private static final int TLS_PROBE_MILLIS = 2000;
+  private static final int TLS_ALERT_RECORD_TYPE = 21;
+  private static final String PLAIN_PROBE = "GET /v1/health HTTP/1.0\r\n\r\n";
 
   private final String userName;
   private final String token;
@@ -95,6 +103,28 @@ final class NodeConnector {
     } catch (IOException failure) {
       return true;
     }
+  }
+
+  /** Returns a message if the node and the configuration disagree about TLS. Sends no token. */
+  Optional<String> findTlsMismatch(String address) {
+    URI uri = createUri(address, "/");
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()), TLS_PROBE_MILLIS);
+      socket.setSoTimeout(TLS_PROBE_MILLIS);
+      socket.getOutputStream().write(PLAIN_PROBE.getBytes(StandardCharsets.US_ASCII));
+      int firstByte = socket.getInputStream().read();
+      if (socketFactory == null && firstByte == TLS_ALERT_RECORD_TYPE) {
+        return Optional.of(
+            "the node uses TLS, but the client configuration has no \"certificate\"");
+      }
+      if (socketFactory != null && firstByte == 'H') {
+        return Optional.of(
+            "the node does not use TLS, but the client configuration has a \"certificate\"");
+      }
+    } catch (IOException | IllegalArgumentException _) {
+      // The caller reports the failure of its own request.
+    }
+    return Optional.empty();
   }
 
   private <T> T exchange(String address, HttpCall<T> call, Duration connectTimeout)
@@ -156,14 +186,8 @@ final class NodeConnector {
   private HttpURLConnection openConnection(
       String address, String path, Duration connectTimeout, Duration readTimeout)
       throws IOException {
-    URI uri;
-    try {
-      uri = URI.create((socketFactory == null ? "http://" : "https://") + address + path);
-    } catch (IllegalArgumentException failure) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "address '" + address + "' is not HOST:PORT", failure);
-    }
-    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    HttpURLConnection connection =
+        (HttpURLConnection) createUri(address, path).toURL().openConnection(Proxy.NO_PROXY);
     connection.setConnectTimeout((int) connectTimeout.toMillis());
     connection.setReadTimeout((int) readTimeout.toMillis());
     connection.setInstanceFollowRedirects(false);
@@ -174,12 +198,21 @@ final class NodeConnector {
     return connection;
   }
 
+  private URI createUri(String address, String path) {
+    try {
+      return URI.create((socketFactory == null ? "http://" : "https://") + address + path);
+    } catch (IllegalArgumentException failure) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "address '" + address + "' is not HOST:PORT", failure);
+    }
+  }
+
   /** All nodes share the one trusted certificate, so it identifies the cluster, not a host. */
-  private enum PinnedHostnameVerifier implements javax.net.ssl.HostnameVerifier {
+  private enum PinnedHostnameVerifier implements HostnameVerifier {
     INSTANCE;
 
     @Override
-    public boolean verify(String hostname, javax.net.ssl.SSLSession session) {
+    public boolean verify(String hostname, SSLSession session) {
       return true;
     }
   }

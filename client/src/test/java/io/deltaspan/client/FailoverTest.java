@@ -166,4 +166,23 @@ class FailoverTest {
       assertFailure(ErrorCode.NOT_FOUND, () -> client.deleteJob("job-1"));
     }
   }
+
+  @Test
+  void reportsLongOutageOnce() throws IOException {
+    List<String> messages = new CopyOnWriteArrayList<>();
+    AtomicInteger requestsAfterReport = new AtomicInteger();
+    try (StubNode node =
+        new StubNode(
+            exchange -> {
+              if (messages.isEmpty() || requestsAfterReport.incrementAndGet() < 2) {
+                StubNode.sendError(exchange, ErrorCode.UNAVAILABLE);
+              } else {
+                StubNode.sendJson(exchange, 200, List.of());
+              }
+            })) {
+      StubNode.createClient(node.getAddress()).setRetryListener(messages::add).listJobs();
+      assertThat(messages)
+          .containsExactly("the cluster is unavailable: stub error; retrying for up to 60 s");
+    }
+  }
 }

@@ -5,16 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.Snapshot;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.client.ClientConfig;
+import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.transport.ClusterCredentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,5 +150,118 @@ class CommandLineTest {
           .run("load", path, "--server-side", "--name=outside", "--directed")
           .requireFailure(2, "import");
     }
+  }
+
+  @Test
+  void repeatsNightlyRunWithoutRepeatingItsWork() {
+    String name = cluster.loadText("0,1,2\n", "--undirected", "--if-absent");
+    CommandResult reload =
+        cluster.run(
+            "load", cluster.writeFile("0,1,9\n"), "--name", name, "--directed", "--if-absent");
+    assertThat(reload.requireSuccess().error()).contains("already exists");
+    Job first = cluster.runJob("sssp", name, "--source=0", "--idempotency-key=Nacht für Köln");
+    assertThat(first.summary().sources().getFirst().maxDistance()).isEqualTo("2");
+    assertThat(
+            cluster.runJob("sssp", name, "--source=0", "--idempotency-key=Nacht für Köln").jobId())
+        .isEqualTo(first.jobId());
+    Job other = cluster.runJob("sssp", name, "--source=1", "--idempotency-key=Nacht für Köln");
+    assertThat(other.summary().sources().getFirst().source()).isEqualTo("1");
+
+    assertThat(cluster.run("job", "cancel", first.jobId()).requireSuccess().error())
+        .contains("stays complete");
+    cluster.run("job", "delete", first.jobId(), other.jobId()).requireSuccess();
+    assertThat(cluster.run("job", "list", "--snapshot", name, "--json").decodeJson(Job[].class))
+        .extracting(Job::kind)
+        .contains("load")
+        .doesNotContain("sssp");
+    cluster.run("job", "list", "--state=done").requireFailure(2, "complete");
+  }
+
+  @Test
+  void replacesFailedJobOfIdempotencyKey() {
+    String name =
+        cluster.loadText("0,1,9000000000000000000\n1,2,9000000000000000000\n", "--directed");
+    for (int run = 0; run < 3; run++) {
+      cluster
+          .run("sssp", name, "--source=0", "--idempotency-key=night")
+          .requireFailure(1, "failed");
+    }
+    assertThat(
+            cluster
+                .run("job", "list", "--snapshot", name, "--state=failed", "--json")
+                .decodeJson(Job[].class))
+        .filteredOn(job -> job.kind().equals("sssp"))
+        .hasSize(3);
+  }
+
+  private JsonNode prune(Object... options) {
+    return cluster
+        .run(
+            Stream.concat(Stream.of("prune", "--prefix=pruned-", "--json"), Stream.of(options))
+                .toArray())
+        .decodeJson(JsonNode.class);
+  }
+
+  @Test
+  void prunesOnlyOldDataOfOneUser() {
+    Path file = cluster.writeFile("0,1,2\n");
+    for (String name : List.of("pruned-unused", "pruned-used", "not-pruned")) {
+      cluster.run("load", file, "--name", name, "--directed", "--wait-for-index").requireSuccess();
+    }
+    String ownJobId = cluster.runJob("mst", "pruned-unused").jobId();
+    String unmatchedJobId = cluster.runJob("mst", "not-pruned").jobId();
+    DeltaspanClient other =
+        new DeltaspanClient(cluster.getClientConfig(), Duration.ofMinutes(1), "ada");
+    Job otherJob =
+        other.awaitCompletion(other.submitMst(new MstRequest("pruned-used")), (_, _) -> {});
+
+    assertThat(prune("--older-than=1d", "--snapshots")).allMatch(JsonNode::isEmpty);
+    JsonNode plan = prune("--older-than=0s", "--snapshots", "--dry-run");
+    assertThat(plan.get("snapshots")).extracting(JsonNode::asText).containsExactly("pruned-unused");
+    JsonNode jobsOnly = prune("--older-than=0s");
+    assertThat(jobsOnly.get("jobs"))
+        .isEqualTo(plan.get("jobs"))
+        .extracting(JsonNode::asText)
+        .contains(ownJobId);
+    assertThat(jobsOnly.get("snapshots")).isEmpty();
+    assertThat(cluster.runJob("mst", "pruned-unused").summary().totalWeight()).isEqualTo("2");
+    assertThat(prune("--older-than=0s", "--snapshots").get("snapshots"))
+        .isEqualTo(plan.get("snapshots"));
+
+    assertThat(other.listJobs())
+        .extracting(Job::jobId)
+        .contains(otherJob.jobId(), unmatchedJobId)
+        .doesNotContain(ownJobId);
+    assertThat(other.listSnapshots())
+        .extracting(Snapshot::snapshot)
+        .contains("pruned-used", "not-pruned")
+        .doesNotContain("pruned-unused");
+    cluster.run("prune", "--older-than=30").requireFailure(2, "30d");
+  }
+
+  @Test
+  void showsFirstSourcesOfLargeJob() {
+    Object[] sources = IntStream.range(0, 12).mapToObj(Integer::toString).toArray();
+    String name =
+        cluster.loadText(
+            Stream.of(sources).map(id -> id + ",0,1\n").collect(Collectors.joining()),
+            "--directed");
+    Path file =
+        cluster.writeFile(Stream.of(sources).map(id -> id + "\n").collect(Collectors.joining()));
+    assertThat(cluster.run("sssp", name, "--sources-file", file).listLines().getLast())
+        .isEqualTo("(2 more sources; --json lists all)");
+  }
+
+  @Test
+  void reportsCertificateForClusterWithoutTls() {
+    Path file = directory.resolve("client.json");
+    ClientConfig config = cluster.getClientConfig();
+    new ClientConfig(
+            config.addresses().subList(0, 1),
+            config.token(),
+            ClusterCredentials.generate().certificatePem())
+        .write(file);
+    CommandResult.runCommand("job", "list", "--config", directory)
+        .requireFailure(4, "does not use TLS");
   }
 }

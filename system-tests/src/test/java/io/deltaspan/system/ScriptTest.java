@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LoopbackPorts;
+import io.deltaspan.client.ClientConfig;
 import io.deltaspan.common.Futures;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,8 +15,10 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,12 +52,33 @@ class ScriptTest {
             "")
         .requireSuccess();
     Files.createSymbolicLink(directory.resolve("link"), release.resolve("bin/deltaspan"));
+    for (String name : List.of("useradd", "runuser", "chown", "systemctl")) {
+      writeMock(directory.resolve("mocks/" + name), "");
+    }
+    writeMock(directory.resolve("mocks/id"), "grep -q ^useradd \"$CALL_LOG\"");
+  }
+
+  /** Writes a program that records its call in {@code calls.log} and then runs {@code body}. */
+  private static void writeMock(Path file, String body) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, "#!/bin/sh\necho \"${0##*/} $*\" >>\"$CALL_LOG\"\n" + body + "\n");
+    assertThat(file.toFile().setExecutable(true)).isTrue();
+  }
+
+  @BeforeEach
+  void clearCallLog() throws IOException {
+    Files.writeString(directory.resolve("calls.log"), "");
+  }
+
+  private static List<String> listCalls() throws IOException {
+    return Files.readAllLines(directory.resolve("calls.log"));
   }
 
   private static ProcessBuilder createProcess(String... command) {
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("DELTASPAN_JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("DELTASPAN_CONFIG", "root/var/lib/deltaspan/client.json");
+    builder.environment().put("CALL_LOG", directory.resolve("calls.log").toString());
     return builder;
   }
 
@@ -70,6 +94,9 @@ class ScriptTest {
     ProcessBuilder builder = createProcess(release.resolve("deploy/install-node").toString());
     Stream.of(arguments.split(" ")).filter(word -> !word.isEmpty()).forEach(builder.command()::add);
     builder.environment().put("DESTDIR", destination);
+    builder
+        .environment()
+        .merge("PATH", directory.resolve("mocks") + ":", (path, mocks) -> mocks + path);
     return runProcess(builder, input);
   }
 
@@ -123,7 +150,7 @@ class ScriptTest {
   void installsAndRunsTwoNodes() throws Exception {
     int port = LoopbackPorts.findFreeRange(4);
     String options =
-        "--join 127.0.0.1:%d --memory 512m --threads 1 --fault-tolerance 0 --listen 127.0.0.1:"
+        "--join 127.0.0.1:%d --memory 512m --threads 1 --fault-tolerance 0 --tls --listen 127.0.0.1:"
             .formatted(port);
     runScript("node --data-dir empty " + options + port, "").requireFailure(2, "cluster init");
     installNode("root", options + port, "").requireFailure(2, "--credentials");
@@ -151,9 +178,80 @@ class ScriptTest {
       Job job = runScript("sssp piped --source 2 --json", "").decodeJson(Job.class);
       assertThat(runScript("distance " + job.jobId() + " 2 0", ""))
           .isEqualTo(new CommandResult(0, "5\n", ""));
+      assertUtf8ArgumentsWorkInAsciiLocale();
+      ClientConfig config =
+          ClientConfig.read(directory.resolve("root/var/lib/deltaspan/client.json"));
+      new ClientConfig(config.addresses(), config.token(), null)
+          .write(directory.resolve("plain.json"));
+      runScript("job list --config plain.json", "").requireFailure(4, "the node uses TLS");
     } finally {
       firstNode.destroyForcibly().waitFor();
       secondNode.destroyForcibly().waitFor();
     }
+  }
+
+  private static void assertUtf8ArgumentsWorkInAsciiLocale() {
+    ProcessBuilder shell = createProcess("sh");
+    shell.environment().keySet().removeIf(name -> name.matches("LANG|LC_.*"));
+    String script =
+        """
+        echo Köln,Bonn,30 >höhe.csv && ./link load höhe.csv --name rhine --directed >&2 &&
+          ./link sssp rhine --source Köln
+        """;
+    assertThat(runProcess(shell, script).listLines().getLast()).matches("Köln +2 +30 +30");
+  }
+
+  @Test
+  void createsUserAndStartsService() throws IOException {
+    String options =
+        "--start --credentials=/dev/stdin --join=127.0.0.1:7400 --advertise=127.0.0.1:7400 --machine=a";
+    installNode("service", options + " --memroy 2g", "{}").requireFailure(2, "--memory");
+    assertThat(listCalls()).isEmpty();
+    assertThat(directory.resolve("service")).doesNotExist();
+
+    installNode("service", options, "{}").requireSuccess();
+    installNode("service", "--start", "").requireSuccess();
+    assertThat(listCalls())
+        .filteredOn(call -> !call.matches("(id|runuser) .*"))
+        .containsExactly(
+            "useradd --system --home-dir /var/lib/deltaspan --shell /usr/sbin/nologin deltaspan",
+            "chown -R deltaspan: service/var/lib/deltaspan",
+            "systemctl daemon-reload",
+            "systemctl enable deltaspan",
+            "systemctl restart deltaspan",
+            "systemctl daemon-reload",
+            "systemctl enable deltaspan",
+            "systemctl restart deltaspan");
+    assertThat(Files.readSymbolicLink(directory.resolve("service/usr/local/bin/deltaspan")))
+        .hasToString("/opt/deltaspan/bin/deltaspan");
+  }
+
+  @Test
+  void installsPythonToolsWithPipOnce() throws IOException {
+    Path script = Files.createDirectories(release.resolve("bin")).resolve("test-python");
+    Files.copy(Path.of("../bin/test-python"), script);
+    // PATH has only these programs, so micromamba is absent.
+    Path programs = directory.resolve("pip-path");
+    writeMock(programs.resolve("tool"), "");
+    writeMock(
+        programs.resolve("python3"),
+        """
+        [ "$2" = venv ] || exit 0
+        mkdir -p "$3/bin"
+        for name in python ruff mypy pytest; do cp "${0%/*}/tool" "$3/bin/$name"; done""");
+    String command =
+        """
+        for name in bash readlink cat rm mkdir cp; do ln -s "$(command -v $name)" "$0"; done
+        PATH=$0 && bash "$1" && bash "$1" -k load""";
+    runProcess(createProcess("sh", "-c", command, programs.toString(), script.toString()), "")
+        .requireSuccess();
+    assertThat(listCalls())
+        .filteredOn(call -> call.startsWith("python -m pip install "))
+        .singleElement()
+        .asString()
+        .contains("duckdb", "pytest");
+    assertThat(listCalls())
+        .endsWith("ruff format --check", "ruff check", "mypy ", "pytest -k load");
+    assertThat(release.resolve("clients/python/src/deltaspan/client.py")).exists();
   }
 }

@@ -104,6 +104,12 @@ public final class LocalCluster {
 
   /** Opens an existing cluster. */
   public static LocalCluster open(Path directory) {
+    if (!Files.exists(directory.resolve(SETTINGS_FILE_NAME))) {
+      throw new DeltaspanException(
+          ErrorCode.NOT_FOUND,
+          directory
+              + " holds no local cluster; pass the --data-dir that 'cluster start' was given");
+    }
     ClusterSettings settings = readSettings(directory);
     return new LocalCluster(resolveRealPath(directory), settings);
   }

@@ -17,13 +17,17 @@ public final class Polling {
       if (System.nanoTime() - startNanos > timeout.toNanos()) {
         return false;
       }
-      try {
-        Thread.sleep(INTERVAL);
-      } catch (InterruptedException interruption) {
-        Thread.currentThread().interrupt();
-        throw DeltaspanException.from(interruption);
-      }
+      sleepFor(INTERVAL);
     }
     return true;
+  }
+
+  public static void sleepFor(Duration duration) {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw DeltaspanException.from(interruption);
+    }
   }
 }

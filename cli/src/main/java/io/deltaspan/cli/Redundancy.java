@@ -1,0 +1,69 @@
+package io.deltaspan.cli;
+
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.cli.launcher.Polling;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Decides from a cluster's status whether it can lose as many machines as it promises. */
+final class Redundancy {
+  /** The leader may need 4 s to notice a node that stopped just before the wait. */
+  private static final Duration STABLE_PERIOD = Duration.ofSeconds(5);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private Redundancy() {}
+
+  /** Returns what is missing, if anything. */
+  static Optional<String> findDeficit(ClusterStatus status) {
+    int expectedVoterCount = 2 * status.replicaCount() - 1;
+    long voterCount =
+        status.nodes().stream().filter(node -> node.voter() && node.state().equals("up")).count();
+    if (voterCount < expectedVoterCount) {
+      return Optional.of("%d of %d voters are up".formatted(voterCount, expectedVoterCount));
+    }
+    if (status.underReplicatedCount() > 0) {
+      return Optional.of("parts are under-replicated");
+    }
+    return status.nodes().stream()
+        .filter(node -> node.state().equals("draining"))
+        .map(node -> "node " + node.id() + " is draining")
+        .findFirst()
+        .or(() -> Optional.ofNullable(status.writeRefusal()));
+  }
+
+  /**
+   * Returns the status once it has had no deficit for {@link #STABLE_PERIOD}, and reports each new
+   * deficit. Fails on a deficit after {@code timeout}.
+   */
+  static ClusterStatus waitUntilFull(
+      Supplier<ClusterStatus> statusSupplier, Duration timeout, Consumer<String> listener) {
+    long startNanos = System.nanoTime();
+    long deficitNanos = startNanos;
+    String reportedDeficit = "";
+    while (true) {
+      ClusterStatus status = statusSupplier.get();
+      String deficit = findDeficit(status).orElse(null);
+      long nowNanos = System.nanoTime();
+      if (deficit != null) {
+        if (nowNanos - startNanos >= timeout.toNanos()) {
+          throw new DeltaspanException(
+              ErrorCode.INTERNAL,
+              "redundancy is not full after %d s: %s".formatted(timeout.toSeconds(), deficit));
+        }
+        if (!deficit.equals(reportedDeficit)) {
+          listener.accept("waiting: " + deficit);
+        }
+        reportedDeficit = deficit;
+        deficitNanos = nowNanos;
+      } else if (nowNanos - deficitNanos >= STABLE_PERIOD.toNanos()) {
+        return status;
+      }
+      Polling.sleepFor(POLL_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.deltaspan.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.api.ClusterStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RedundancyTest {
+  /** Returns a status with three replicas, whose first five nodes are voters. */
+  private static ClusterStatus createStatus(long underReplicatedCount, String... states) {
+    List<ClusterStatus.Node> nodes =
+        IntStream.range(0, states.length)
+            .mapToObj(
+                id ->
+                    new ClusterStatus.Node(
+                        id, "machine-" + id, states[id], id < 5, id == 0, id, "", "", "", 1, 1))
+            .toList();
+    return new ClusterStatus(nodes, 3, underReplicatedCount, null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, up up up up up down, full",
+    "0, up up up up down up, 4 of 5 voters are up",
+    "7, up up up up up, parts are under-replicated",
+    "0, up up up up up draining, node 5 is draining"
+  })
+  void findsDeficit(long underReplicatedCount, String states, String expected) {
+    assertThat(
+            Redundancy.findDeficit(createStatus(underReplicatedCount, states.split(" ")))
+                .orElse("full"))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void waitsForLossThatTheLeaderNoticesLate() {
+    ClusterStatus full = createStatus(0, "up", "up", "up", "up", "up");
+    ClusterStatus degraded = createStatus(3, "up", "up", "up", "up", "up");
+    Iterator<ClusterStatus> statuses = List.of(full, degraded, degraded).iterator();
+    List<String> messages = new ArrayList<>();
+    assertThat(
+            Redundancy.waitUntilFull(
+                () -> statuses.hasNext() ? statuses.next() : full,
+                Duration.ofMinutes(5),
+                messages::add))
+        .isSameAs(full);
+    assertThat(messages).containsExactly("waiting: parts are under-replicated");
+    assertThatThrownBy(() -> Redundancy.waitUntilFull(() -> degraded, Duration.ZERO, messages::add))
+        .hasMessageContaining("not full after 0 s");
+  }
+}

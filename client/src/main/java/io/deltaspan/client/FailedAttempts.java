@@ -1,0 +1,77 @@
+package io.deltaspan.client;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the failed attempts of one call have shown. */
+final class FailedAttempts {
+  private final List<String> listeningAddresses = new ArrayList<>();
+  private @Nullable Long firstFailureNanos;
+  private @Nullable String nodeError;
+  private String networkError = "";
+  private boolean mayHaveExecuted;
+  private boolean isReported;
+
+  void recordNodeError(DeltaspanException failure) {
+    nodeError = failure.getMessage();
+    mayHaveExecuted = true;
+  }
+
+  void recordNetworkError(String address, IOException failure) {
+    recordRejection(address, String.valueOf(failure.getMessage()));
+    boolean wasRejected =
+        failure instanceof ConnectException
+            || failure instanceof UnknownHostException
+            || failure.getCause() instanceof CertificateException;
+    if (!wasRejected) {
+      mayHaveExecuted = true;
+      listeningAddresses.add(address);
+    }
+  }
+
+  void recordRejection(String address, String cause) {
+    networkError = address + ": " + cause;
+  }
+
+  boolean mayHaveExecuted() {
+    return mayHaveExecuted;
+  }
+
+  /** Returns the addresses that accepted a connection but failed since the last call. */
+  List<String> drainListeningAddresses() {
+    List<String> addresses = List.copyOf(listeningAddresses);
+    listeningAddresses.clear();
+    return addresses;
+  }
+
+  /** Returns whether more than {@code duration} has passed since this method's first call. */
+  boolean hasLasted(Duration duration) {
+    long nowNanos = System.nanoTime();
+    firstFailureNanos = Objects.requireNonNullElse(firstFailureNanos, nowNanos);
+    return nowNanos - firstFailureNanos > duration.toNanos();
+  }
+
+  /** Returns true only on the first call. */
+  boolean markReported() {
+    boolean isFirst = !isReported;
+    isReported = true;
+    return isFirst;
+  }
+
+  DeltaspanException describeOutage() {
+    return new DeltaspanException(
+        ErrorCode.UNAVAILABLE,
+        nodeError != null
+            ? "the cluster is unavailable: " + nodeError
+            : "no node of the cluster is reachable (" + networkError + ")");
+  }
+}
