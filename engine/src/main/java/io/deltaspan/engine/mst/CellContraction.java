@@ -5,6 +5,8 @@ import io.deltaspan.graph.PackedCell;
 import io.deltaspan.graph.VertexAddress;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides most edges of one cell without communication, in one pass of Kruskal's algorithm.
@@ -42,8 +44,6 @@ final class CellContraction {
 
   private static final int TOP_HUB_RANK = 96;
 
-  private static final int BLOCK_LENGTH = 4096;
-
   private final int cellSlot;
   private final ForestMarks marks;
   private final HubLevels levels;
@@ -58,9 +58,10 @@ final class CellContraction {
   /** The positions, among the cell's hubs, of those that no level has merged with hub 0. */
   private final int[] separateHubs;
 
-  private final int[] blockSources = new int[BLOCK_LENGTH];
-  private final int[] blockTargets = new int[BLOCK_LENGTH];
-  private final int[] blockOffsets = new int[BLOCK_LENGTH];
+  /** Null without hub levels, which alone connect vertices to {@link #topHub}. */
+  private final @Nullable TopHubFilter topHubFilter;
+
+  private final EdgeBlock block = new EdgeBlock();
   private int separateHubCount;
   private int nextLevel;
   private int nextEdge;
@@ -74,6 +75,7 @@ final class CellContraction {
     sets = new DisjointSets(topHub + 1);
     sets.setRanks(layout.firstHub(), ghost, HUB_RANK);
     sets.setRanks(topHub, topHub + 1, TOP_HUB_RANK);
+    topHubFilter = levels.getLevelCount() == 0 ? null : new TopHubFilter(ghost);
     separateHubCount = layout.hubIndexes().length;
     separateHubs = new int[separateHubCount];
     Arrays.setAll(separateHubs, hub -> hub);
@@ -103,6 +105,7 @@ final class CellContraction {
       int hub = separateHubs[index];
       if (connectedHubs.get(layout.hubIndexes()[hub])) {
         sets.mergeSets(topHub, layout.firstHub() + hub);
+        Objects.requireNonNull(topHubFilter).addVertex(layout.firstHub() + hub);
       } else {
         separateHubs[keptCount++] = hub;
       }
@@ -112,36 +115,29 @@ final class CellContraction {
 
   private void scanEdges(PackedCell cell, int end, CutEdgeJoin cutEdges, EdgeRun undecided) {
     while (nextEdge < end) {
-      int length = Math.min(BLOCK_LENGTH, end - nextEdge);
-      cell.edgeSources().unpackInts(nextEdge, length, blockSources);
-      cell.edgeTargets().unpackInts(nextEdge, length, blockTargets);
-      decideEdges(cell, filterBlock(length), cutEdges, undecided);
-      nextEdge += length;
+      nextEdge = block.unpackEdges(cell, nextEdge, end);
+      if (topHubFilter != null) {
+        topHubFilter.filterEdges(block, cutEdges.getDeferredEdges(cellSlot));
+      }
+      sets.findAncestors(block.sources, block.length, ghost);
+      sets.findAncestors(block.targets, block.length, ghost);
+      block.dropLoops();
+      decideEdges(cell, cutEdges, undecided);
+      if (topHubFilter != null) {
+        topHubFilter.addConnectedEnds(sets, topHub);
+      }
     }
   }
 
-  /** Replaces the ends by ancestors, and compacts and counts the edges whose ancestors differ. */
-  private int filterBlock(int length) {
-    sets.findAncestors(blockSources, length, ghost);
-    sets.findAncestors(blockTargets, length, ghost);
-    int keptCount = 0;
-    for (int offset = 0; offset < length; offset++) {
-      blockOffsets[keptCount] = offset;
-      keptCount += -(blockSources[offset] ^ blockTargets[offset]) >>> 31;
-    }
-    return keptCount;
-  }
-
-  private void decideEdges(PackedCell cell, int count, CutEdgeJoin cutEdges, EdgeRun undecided) {
-    for (int index = 0; index < count; index++) {
-      int offset = blockOffsets[index];
-      int edge = nextEdge + offset;
-      int source = sets.findRoot(blockSources[offset]);
-      int target = sets.findRoot(blockTargets[offset]);
+  private void decideEdges(PackedCell cell, CutEdgeJoin cutEdges, EdgeRun undecided) {
+    for (int index = 0; index < block.length; index++) {
+      int edge = block.edges[index];
+      int source = sets.findRoot(block.sources[index]);
+      int target = sets.findRoot(block.targets[index]);
       if (source == ghost) {
         reportCutEdge(cell, edge, target, cutEdges);
       } else if (target == ghost && source == topHub) {
-        cutEdges.deferEdge(cellSlot, edge);
+        cutEdges.getDeferredEdges(cellSlot).set(edge);
       } else if (target == ghost) {
         openSet(source);
         emitEdge(cell, edge, source, target, undecided);

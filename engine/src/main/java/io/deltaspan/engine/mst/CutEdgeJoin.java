@@ -42,9 +42,9 @@ final class CutEdgeJoin {
     reports.add(targetLabel);
   }
 
-  /** Adds a primary cut edge whose source has hub 0's label. */
-  void deferEdge(int cellSlot, int edge) {
-    deferredEdges.get(cellSlot).set(edge);
+  /** Returns the set to which a cell adds its primary cut edges whose source has hub 0's label. */
+  BitSet getDeferredEdges(int cellSlot) {
+    return deferredEdges.get(cellSlot);
   }
 
   /** Collective: delivers the reports of all cells. */

@@ -36,15 +36,25 @@ final class DisjointSets {
     return current;
   }
 
+  /** Returns the third ancestor, which is usually the root. */
+  int findAncestor(int element) {
+    return parents[parents[parents[element]]];
+  }
+
+  /** Returns the smaller of two non-negative values; {@link Math#min} may compile to a branch. */
+  static int clampElement(int element, int maxElement) {
+    int excess = element - maxElement;
+    return maxElement + (excess & (excess >> 31));
+  }
+
   /**
    * Replaces each of the first {@code count} elements by an ancestor, which is usually its root.
    * Values above {@code maxElement} count as {@code maxElement}.
    */
   void findAncestors(int[] elements, int count, int maxElement) {
     for (int index = 0; index < count; index++) {
-      int excess = elements[index] - maxElement;
-      int element = maxElement + (excess & (excess >> 31));
-      int ancestor = parents[parents[parents[element]]];
+      int element = clampElement(elements[index], maxElement);
+      int ancestor = findAncestor(element);
       parents[element] = ancestor;
       elements[index] = ancestor;
     }

@@ -1,7 +1,6 @@
 package io.deltaspan.engine.mst;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.function.LongUnaryOperator;
 
@@ -24,8 +23,7 @@ final class EdgeRun {
     this(new long[0]);
   }
 
-  /** Wraps the result of {@link #toRows}. */
-  EdgeRun(long[] rows) {
+  private EdgeRun(long[] rows) {
     this.rows = rows;
     this.length = rows.length;
   }
@@ -90,10 +88,6 @@ final class EdgeRun {
       }
     }
     length = keptLength;
-  }
-
-  long[] toRows() {
-    return Arrays.copyOf(rows, length);
   }
 
   int getEdgeCount() {

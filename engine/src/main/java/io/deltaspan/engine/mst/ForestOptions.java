@@ -14,7 +14,7 @@ public record ForestOptions(
     int baseCaseComponentCount, Set<Remedy> remedies, long minMeasuredRoundBytes) {
 
   static ForestOptions createDefault(Set<Remedy> remedies) {
-    return new ForestOptions(4096, remedies, 1 << 20);
+    return new ForestOptions(16_384, remedies, 1 << 20);
   }
 
   boolean isEnabled(Remedy remedy) {

@@ -105,9 +105,10 @@ public final class ForestRunner {
     worker.reportProgress("merging components", CONTRACTION_FRACTION * limits.getProgress());
     graph.dropRedundantEdges(options.isEnabled(Remedy.CYCLE_FILTER));
     runRounds(graph);
-    EdgeRun baseForest = BaseCase.finishForest(exchange, graph, marks);
+    BaseCase baseCase = new BaseCase(exchange, graph);
+    baseCase.markEdges(graph, marks);
     if (!limits.isLastPass()) {
-      merges.addMerges(baseForest);
+      baseCase.recordMerges(merges);
       merges.compressPaths();
     }
     rounds.endRound(graph.getEdgeCount());

@@ -21,9 +21,11 @@ import java.util.stream.Stream;
  * it misses only costs filtering.
  */
 final class HubLevels {
-  static final int LEVEL_COUNT = 6;
+  /** By level, the all-reduces of its search. More gained under 1% (journal/first-tree.md). */
+  private static final int[] SWEEP_COUNTS = {3, 2, 2, 1, 1};
 
-  private static final int SWEEPS_PER_LEVEL = 3;
+  private static final int LEVEL_COUNT = SWEEP_COUNTS.length;
+
   private static final Exchange.Reducer UNION =
       Exchange.Reducer.forEachElement((left, right) -> left | right);
 
@@ -61,9 +63,9 @@ final class HubLevels {
     long[] connected = new long[Math.ceilDiv(hubCount, Long.SIZE)];
     connected[0] = 1;
     LongArrayList pendingEdges = new LongArrayList();
-    for (LongArrayList edges : edgesByLevel) {
-      pendingEdges.addAll(edges);
-      for (int sweep = 0; sweep < SWEEPS_PER_LEVEL; sweep++) {
+    for (int level = 0; level < LEVEL_COUNT; level++) {
+      pendingEdges.addAll(edgesByLevel.get(level));
+      for (int sweep = 0; sweep < SWEEP_COUNTS[level]; sweep++) {
         connectNeighbors(pendingEdges, connected);
         connected = exchange.allReduce(connected, UNION);
       }
@@ -79,19 +81,25 @@ final class HubLevels {
     int[] hubIndexes = cell.layout().hubIndexes();
     long[] cellLimits = new long[limits.length];
     // Most cells have no hub-to-hub edge; without this bound they would be scanned to the end.
-    long end = Math.min(cell.getEdgeCount(), firstLevelLength << LEVEL_COUNT);
-    int edge = 0;
+    int end = (int) Math.min(cell.getEdgeCount(), firstLevelLength << LEVEL_COUNT);
+    EdgeBlock block = new EdgeBlock();
+    int nextEdge = 0;
+    int index = 0;
     int sampledCount = 0;
     int lastSampled = -1;
     for (int level = 0; level < LEVEL_COUNT; level++) {
-      for (; edge < end && sampledCount < firstLevelLength << level; edge++) {
-        int source = (int) cell.edgeSources().getValue(edge) - firstHub;
-        int target = (int) cell.edgeTargets().getValue(edge) - firstHub;
-        if (Math.min(source, target) >= 0 && Math.max(source, target) < hubIndexes.length) {
-          edgesByLevel.get(level).add((long) hubIndexes[source] << 32 | hubIndexes[target]);
-          sampledCount++;
-          lastSampled = edge;
+      LongArrayList edges = edgesByLevel.get(level);
+      while (sampledCount < firstLevelLength << level && (index < block.length || nextEdge < end)) {
+        if (index == block.length) {
+          nextEdge = block.unpackEdges(cell, nextEdge, end);
+          block.keepEdgesWithin(firstHub, firstHub + hubIndexes.length);
+          index = 0;
+          continue;
         }
+        long source = hubIndexes[block.sources[index] - firstHub];
+        edges.add(source << 32 | hubIndexes[block.targets[index] - firstHub]);
+        lastSampled = block.edges[index++];
+        sampledCount++;
       }
       if (lastSampled >= 0) {
         cellLimits[2 * level] = cell.weights().getValue(lastSampled);

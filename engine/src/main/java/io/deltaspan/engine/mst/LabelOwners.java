@@ -4,6 +4,7 @@ import io.deltaspan.common.Hashing;
 import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
+import java.util.LongSummaryStatistics;
 
 /**
  * Maps each component label to the worker that decides the component in one round.
@@ -40,7 +41,7 @@ final class LabelOwners {
    * Returns whether the received candidates, by rank, are even or below {@code negligibleBytes}.
    */
   static boolean isBalanced(long[] candidateCounts, long negligibleBytes) {
-    java.util.LongSummaryStatistics counts = Arrays.stream(candidateCounts).summaryStatistics();
+    LongSummaryStatistics counts = Arrays.stream(candidateCounts).summaryStatistics();
     return counts.getMax() * BYTES_PER_CANDIDATE < negligibleBytes
         || counts.getMax() <= MAX_CANDIDATE_IMBALANCE * counts.getAverage();
   }

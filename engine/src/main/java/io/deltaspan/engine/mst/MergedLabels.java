@@ -27,18 +27,10 @@ final class MergedLabels {
     }
   }
 
-  /** Records this worker's share of the merges along {@code forest}, which all workers hold. */
-  void addMerges(EdgeRun forest) {
-    ResidualGraph graph = new ResidualGraph(forest);
-    LabelTable labels = graph.getComponents();
-    DisjointSets sets = new DisjointSets(labels.getSize());
-    for (int edge = 0; edge < graph.getEdgeCount(); edge++) {
-      sets.mergeSets(graph.getComponent(2 * edge), graph.getComponent(2 * edge + 1));
-    }
-    for (int component = 0; component < labels.getSize(); component++) {
-      if (owners.getOwnerRank(labels.getLabel(component)) == exchange.getRank()) {
-        addMerge(labels.getLabel(component), labels.getLabel(sets.findRoot(component)));
-      }
+  /** Records a merge that all workers know, on the owner of {@code label} only. */
+  void addMergeIfOwned(long label, long parent) {
+    if (owners.getOwnerRank(label) == exchange.getRank()) {
+      addMerge(label, parent);
     }
   }
 

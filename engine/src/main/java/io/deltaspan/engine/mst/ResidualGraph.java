@@ -63,20 +63,6 @@ final class ResidualGraph {
     components = merged;
   }
 
-  /** Returns the remaining edges with their current labels. */
-  EdgeRun toRun() {
-    EdgeRun remaining = new EdgeRun();
-    for (int edge = 0; edge < edgeCount; edge++) {
-      remaining.appendEdge(
-          getWeight(edge),
-          getEdgeId(edge),
-          getLabel(2 * edge),
-          getLabel(2 * edge + 1),
-          run.getOrigin(runIndexes[edge]));
-    }
-    return remaining;
-  }
-
   void markEdge(int edge, ForestMarks marks) {
     marks.markEdge(run.getOrigin(runIndexes[edge]), getWeight(edge));
   }
