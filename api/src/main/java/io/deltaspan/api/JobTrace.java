@@ -3,7 +3,7 @@ package io.deltaspan.api;
 import java.util.List;
 
 /**
- * The downsampled course of a job's committed steps. Work is arcs scanned, or edges and labels
+ * The downsampled time series of a job's committed steps. Work is arcs scanned, or edges and labels
  * handled; it is 0 in loads, index builds and verifications.
  *
  * @param intervals in order of time

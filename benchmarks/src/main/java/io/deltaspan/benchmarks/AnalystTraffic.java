@@ -26,13 +26,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Forty analysts who run one-source jobs, and a script that floods the queue once. Analyst k waits
- * for each job and then thinks for k seconds on average, so a few cause most of the traffic.
+ * Forty analysts who run one-source jobs, and a script that overfills the queue once. Analyst k
+ * waits for each job and then thinks for k seconds on average, so a few cause most of the traffic.
  */
 final class AnalystTraffic {
   private static final int ANALYST_COUNT = 40;
-  private static final int FLOOD_JOB_COUNT = 100;
-  private static final int FLOOD_THREAD_COUNT = 8;
+  private static final int BURST_JOB_COUNT = 100;
+  private static final int BURST_THREAD_COUNT = 8;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final ClientConfig config;
@@ -53,7 +53,7 @@ final class AnalystTraffic {
     IntStream.rangeClosed(1, ANALYST_COUNT)
         .forEach(
             analyst -> tasks.add(CompletableFuture.runAsync(() -> runAnalyst(analyst), threads)));
-    tasks.add(CompletableFuture.runAsync(this::floodQueue, threads));
+    tasks.add(CompletableFuture.runAsync(this::overfillQueue, threads));
   }
 
   /** Waits for the jobs in flight, records the latencies and returns the analysts' jobs. */
@@ -92,26 +92,26 @@ final class AnalystTraffic {
                 while (client.getJob(job.jobId()).state().equals("queued")) {
                   LockSupport.parkNanos(POLL_INTERVAL.toNanos());
                 }
-                startSeconds.add((System.nanoTime() - startNanos) / 1e9);
+                startSeconds.add(Measurements.getSecondsSince(startNanos));
                 completedJobs.add(client.awaitCompletion(job, ProgressListener.NONE));
-                completionSeconds.add((System.nanoTime() - startNanos) / 1e9);
+                completionSeconds.add(Measurements.getSecondsSince(startNanos));
               });
     }
   }
 
   /** Submits more jobs than one user may queue, then cancels and deletes them. */
-  private void floodQueue() {
+  private void overfillQueue() {
     DeltaspanClient client = createClient("script");
     Queue<Job> jobs = new ConcurrentLinkedQueue<>();
     AtomicInteger submittedCount = new AtomicInteger();
     Runnable submitter =
         () -> {
-          while (submittedCount.getAndIncrement() < FLOOD_JOB_COUNT) {
+          while (submittedCount.getAndIncrement() < BURST_JOB_COUNT) {
             submitJob(client, 0).ifPresent(jobs::add);
           }
         };
     Stream.generate(() -> CompletableFuture.runAsync(submitter, threads))
-        .limit(FLOOD_THREAD_COUNT)
+        .limit(BURST_THREAD_COUNT)
         .toList()
         .forEach(Futures::awaitResult);
     for (Job job : jobs) {
@@ -131,7 +131,7 @@ final class AnalystTraffic {
       if (failure.getCode() != ErrorCode.BUSY) {
         throw failure;
       }
-      refusalSeconds.add((System.nanoTime() - startNanos) / 1e9);
+      refusalSeconds.add(Measurements.getSecondsSince(startNanos));
       return Optional.empty();
     }
   }

@@ -66,7 +66,7 @@ final class AnswerChecker {
   /** Runs the oracles. The first depot, which every job includes, is always in the sample. */
   void computeExpectations(Workload workload, List<String> depots, boolean includesForest)
       throws IOException {
-    random = new SplittableRandom(workload.seed);
+    random = new SplittableRandom(workload.options.seed);
     firstDepot = depots.getFirst();
     if (oracleSourceCount == 0) {
       return;
@@ -107,7 +107,7 @@ final class AnswerChecker {
     System.err.println(
         description
             + ": "
-            + Measurements.formatValue((System.nanoTime() - startNanos) / 1e9)
+            + Measurements.formatValue(Measurements.getSecondsSince(startNanos))
             + " s");
     return result;
   }

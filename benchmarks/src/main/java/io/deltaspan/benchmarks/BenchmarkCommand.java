@@ -5,11 +5,11 @@ import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
-import io.deltaspan.client.LocalFiles;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -43,12 +43,6 @@ public final class BenchmarkCommand implements Callable<Integer> {
   private static final String FIRST_NIGHT = "first night";
   private static final String PBBS_TIME = "PBBS s";
 
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean help;
-
   @Mixin Workload workload;
 
   @Option(
@@ -60,17 +54,16 @@ public final class BenchmarkCommand implements Callable<Integer> {
           "Any of depots, reads, tables, export, one-source, no-index, mst, analysts, kill-worker, kill-leader (default: ${DEFAULT-VALUE}).")
   List<Scenario> requestedScenarios;
 
-  @Option(names = "--repeats", paramLabel = "R", description = "Runs of each job (default: 3).")
+  @Option(
+      names = "--repeats",
+      converter = RunOptions.PositiveCountConverter.class,
+      paramLabel = "R",
+      description = "Runs of each job (default: 3).")
   int repeatCount = 3;
 
   @Option(
-      names = "--sources",
-      paramLabel = "N",
-      description = "Sources of the depot run (default: 500).")
-  int sourceCount = 500;
-
-  @Option(
       names = "--no-index-sources",
+      converter = RunOptions.PositiveCountConverter.class,
       paramLabel = "N",
       description = "Sources of no-index (default: 16).")
   int noIndexSourceCount = 16;
@@ -80,12 +73,6 @@ public final class BenchmarkCommand implements Callable<Integer> {
       paramLabel = "D",
       description = "The bucket width (default: automatic).")
   @Nullable String delta;
-
-  @Option(
-      names = "--work-dir",
-      paramLabel = "DIR",
-      description = "Where the cluster's temporary directory goes.")
-  Path workDirectory = LocalFiles.getTemporaryDirectory();
 
   @Option(
       names = "--log-dir",
@@ -120,12 +107,13 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Set<Scenario> scenarios = selectScenarios();
-    List<String> depots = workload.listDepots(sourceCount);
+    List<String> depots = workload.listDepots(workload.options.sourceCount);
     System.err.println("computing the expected answers");
     checker.computeExpectations(workload, depots, scenarios.contains(Scenario.MST));
     // Returns the oracles' copy of the graph to the host before the nodes need the memory.
     System.gc();
-    try (TemporaryCluster temporary = new TemporaryCluster(workDirectory, clusterOptions)) {
+    try (TemporaryCluster temporary =
+        new TemporaryCluster(workload.options.workDirectory, clusterOptions)) {
       LocalCluster cluster = temporary.getCluster();
       try {
         ScenarioRunner runner = new ScenarioRunner(cluster, checker, measurements);
@@ -158,11 +146,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   private Set<Scenario> selectScenarios() {
     peers.validateOptions();
-    if (Math.min(repeatCount, Math.min(sourceCount, noIndexSourceCount)) < 1) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "--repeats, --sources and --no-index-sources must be at least 1");
-    }
+
     Set<Scenario> scenarios = EnumSet.copyOf(requestedScenarios);
     if ((scenarios.contains(Scenario.READS) || scenarios.contains(Scenario.TABLES))
         && checker.oracleSourceCount == 0) {
@@ -195,7 +179,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   private void printReport(
       LocalCluster cluster, Snapshot snapshot, Set<Scenario> scenarios, List<String> depots) {
-    java.io.PrintWriter output = commandSpec.commandLine().getOut();
+    PrintWriter output = commandSpec.commandLine().getOut();
     output.printf(
         Locale.ROOT,
         "%s; %d depots%n%s%n%d processors; %s%n%n%s%n%n%s%n%n",

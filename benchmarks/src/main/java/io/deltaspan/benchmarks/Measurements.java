@@ -90,6 +90,10 @@ final class Measurements {
     return table.toString();
   }
 
+  static double getSecondsSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
   static String formatValue(double value) {
     return String.format(Locale.ROOT, "%.3f", value);
   }

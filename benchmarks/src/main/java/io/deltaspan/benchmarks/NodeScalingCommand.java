@@ -4,9 +4,7 @@ import io.deltaspan.cli.TextTable;
 import io.deltaspan.cli.launcher.ByteSizeConverter;
 import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.TemporaryCluster;
-import io.deltaspan.client.LocalFiles;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,13 +34,8 @@ final class NodeScalingCommand implements Callable<Integer> {
   private static final int MAX_MACHINE_COUNT = 50;
 
   @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean help;
-
-  @Option(
       names = "--node-counts",
+      converter = RunOptions.PositiveCountConverter.class,
       split = ",",
       paramLabel = "N",
       defaultValue = "8,64,250",
@@ -58,23 +51,11 @@ final class NodeScalingCommand implements Callable<Integer> {
   long totalHeapBytes = 16L << 30;
 
   @Option(
-      names = "--sources",
-      paramLabel = "N",
-      description = "Sources of the depot run (default: 500).")
-  int sourceCount = 500;
-
-  @Option(
       names = "--kill-machines",
       paramLabel = "K",
       description =
           "Repeat the jobs, killing K machines, the leader's among them, during the depot run (default: 0).")
   int killedMachineCount;
-
-  @Option(
-      names = "--work-dir",
-      paramLabel = "DIR",
-      description = "Where the clusters' temporary directories go.")
-  Path workDirectory = LocalFiles.getTemporaryDirectory();
 
   @Mixin Workload workload;
   @Mixin AnswerChecker checker;
@@ -84,7 +65,7 @@ final class NodeScalingCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<String> depots = workload.listDepots(sourceCount);
+    List<String> depots = workload.listDepots(workload.options.sourceCount);
     checker.computeExpectations(workload, depots, true);
     // Returns the oracles' copy of the graph to the host before the nodes need the memory.
     System.gc();
@@ -95,10 +76,11 @@ final class NodeScalingCommand implements Callable<Integer> {
               .setNodeCount(nodeCount)
               .setMachineCount(Math.min(nodeCount, MAX_MACHINE_COUNT))
               .setThreadCount(1)
-              .setHeapBytes(Math.max(64L << 20, totalHeapBytes / Math.max(1, nodeCount)));
+              .setHeapBytes(Math.max(64L << 20, totalHeapBytes / nodeCount));
       long startNanos = System.nanoTime();
-      try (TemporaryCluster temporary = new TemporaryCluster(workDirectory, options)) {
-        addValue("start s", (System.nanoTime() - startNanos) / 1e9);
+      try (TemporaryCluster temporary =
+          new TemporaryCluster(workload.options.workDirectory, options)) {
+        addValue("start s", Measurements.getSecondsSince(startNanos));
         NodeScalingRun run = new NodeScalingRun(temporary.getCluster(), checker, this::addValue);
         run.measureIdleCluster();
         run.measureJobs(workload, depots);

@@ -134,7 +134,7 @@ final class NodeScalingRun {
   }
 
   private Job reportJob(String name, long startNanos, Job job) {
-    report.accept(name + " s", (System.nanoTime() - startNanos) / 1e9);
+    report.accept(name + " s", Measurements.getSecondsSince(startNanos));
     report.accept(name + " attempts", job.metrics().attemptCount());
     return job;
   }

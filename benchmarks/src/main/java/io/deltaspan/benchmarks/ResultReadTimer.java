@@ -109,7 +109,7 @@ record ResultReadTimer(
     Path parts =
         Path.of(
             client.exportOnServer(jobId, "benchmark", request, ProgressListener.NONE).directory());
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    double seconds = Measurements.getSecondsSince(startNanos);
     try (Stream<Path> files = Files.list(parts)) {
       long rowCount =
           checkDistances(
@@ -227,6 +227,6 @@ record ResultReadTimer(
   private static double measureSeconds(Runnable action) {
     long startNanos = System.nanoTime();
     action.run();
-    return (System.nanoTime() - startNanos) / 1e9;
+    return Measurements.getSecondsSince(startNanos);
   }
 }

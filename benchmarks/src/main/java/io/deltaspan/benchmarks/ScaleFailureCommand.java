@@ -5,12 +5,11 @@ import io.deltaspan.cli.TextTable;
 import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.TemporaryCluster;
-import io.deltaspan.client.LocalFiles;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.Remedy;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,18 +36,6 @@ final class ScaleFailureCommand implements Callable<Integer> {
   private static final String ALL_REMEDIES = "-";
 
   @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean help;
-
-  @Option(names = "--scale", description = "About 2^scale vertices (default: 20).")
-  int scale = 20;
-
-  @Option(names = "--seed", description = "Seed of the graphs and depots (default: 1).")
-  long seed = 1;
-
-  @Option(
       names = "--failures",
       split = ",",
       paramLabel = "F",
@@ -62,21 +49,14 @@ final class ScaleFailureCommand implements Callable<Integer> {
       description = "Only the cases of these workloads (default: all).")
   List<String> models = new ArrayList<>();
 
-  @Option(names = "--sources", paramLabel = "N", description = "Sources of depots (default: 500).")
-  int sourceCount = 500;
-
   @Option(
       names = "--no-index-sources",
+      converter = RunOptions.PositiveCountConverter.class,
       paramLabel = "N",
       description = "Sources of no-index (default: 128).")
   int noIndexSourceCount = 128;
 
-  @Option(
-      names = "--work-dir",
-      paramLabel = "DIR",
-      description = "Where the clusters' temporary directories go.")
-  Path workDirectory = LocalFiles.getTemporaryDirectory();
-
+  @Mixin RunOptions runOptions;
   @Mixin ClusterOptions clusterOptions;
   @Spec CommandLine.Model.CommandSpec commandSpec;
 
@@ -91,11 +71,10 @@ final class ScaleFailureCommand implements Callable<Integer> {
             .filter(each -> failures.isEmpty() || failures.contains(each.failure()))
             .filter(each -> models.isEmpty() || models.contains(each.model()))
             .toList();
-    if (cases.isEmpty() || Math.min(sourceCount, noIndexSourceCount) < 1) {
+    if (cases.isEmpty()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          "--failures %s and --models %s must select a case, and source counts must be at least 1"
-              .formatted(failures, models));
+          "--failures %s and --models %s select no case".formatted(failures, models));
     }
     cases.forEach(each -> rowsByCase.put(each, new ArrayList<>()));
     runCluster(ALL_REMEDIES, cases);
@@ -117,7 +96,7 @@ final class ScaleFailureCommand implements Callable<Integer> {
             ? List.of()
             : List.of("-D" + Remedy.PROPERTY + "=" + disabledRemedy);
     try (TemporaryCluster temporary =
-        new TemporaryCluster(workDirectory, clusterOptions, javaOptions)) {
+        new TemporaryCluster(runOptions.workDirectory, clusterOptions, javaOptions)) {
       clusterDescription = temporary.getCluster().describeNodes();
       for (String model : cases.stream().map(ScaleFailureCase::model).distinct().toList()) {
         runModel(
@@ -133,9 +112,8 @@ final class ScaleFailureCommand implements Callable<Integer> {
       throws IOException {
     Workload workload = new Workload();
     workload.model = cases.getFirst().model();
-    workload.scale = scale;
-    workload.seed = seed;
-    List<String> depots = workload.listDepots(Math.max(sourceCount, noIndexSourceCount));
+    workload.options = runOptions;
+    List<String> depots = workload.listDepots(Math.max(runOptions.sourceCount, noIndexSourceCount));
     AnswerChecker checker = checkersByModel.get(workload.model);
     if (checker == null) {
       checker = new AnswerChecker();
@@ -147,7 +125,7 @@ final class ScaleFailureCommand implements Callable<Integer> {
     ScenarioRunner runner = new ScenarioRunner(cluster, checker, measurements);
     runner.timeLoad(workload);
     for (ScaleFailureCase each : cases) {
-      int count = each.job() == Scenario.NO_INDEX ? noIndexSourceCount : sourceCount;
+      int count = each.job() == Scenario.NO_INDEX ? noIndexSourceCount : runOptions.sourceCount;
       runner.timeScenario(
           each.job(),
           depots.subList(0, Math.min(count, depots.size())),
@@ -191,12 +169,12 @@ final class ScaleFailureCommand implements Callable<Integer> {
         "receive_imbalance",
         "seconds");
     rowsByCase.values().forEach(rows -> rows.forEach(table::addRow));
-    java.io.PrintWriter output = commandSpec.commandLine().getOut();
+    PrintWriter output = commandSpec.commandLine().getOut();
     output.printf(
         Locale.ROOT,
         "scale %d, seed %d; %s%n%n%s%n%n%s%n",
-        scale,
-        seed,
+        runOptions.scale,
+        runOptions.seed,
         clusterDescription,
         table,
         checkersByModel.values().iterator().next().describeChecks());

@@ -49,12 +49,12 @@ final class ScenarioRunner {
   Snapshot timeLoad(Workload workload) throws IOException {
     long startNanos = System.nanoTime();
     Job load = workload.loadSnapshot(client);
-    measurements.addJob("load", getSecondsSince(startNanos), load);
+    measurements.addJob("load", Measurements.getSecondsSince(startNanos), load);
     double startCpuSeconds = sumNodeCpuSeconds();
     startNanos = System.nanoTime();
     Snapshot snapshot = client.awaitIndex(Workload.SNAPSHOT, ProgressListener.NONE);
     if (snapshot.indexJobId() != null) {
-      double seconds = getSecondsSince(startNanos);
+      double seconds = Measurements.getSecondsSince(startNanos);
       double cpuSeconds = sumNodeCpuSeconds() - startCpuSeconds;
       if (snapshot.indexState().equals("failed")) {
         throw new JobFailedException(client.getJob(snapshot.indexJobId()));
@@ -99,7 +99,7 @@ final class ScenarioRunner {
   private Job timeJob(Scenario scenario, Supplier<Job> submission) {
     long startNanos = System.nanoTime();
     Job job = client.awaitCompletion(submission.get(), ProgressListener.NONE);
-    measurements.addJob(scenario.getLabel(), getSecondsSince(startNanos), job);
+    measurements.addJob(scenario.getLabel(), Measurements.getSecondsSince(startNanos), job);
     jobIds.add(job.jobId());
     return job;
   }
@@ -120,7 +120,7 @@ final class ScenarioRunner {
                     node.getMachine().equals(leaderMachine) == (scenario == Scenario.KILL_LEADER))
             .toList();
     String machine = candidates.getLast().getMachine();
-    List<LocalNode> victims =
+    List<LocalNode> killedNodes =
         candidates.stream().filter(node -> node.getMachine().equals(machine)).toList();
     SsspRequest request = new SsspRequest(Workload.SNAPSHOT, sources, delta, false);
     // Whichever comes first, the kill or the job's completion, sets it.
@@ -129,14 +129,14 @@ final class ScenarioRunner {
         CompletableFuture.runAsync(
             () -> {
               if (decided.compareAndSet(false, true)) {
-                victims.parallelStream().forEach(LocalNode::kill);
+                killedNodes.parallelStream().forEach(LocalNode::kill);
               }
             },
             CompletableFuture.delayedExecutor(
                 (long) (500 * faultFreeSeconds), TimeUnit.MILLISECONDS));
     long startNanos = System.nanoTime();
     Job job = client.awaitCompletion(client.submitSssp(request), ProgressListener.NONE);
-    double seconds = getSecondsSince(startNanos);
+    double seconds = Measurements.getSecondsSince(startNanos);
     jobIds.add(job.jobId());
     if (decided.compareAndSet(false, true)) {
       faultFreeSeconds = seconds;
@@ -164,7 +164,7 @@ final class ScenarioRunner {
     do {
       lastRun = timeJob(Scenario.ANALYSTS, () -> client.submitSssp(request));
       checker.checkSummaries(lastRun);
-    } while (getSecondsSince(startNanos) < ANALYST_SECONDS);
+    } while (Measurements.getSecondsSince(startNanos) < ANALYST_SECONDS);
     for (Job job : traffic.stopTraffic(measurements)) {
       jobIds.add(job.jobId());
       checker.checkSummaries(job);
@@ -180,9 +180,5 @@ final class ScenarioRunner {
   void deleteResults() {
     jobIds.forEach(client::deleteJob);
     jobIds.clear();
-  }
-
-  private static double getSecondsSince(long startNanos) {
-    return (System.nanoTime() - startNanos) / 1e9;
   }
 }

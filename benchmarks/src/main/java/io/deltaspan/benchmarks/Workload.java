@@ -22,24 +22,19 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The graph and the depots of a benchmark: generated on the nodes, or read from files. */
 final class Workload {
   static final String SNAPSHOT = "benchmark";
 
+  @Mixin RunOptions options = new RunOptions();
+
   @Option(
       names = "--model",
       description = "transport (default), kronecker, or a workload of scale-failures.")
   String model = "transport";
-
-  @Option(names = "--scale", description = "About 2^scale vertices (default: 20).")
-  int scale = 20;
-
-  @Option(
-      names = "--seed",
-      description = "Seed of the graph and of the checked samples (default: 1).")
-  long seed = 1;
 
   @Option(
       names = "--edges",
@@ -62,7 +57,9 @@ final class Workload {
   @Nullable String weightType;
 
   String getDescription() {
-    return edgesFile != null ? edgesFile.toString() : model + "-" + scale + ", seed " + seed;
+    return edgesFile != null
+        ? edgesFile.toString()
+        : model + "-" + options.scale + ", seed " + options.seed;
   }
 
   /** Returns at most {@code count} distinct depots. */
@@ -78,8 +75,11 @@ final class Workload {
     }
     return LongStream.of(
             findSkewedWorkload()
-                .map(skewed -> skewed.drawDepots(getSideLength(), count, seed))
-                .orElseGet(() -> GraphGenerator.create(model, scale, seed).drawDepots(count)))
+                .map(skewed -> skewed.drawDepots(getSideLength(), count, options.seed))
+                .orElseGet(
+                    () ->
+                        GraphGenerator.create(model, options.scale, options.seed)
+                            .drawDepots(count)))
         .mapToObj(Long::toString)
         .toList();
   }
@@ -91,7 +91,7 @@ final class Workload {
   }
 
   private int getSideLength() {
-    return (int) Math.pow(2, scale / 2.0);
+    return (int) Math.pow(2, options.scale / 2.0);
   }
 
   Job loadSnapshot(DeltaspanClient client) throws IOException {
@@ -111,7 +111,8 @@ final class Workload {
         Files.delete(file);
       }
     }
-    Job job = client.submitGenerate(new GenerateRequest(SNAPSHOT, model, scale, seed));
+    Job job =
+        client.submitGenerate(new GenerateRequest(SNAPSHOT, model, options.scale, options.seed));
     return client.awaitCompletion(job, ProgressListener.NONE);
   }
 
@@ -124,9 +125,9 @@ final class Workload {
     }
     Optional<SkewedWorkload> skewed = findSkewedWorkload();
     if (skewed.isPresent()) {
-      return skewed.get().createGraph(getSideLength(), seed);
+      return skewed.get().createGraph(getSideLength(), options.seed);
     }
-    GraphGenerator generator = GraphGenerator.create(model, scale, seed);
+    GraphGenerator generator = GraphGenerator.create(model, options.scale, options.seed);
     List<EdgeBatch> blocks =
         IntStream.range(0, generator.getBlockCount())
             .parallel()

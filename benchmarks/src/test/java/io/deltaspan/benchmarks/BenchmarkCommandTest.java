@@ -12,6 +12,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(400)
 class BenchmarkCommandTest {
@@ -79,6 +81,17 @@ class BenchmarkCommandTest {
             .matcher(output.toString());
     assertThat(row.find()).as(output.toString()).isTrue();
     return Integer.parseInt(row.group(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--repeats=0", "scale-failures --sources=0", "node-scaling --sources=0"})
+  void refusesCountsBelowOne(String arguments) {
+    int exitCode =
+        BenchmarkCommand.createCommandLine()
+            .setErr(new PrintWriter(output, true))
+            .execute(arguments.split(" "));
+    assertThat(exitCode).isEqualTo(2);
+    assertThat(output.toString()).contains("'0' is not a positive integer");
   }
 
   @Test

@@ -93,7 +93,7 @@ public final class CsvRowWriter implements RowWriter {
 
   @Override
   public void addEmpty() {
-    drainIfFull();
+    writeBufferIfFull();
     if (rowStarted) {
       buffer[position++] = separator;
     }
@@ -102,14 +102,14 @@ public final class CsvRowWriter implements RowWriter {
 
   @Override
   public void endRow() {
-    drainIfFull();
+    writeBufferIfFull();
     buffer[position++] = '\n';
     rowStarted = false;
   }
 
   /** Writes the buffered rows and flushes the stream. */
   public void flush() {
-    drain();
+    writeBuffer();
     try {
       output.flush();
     } catch (IOException e) {
@@ -119,7 +119,7 @@ public final class CsvRowWriter implements RowWriter {
 
   private void appendString(String text) {
     for (byte character : text.getBytes(StandardCharsets.UTF_8)) {
-      drainIfFull();
+      writeBufferIfFull();
       buffer[position++] = character;
     }
   }
@@ -166,13 +166,13 @@ public final class CsvRowWriter implements RowWriter {
     return tens | (pairs - 10 * tens) << 8;
   }
 
-  private void drainIfFull() {
+  private void writeBufferIfFull() {
     if (position >= BUFFER_SIZE_BYTES) {
-      drain();
+      writeBuffer();
     }
   }
 
-  private void drain() {
+  private void writeBuffer() {
     try {
       output.write(buffer, 0, position);
       position = 0;

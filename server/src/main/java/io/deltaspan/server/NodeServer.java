@@ -63,6 +63,9 @@ public final class NodeServer implements AutoCloseable {
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
   private final CompletableFuture<NodeStepDriver> stepDriver = new CompletableFuture<>();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("timer").daemon().factory());
   private final CountDownLatch termination = new CountDownLatch(1);
 
   private NodeServer() {}
@@ -93,8 +96,50 @@ public final class NodeServer implements AutoCloseable {
     Path directory = config.dataDirectory();
     lockDirectory(directory);
     ClusterCredentials credentials = ClusterCredentials.read(config.credentialsFile());
+    NettyEndpoint endpoint = startEndpoint(config, credentials);
+    BlobStore store = new BlobStore(directory.resolve("blobs"));
+    closeOnShutdown(new Scrubber(store, SCRUB_INTERVAL));
+    NodeMetrics metrics = new NodeMetrics(store);
+    BlobClient blobs = new BlobClient(endpoint, store);
+    PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
+    LoadInputs inputs =
+        new LoadInputs(
+            new UploadService(new UploadStore(directory.resolve("uploads")), endpoint),
+            new ImportDirectories(config.importDirectories()),
+            new UploadCleaner(stepDriver, controlPlane)::scheduleDeletion);
+    resources.push(timer::shutdownNow);
+    scheduleHourly(inputs.uploads().getStore()::deleteExpiredChunks);
+    ControlNode.Settings settings =
+        new ControlNode.Settings(
+            directory,
+            config.machine(),
+            toHttpAddress(config.advertisedAddress()),
+            config.joinAddresses(),
+            config.threadCount(),
+            config.processorCount(),
+            config.memoryBytes(),
+            config.faultTolerance());
+    stepDriver.complete(new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs));
+    ControlNode node =
+        closeOnShutdown(ControlNode.start(settings, endpoint, store, blobs, stepDriver.join()));
+    controlPlane.complete(node.getControlPlane());
+
+    CatalogLocator locator = new CatalogLocator(node.getControlPlane(), node::getKnownNodes);
+    ApiRoutes routes =
+        createRoutes(
+            config,
+            node,
+            new ArtifactReader(blobs, cache, locator),
+            new HolderCaller(endpoint, locator),
+            inputs,
+            metrics);
+    startApiServer(config, credentials, routes, metrics);
+    LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
+  }
+
+  private NettyEndpoint startEndpoint(NodeConfig config, ClusterCredentials credentials) {
     NettyEndpoint endpoint =
-        own(
+        closeOnShutdown(
             NettyEndpoint.start(
                 config.listenAddress(),
                 config.advertisedAddress(),
@@ -107,41 +152,17 @@ public final class NodeServer implements AutoCloseable {
     if (linkFaults != null) {
       LinkFaults.watchFile(endpoint, Path.of(linkFaults));
     }
-    BlobStore store = new BlobStore(directory.resolve("blobs"));
-    own(new Scrubber(store, SCRUB_INTERVAL));
-    NodeMetrics metrics = new NodeMetrics(store);
-    BlobClient blobs = new BlobClient(endpoint, store);
-    PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
-    LoadInputs inputs =
-        new LoadInputs(
-            new UploadService(new UploadStore(directory.resolve("uploads")), endpoint),
-            new ImportDirectories(config.importDirectories()),
-            this::runWhenJobEnds);
-    ScheduledExecutorService timer =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("timer").daemon().factory());
-    resources.push(timer::shutdownNow);
-    var _ =
-        timer.scheduleWithFixedDelay(
-            inputs.uploads().getStore()::deleteExpiredChunks, 1, 1, TimeUnit.HOURS);
-    ControlNode.Settings settings =
-        new ControlNode.Settings(
-            directory,
-            config.machine(),
-            toHttpAddress(config.advertisedAddress()),
-            config.joinAddresses(),
-            config.threadCount(),
-            config.processorCount(),
-            config.memoryBytes(),
-            config.faultTolerance());
-    stepDriver.complete(new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs));
-    ControlNode node = own(ControlNode.start(settings, endpoint, store, blobs, stepDriver.join()));
-    ControlPlane control = node.getControlPlane();
-    controlPlane.complete(control);
+    return endpoint;
+  }
 
-    CatalogLocator locator = new CatalogLocator(control, node::getKnownNodes);
-    ArtifactReader artifacts = new ArtifactReader(blobs, cache, locator);
-    HolderCaller caller = new HolderCaller(endpoint, locator);
+  private ApiRoutes createRoutes(
+      NodeConfig config,
+      ControlNode node,
+      ArtifactReader artifacts,
+      HolderCaller caller,
+      LoadInputs inputs,
+      NodeMetrics metrics) {
+    ControlPlane control = node.getControlPlane();
     VertexResolver resolver = new VertexResolver(caller, artifacts);
     ResultCatalog results = new ResultCatalog(control, artifacts, resolver);
     metrics.observeDecodedColumns(results::getDecodedColumnCount);
@@ -153,18 +174,21 @@ public final class NodeServer implements AutoCloseable {
             exporter,
             new ServerExporter(
                 config.exportDirectory(), results, exporter, caller, node::getKnownNodes));
-    var _ =
-        timer.scheduleWithFixedDelay(
-            resultRoutes.serverExporter()::deleteAbandonedExports, 0, 1, TimeUnit.HOURS);
-    ApiRoutes routes =
-        new ApiRoutes(
-            node,
-            new JobSubmitter(control, resolver, results, inputs.imports()),
-            resultRoutes,
-            inputs.uploads());
-    Authenticator authenticator = new Authenticator(control, credentials);
+    scheduleHourly(resultRoutes.serverExporter()::deleteAbandonedExports);
+    return new ApiRoutes(
+        node,
+        new JobSubmitter(control, resolver, results, inputs.imports()),
+        resultRoutes,
+        inputs.uploads());
+  }
+
+  private void startApiServer(
+      NodeConfig config, ClusterCredentials credentials, ApiRoutes routes, NodeMetrics metrics)
+      throws IOException {
+    ControlNode node = routes.node();
+    Authenticator authenticator = new Authenticator(node.getControlPlane(), credentials);
     URI httpAddress = URI.create("//" + toHttpAddress(config.listenAddress()));
-    own(
+    closeOnShutdown(
         new ApiServer(
             new InetSocketAddress(httpAddress.getHost(), httpAddress.getPort()),
             config.tls() ? credentials.createServerSslContext() : null,
@@ -172,7 +196,19 @@ public final class NodeServer implements AutoCloseable {
             metrics,
             new OperationRoutes(node, authenticator, metrics).extendRoutes(routes.listRoutes()),
             HTTP_WRITE_TIMEOUT));
-    LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
+  }
+
+  /** Runs {@code cleanup} now and every hour. An uncaught exception would cancel the later runs. */
+  private void scheduleHourly(Runnable cleanup) {
+    Runnable task =
+        () -> {
+          try {
+            cleanup.run();
+          } catch (RuntimeException failure) {
+            LOG.warn("a cleanup failed, and runs again in an hour", failure);
+          }
+        };
+    var _ = timer.scheduleWithFixedDelay(task, 0, 1, TimeUnit.HOURS);
   }
 
   /** Returns the HTTP address of the node at {@code address}: the next port. */
@@ -184,7 +220,7 @@ public final class NodeServer implements AutoCloseable {
   private void lockDirectory(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
     FileChannel channel =
-        own(
+        closeOnShutdown(
             FileChannel.open(
                 directory.resolve("node.lock"),
                 StandardOpenOption.CREATE,
@@ -195,35 +231,7 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private void runWhenJobEnds(String jobId, Runnable action) {
-    Thread.ofPlatform()
-        .name("upload-cleaner")
-        .daemon()
-        .start(
-            () -> {
-              try {
-                // Long polls from every node would occupy the leader's handlers during the whole
-                // step.
-                stepDriver.join().awaitSteps(jobId);
-                while (!controlPlane
-                    .join()
-                    .awaitJob(jobId, Duration.ofSeconds(30))
-                    .state()
-                    .isTerminal()) {
-                  LOG.debug("job {} is still running", jobId);
-                }
-              } catch (DeltaspanException failure) {
-                if (failure.getCode() != ErrorCode.NOT_FOUND) {
-                  LOG.info(
-                      "the uploads of job {} are left to expire: {}", jobId, failure.getMessage());
-                  return;
-                }
-              }
-              action.run();
-            });
-  }
-
-  private <T extends AutoCloseable> T own(T resource) {
+  private <T extends AutoCloseable> T closeOnShutdown(T resource) {
     resources.push(resource);
     return resource;
   }

@@ -16,15 +16,15 @@ import java.util.List;
 import java.util.Map;
 
 /** The expected replies about one graph, from sequential Dijkstra and Kruskal. */
-final class GraphOracle {
+public final class GraphOracle {
   private final TestGraph graph;
   private final WeightFormat format;
   private final SequentialDijkstra dijkstra;
   private final Map<String, Job.SourceSummary> sourceSummaries = new HashMap<>();
   private final Map<List<String>, ExportDigest> exportDigests = new HashMap<>();
 
-  GraphOracle(GraphSpec spec) {
-    graph = spec.createGraph();
+  public GraphOracle(TestGraph graph) {
+    this.graph = graph;
     format = graph.weightFormat();
     dijkstra = new SequentialDijkstra(graph);
   }
@@ -36,7 +36,7 @@ final class GraphOracle {
   }
 
   /** Returns the summary of a search from {@code sources}, or of the forest if there are none. */
-  Job.Summary computeSummary(List<String> sources) {
+  public Job.Summary computeSummary(List<String> sources) {
     if (sources.isEmpty()) {
       SequentialKruskal.Forest forest = SequentialKruskal.computeForest(graph);
       return new Job.Summary(
@@ -81,10 +81,12 @@ final class GraphOracle {
   /** Returns the digest of the rows of {@code sources}, or of the forest if there are none. */
   ExportDigest computeExport(List<String> sources) {
     return exportDigests.computeIfAbsent(
-        sources,
-        _ ->
-            ExportDigest.digestLines(
-                sources.isEmpty() ? listForestLines() : listDistanceLines(sources)));
+        sources, _ -> ExportDigest.digestLines(listExportLines(sources)));
+  }
+
+  /** Returns the header and the rows of {@code sources}, or of the forest if there are none. */
+  public List<String> listExportLines(List<String> sources) {
+    return sources.isEmpty() ? listForestLines() : listDistanceLines(sources);
   }
 
   private List<String> listDistanceLines(List<String> sources) {

@@ -77,10 +77,10 @@ final class HistoryChecker {
   private void checkSnapshot(List<Event> snapshotEvents) {
     Event load = snapshotEvents.getFirst();
     if (!load.hasSucceeded()) {
-      require(load.hasError(ErrorCode.BUSY), Promise.P2, "a load failed", load);
+      checkPromise(load.hasError(ErrorCode.BUSY), Promise.P2, "a load failed", load);
       return;
     }
-    GraphOracle oracle = new GraphOracle(load.decodeRequest(GraphSpec.class));
+    GraphOracle oracle = new GraphOracle(load.decodeRequest(GraphSpec.class).createGraph());
     oracles.put(load.subject(), oracle);
     checkExistence(snapshotEvents, Operation.DELETE_SNAPSHOT, Promise.P1);
     List<Event> reads = selectSuccesses(snapshotEvents, Operation.GET_SNAPSHOT);
@@ -88,14 +88,14 @@ final class HistoryChecker {
       Snapshot snapshot = read.decodeReply(Snapshot.class);
       boolean unchanged =
           snapshot.createdAt().equals(reads.getFirst().decodeReply(Snapshot.class).createdAt());
-      require(
+      checkPromise(
           unchanged && oracle.matchesSnapshot(snapshot),
           Promise.P1,
           "the snapshot differs from the loaded graph",
           read);
     }
     if (findDeletionStart(snapshotEvents, Operation.DELETE_SNAPSHOT) == Long.MAX_VALUE) {
-      require(
+      checkPromise(
           reads.stream().anyMatch(this::isInAudit),
           Promise.P1,
           "the audit could not read the snapshot",
@@ -109,12 +109,12 @@ final class HistoryChecker {
     for (Event submission : accepted) {
       String jobId = submission.decodeReply(Job.class).jobId();
       Event first = submissionsByJob.computeIfAbsent(jobId, _ -> submission);
-      require(
+      checkPromise(
           first.subject().equals(submission.subject()),
           Promise.P2,
           "two keys share a job id",
           submission);
-      require(
+      checkPromise(
           jobId.equals(accepted.getFirst().decodeReply(Job.class).jobId()),
           Promise.P2,
           "a retry created a second job",
@@ -122,13 +122,13 @@ final class HistoryChecker {
     }
     for (Event submission : submissions) {
       if (submission.hasError(ErrorCode.NOT_FOUND) || submission.hasError(ErrorCode.DATA_LOST)) {
-        require(
+        checkPromise(
             submission.hasError(ErrorCode.DATA_LOST) && isExcused(submission),
             Promise.P1,
             "the snapshot of a submission is lost",
             submission);
       } else if (!submission.hasSucceeded()) {
-        require(
+        checkPromise(
             submission.hasError(ErrorCode.BUSY) || isExcused(submission),
             Promise.P5,
             "a refusal is neither BUSY nor UNAVAILABLE",
@@ -136,7 +136,7 @@ final class HistoryChecker {
       }
     }
     Event last = submissions.getLast();
-    require(
+    checkPromise(
         !accepted.isEmpty() || last.endNanos() > excessLossNanos,
         Promise.P5,
         "no retry of the submission was accepted",
@@ -162,7 +162,7 @@ final class HistoryChecker {
     if (!completeViews.isEmpty()) {
       Job.Summary expected = oracle.computeSummary(query.sources());
       for (Event view : completeViews) {
-        require(
+        checkPromise(
             expected.equals(view.decodeReply(Job.class).summary()),
             Promise.P3,
             "the summary differs from the oracle's",
@@ -176,18 +176,18 @@ final class HistoryChecker {
     if (submission.endNanos() > excessLossNanos) {
       return;
     }
-    require(
+    checkPromise(
         views.stream().anyMatch(view -> view.decodeReply(Job.class).hasFinished()),
         Promise.P5,
         "an accepted job did not finish",
         submission);
     if (findDeletionStart(jobEvents, Operation.DELETE_JOB) == Long.MAX_VALUE) {
-      require(
+      checkPromise(
           views.stream().anyMatch(this::isInAudit),
           Promise.P2,
           "the audit could not read the job",
           submission);
-      require(
+      checkPromise(
           completeViews.isEmpty()
               || selectSuccesses(jobEvents, Operation.EXPORT).stream().anyMatch(this::isInAudit),
           Promise.P4,
@@ -208,25 +208,25 @@ final class HistoryChecker {
       boolean complete = job.state().equals("complete");
       if (firstTerminal != null
           && (job.hasFinished() || view.startNanos() > firstTerminal.endNanos())) {
-        require(
+        checkPromise(
             job.state().equals(getState(firstTerminal)),
             Promise.P4,
             "a terminal state changed",
             view);
       } else if (job.hasFinished()) {
         firstTerminal = view;
-        require(
+        checkPromise(
             !job.state().equals("failed") || view.endNanos() > excessLossNanos,
             Promise.P2,
             "a job failed within the fault tolerance",
             view);
-        require(
+        checkPromise(
             !job.state().equals("cancelled") || view.endNanos() > cancelNanos,
             Promise.P2,
             "a job was cancelled without a request",
             view);
       }
-      require(
+      checkPromise(
           complete || (job.summary() == null && view.startNanos() < servedNanos),
           Promise.P4,
           "a job that is not complete showed results",
@@ -239,14 +239,14 @@ final class HistoryChecker {
     for (Event read : jobEvents.stream().filter(HistoryChecker::isResultRead).toList()) {
       List<String> arguments = List.of(read.decodeRequest(String[].class));
       if (!read.hasSucceeded()) {
-        require(
+        checkPromise(
             !read.hasError(ErrorCode.CONFLICT) || read.startNanos() < completeNanos,
             Promise.P4,
             "a complete result was refused",
             read);
       } else if (read.operation() == Operation.GET_DISTANCE) {
         Distance expected = oracle.computeDistance(arguments.getFirst(), arguments.getLast());
-        require(
+        checkPromise(
             expected.equals(read.decodeReply(Distance.class)),
             Promise.P3,
             "expected " + expected,
@@ -254,13 +254,13 @@ final class HistoryChecker {
       } else {
         ExportDigest digest = read.decodeReply(ExportDigest.class);
         ExportDigest expected = oracle.computeExport(arguments);
-        require(
+        checkPromise(
             digest.lineCount() == expected.lineCount()
                 && digest.lineSetHash() == expected.lineSetHash(),
             Promise.P3,
             "the export differs from the oracle's " + expected.lineCount() + " lines",
             read);
-        require(
+        checkPromise(
             digest.equals(firstDigests.computeIfAbsent(arguments, _ -> digest)),
             Promise.P4,
             "the export differs from an earlier one",
@@ -276,16 +276,16 @@ final class HistoryChecker {
         findFirstEnd(objectEvents, event -> event.operation() == deletion && event.hasSucceeded());
     for (Event event : objectEvents) {
       if (event.hasSucceeded()) {
-        require(
+        checkPromise(
             event.startNanos() < deletionEndNanos, promise, "a deleted object reappeared", event);
       } else if (event.hasError(ErrorCode.NOT_FOUND)) {
-        require(
+        checkPromise(
             event.endNanos() > deletionStartNanos,
             promise,
             "an acknowledged object is missing",
             event);
       } else {
-        require(
+        checkPromise(
             event.hasError(ErrorCode.CONFLICT) || isExcused(event),
             isResultRead(event) ? Promise.P4 : promise,
             "unexpected error",
@@ -296,13 +296,13 @@ final class HistoryChecker {
 
   private void checkClusterEvent(Event event) {
     if (event.operation() == Operation.RECOVERY) {
-      require(
+      checkPromise(
           event.hasSucceeded(), Promise.P1, "the cluster did not restore its redundancy", event);
     } else if (event.operation() == Operation.LIST_JOBS) {
-      require(event.hasSucceeded(), Promise.P2, "the audit could not list the jobs", event);
+      checkPromise(event.hasSucceeded(), Promise.P2, "the audit could not list the jobs", event);
       for (Job job : event.hasSucceeded() ? event.decodeReply(Job[].class) : new Job[0]) {
         boolean isQuery = job.kind().equals("sssp") || job.kind().equals("mst");
-        require(
+        checkPromise(
             !isQuery || submissionsByJob.containsKey(job.jobId()),
             Promise.P2,
             "no submission returned job " + job.jobId(),
@@ -311,7 +311,7 @@ final class HistoryChecker {
             job.error() != null
                 && job.state().equals("failed")
                 && job.error().code() != ErrorCode.INPUT_LOST;
-        require(
+        checkPromise(
             isQuery || !failed,
             Promise.P2,
             job.kind() + " job " + job.jobId() + " failed: " + job.error(),
@@ -330,7 +330,7 @@ final class HistoryChecker {
     return event.startNanos() > auditNanos && event.endNanos() < excessLossNanos;
   }
 
-  private void require(boolean condition, Promise promise, String description, Event event) {
+  private void checkPromise(boolean condition, Promise promise, String description, Event event) {
     if (!condition) {
       violations.add(new Violation(promise, description, event));
     }

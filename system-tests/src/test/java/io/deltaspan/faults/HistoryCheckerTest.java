@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class HistoryCheckerTest {
   private static final GraphSpec SPEC = new GraphSpec(7, 50);
   private static final TestGraph GRAPH = SPEC.createGraph();
-  private static final GraphOracle ORACLE = new GraphOracle(SPEC);
+  private static final GraphOracle ORACLE = new GraphOracle(GRAPH);
   private static final String SOURCE = Long.toString(GRAPH.edges().sources()[0]);
   private static final List<String> SOURCES = List.of(SOURCE);
   private static final Query QUERY = new Query("graph", SOURCES, false);

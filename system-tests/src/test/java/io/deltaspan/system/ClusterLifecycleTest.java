@@ -126,7 +126,7 @@ class ClusterLifecycleTest {
 
   @Test
   void completesLoadThatLosesANodeAfterEachUpload() {
-    Iterator<LocalNode> victims =
+    Iterator<LocalNode> nodesToKill =
         client.getClusterStatus().nodes().stream()
             .filter(node -> node.state().equals("up") && !node.leader())
             .map(cluster.getLauncher()::findNode)
@@ -141,7 +141,7 @@ class ClusterLifecycleTest {
             assertThat(uploadCount.incrementAndGet())
                 .as("the second upload is replicated")
                 .isLessThan(3);
-            victims.next().kill();
+            nodesToKill.next().kill();
           }
         });
     assertThat(uploadCount).hasValue(2);
@@ -151,10 +151,10 @@ class ClusterLifecycleTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void completesJobThatLosesNode(boolean leader) throws IOException {
-    LocalNode victim = cluster.getLauncher().findNode(findServingNode(leader));
+    LocalNode nodeToKill = cluster.getLauncher().findNode(findServingNode(leader));
     String jobId = submitDepotRun().jobId();
     TestCluster.waitUntil("the job starts", () -> !client.getJob(jobId).state().equals("queued"));
-    victim.kill();
+    nodeToKill.kill();
     Job job = cluster.runJob("job", "wait", jobId);
     SequentialDijkstra dijkstra = new SequentialDijkstra(graph);
     assertThat(job.summary().sources())
@@ -185,14 +185,14 @@ class ClusterLifecycleTest {
     List<String> depots = Files.readAllLines(depotsFile);
     ShortestPath path = client.getPath(job.jobId(), depots.getFirst(), depots.getLast());
 
-    // The first victim coordinates the server-side export, and both encode pieces.
-    List<LocalNode> victims = cluster.getLauncher().getNodes().subList(0, 2);
+    // The first of them coordinates the server-side export, and both encode pieces.
+    List<LocalNode> nodesToKill = cluster.getLauncher().getNodes().subList(0, 2);
     ClientConfig config = cluster.getClientConfig();
     ServerExportRequest serverRequest = new ServerExportRequest("interrupted", request);
     ServerExport started =
         new DeltaspanClient(
                 new ClientConfig(
-                    List.of(victims.getFirst().getHttpAddress()),
+                    List.of(nodesToKill.getFirst().getHttpAddress()),
                     config.token(),
                     config.certificate()))
             .advanceServerExport(job.jobId(), serverRequest, Duration.ZERO);
@@ -202,7 +202,7 @@ class ClusterLifecycleTest {
         job.jobId(),
         request,
         actual,
-        (_, _) -> victims.stream().filter(LocalNode::isRunning).forEach(LocalNode::kill));
+        (_, _) -> nodesToKill.stream().filter(LocalNode::isRunning).forEach(LocalNode::kill));
     assertThat(Arrays.mismatch(actual.toByteArray(), expected.toByteArray())).isEqualTo(-1);
 
     ServerExport resumed =

@@ -90,7 +90,7 @@ class EdgeCasesTest {
     String name = TestCluster.createName();
     cluster
         .run("load", file, "--name", name, "--directed")
-        .requireFailure(2, file.toString(), "100001");
+        .requireFailure(2, file + ", line 100001");
     cluster.run("snapshot", "show", name).requireFailure(2, name);
     cluster.run("load", cluster.writeFile("0,1,1"), "--name", name, "--directed").requireSuccess();
   }
@@ -100,9 +100,9 @@ class EdgeCasesTest {
       delimiter = '|',
       textBlock =
           """
-          src,dst 0,1                                  | weight
-          edge_id,source,target,weight 7,0,1,1 7,1,2,1 | 7
-          ''                                           | no
+          src,dst 0,1                                  | has no weight column
+          edge_id,source,target,weight 7,0,1,1 7,1,2,1 | line 3: duplicate edge_id 7
+          ''                                           | contains no edges
           """)
   void refusesBadFile(String rows, String expectedFragment) {
     cluster
@@ -151,7 +151,7 @@ class EdgeCasesTest {
                 .skip(1))
         .containsExactlyInAnyOrder("0,0,0", "0,2,5", "1,0,", "1,2,3");
     cluster.run("sssp", name, "--source=0", "--source=777").requireFailure(2, "777");
-    cluster.run("distance", job.jobId(), 2, 0).requireFailure(2, "2");
+    cluster.run("distance", job.jobId(), 2, 0).requireFailure(2, "2 is not a source");
     cluster.run("distance", job.jobId(), 0, 777).requireFailure(2, "777");
   }
 

@@ -13,8 +13,6 @@ import io.deltaspan.testing.RandomGraphs;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Set;
@@ -28,23 +26,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The API as curl sees it. */
 @Timeout(300)
 class HttpApiTest {
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private final TestCluster cluster = TestCluster.getShared();
   private final ClientConfig config = cluster.getClientConfig();
 
-  private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(URI.create("http://" + config.addresses().getFirst() + path));
+  private HttpResponse<String> getWithoutToken(String path) throws Exception {
+    return TestCluster.HTTP.send(
+        cluster.createRequest("GET", path, "").build(), HttpResponse.BodyHandlers.ofString());
   }
 
-  private HttpResponse<String> post(String path, String body) throws Exception {
-    return HTTP.send(
-        createRequest(path)
-            .header("Authorization", "Bearer " + config.token())
-            .POST(HttpRequest.BodyPublishers.ofString(body))
-            .build(),
-        HttpResponse.BodyHandlers.ofString());
+  private HttpResponse<String> postRequest(String path, String body) throws Exception {
+    return cluster.sendAsRoot(
+        cluster.createRequest("POST", path, body), HttpResponse.BodyHandlers.ofString());
   }
 
   private static void assertError(
@@ -55,14 +48,10 @@ class HttpApiTest {
 
   @Test
   void requiresTokenExceptForHealth() throws Exception {
-    assertThat(
-            HTTP.send(createRequest("/v1/health").build(), HttpResponse.BodyHandlers.ofString())
-                .statusCode())
-        .isEqualTo(200);
-    assertError(
-        HTTP.send(createRequest("/v1/jobs").build(), HttpResponse.BodyHandlers.ofString()),
-        401,
-        "UNAUTHORIZED");
+    assertThat(getWithoutToken("/v1/health").statusCode()).isEqualTo(200);
+    HttpResponse<String> refusal = getWithoutToken("/v1/jobs");
+    assertError(refusal, 401, "UNAUTHORIZED");
+    assertThat(refusal.headers().firstValue("WWW-Authenticate")).hasValue("Bearer");
   }
 
   @ParameterizedTest
@@ -70,7 +59,7 @@ class HttpApiTest {
   void refusesMalformedSubmissions(String kind) throws Exception {
     for (String body :
         List.of("", "{", "null", "[]", "{}", "{\"unknown\": 1}", "[".repeat(100_000))) {
-      assertError(post("/v1/jobs/" + kind, body), 400, "INVALID_INPUT");
+      assertError(postRequest("/v1/jobs/" + kind, body), 400, "INVALID_INPUT");
     }
   }
 
@@ -78,7 +67,7 @@ class HttpApiTest {
   void refusesNullElements() throws Exception {
     String name = cluster.loadText("0,1,2\n", "--directed");
     assertError(
-        post("/v1/jobs/sssp", "{\"snapshot\": \"" + name + "\", \"sources\": [null]}"),
+        postRequest("/v1/jobs/sssp", "{\"snapshot\": \"" + name + "\", \"sources\": [null]}"),
         400,
         "INVALID_INPUT");
     for (String files :
@@ -88,7 +77,7 @@ class HttpApiTest {
             "[{\"name\": \"a\", \"chunks\": [null]}]",
             "[{\"name\": \"a\", \"chunks\": [{}]}]")) {
       assertError(
-          post(
+          postRequest(
               "/v1/jobs/load",
               "{\"name\": \"nulls\", \"directed\": true, \"files\": " + files + "}"),
           400,
@@ -98,10 +87,10 @@ class HttpApiTest {
 
   @Test
   void refusesOversizedBodies() throws Exception {
-    assertError(post("/v1/jobs/mst", " ".repeat(17 << 20)), 413, "TOO_LARGE");
+    assertError(postRequest("/v1/jobs/mst", " ".repeat(17 << 20)), 413, "TOO_LARGE");
     assertError(
-        post("/v1/uploads", "0".repeat(UploadedChunk.MAX_SIZE_BYTES + 1)), 413, "TOO_LARGE");
-    assertError(post("/v1/unknown", ""), 404, "NOT_FOUND");
+        postRequest("/v1/uploads", "0".repeat(UploadedChunk.MAX_SIZE_BYTES + 1)), 413, "TOO_LARGE");
+    assertError(postRequest("/v1/unknown", ""), 404, "NOT_FOUND");
   }
 
   @Test
@@ -141,7 +130,7 @@ class HttpApiTest {
   @Test
   void exportsTheSameBytesAsTheCommand() throws Exception {
     Job job = cluster.runJob("mst", cluster.loadGraph(RandomGraphs.createGraph(3, 40_000)));
-    HttpResponse<String> response = post("/v1/jobs/" + job.jobId() + "/export", "");
+    HttpResponse<String> response = postRequest("/v1/jobs/" + job.jobId() + "/export", "");
     assertThat(response.body().lines().toList()).isEqualTo(cluster.exportLines(job));
   }
 }

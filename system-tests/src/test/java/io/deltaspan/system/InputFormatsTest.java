@@ -26,7 +26,7 @@ class InputFormatsTest {
     return Files.write(cluster.writeFile(""), content);
   }
 
-  private static byte[] compress(String text) throws IOException {
+  private static byte[] compressText(String text) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (OutputStream gzip = new GZIPOutputStream(output)) {
       gzip.write(text.getBytes(StandardCharsets.UTF_8));
@@ -41,7 +41,8 @@ class InputFormatsTest {
     Files.write(parts.resolve("0"), readSample("spark"));
     Files.write(parts.resolve("1"), readSample("arrow-decimal-zstd"));
     Files.write(parts.resolve("2"), readSample("arrow-strings-lz4"));
-    Files.write(parts.resolve("3"), compress("a 30 4 7\n"));
+    Files.write(parts.resolve("4"), readSample("arrow-brotli"));
+    Files.write(parts.resolve("3"), compressText("a 30 4 7\n"));
     for (String name :
         List.of(
             cluster.loadFile(parts, "--directed"),
@@ -53,7 +54,7 @@ class InputFormatsTest {
 
   @Test
   void refusesTruncatedAndUnknownFiles() throws IOException {
-    byte[] gzip = compress("0,1,1\n1,2,1");
+    byte[] gzip = compressText("0,1,1\n1,2,1");
     Map<String, byte[]> filesByCause =
         Map.of(
             "truncated", Arrays.copyOf(gzip, gzip.length - 3),
@@ -97,7 +98,8 @@ class InputFormatsTest {
     String integers = cluster.loadFile(file, "--undirected");
     String names =
         cluster.loadFile(
-            writeBytes(compress(text.replaceAll("(\\d+) (\\d+) ", "v$1 v$2 "))), "--undirected");
+            writeBytes(compressText(text.replaceAll("(\\d+) (\\d+) ", "v$1 v$2 "))),
+            "--undirected");
     assertSameRows(
         cluster.runJob("mst", integers),
         cluster.runJob("mst", names),

@@ -3,6 +3,7 @@ package io.deltaspan.system;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -46,9 +47,9 @@ class LayeringTest {
         .resideInAnyPackage(listPackages(module))
         .should()
         .dependOnClassesThat(
-            com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage("io.deltaspan..")
+            JavaClass.Predicates.resideInAPackage("io.deltaspan..")
                 .and(
-                    com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages(
+                    JavaClass.Predicates.resideOutsideOfPackages(
                         listPackages(module + " " + allowedModules))))
         .check(CLASSES);
   }
@@ -57,6 +58,9 @@ class LayeringTest {
   @CsvSource({
     "io.netty..,               transport",
     "org.apache.ratis..,       consensus",
+    "dev.hardwood..,           formats.edges",
+    "de.siegmar.fastcsv..,     formats",
+    "io.prometheus..,          server.metrics",
     "com.sun.net.httpserver.., server.http cli",
     "picocli..,                cli faults"
   })

@@ -11,8 +11,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.common.Json;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,8 +28,6 @@ import org.junit.jupiter.api.Timeout;
 /** Calls every operation, and validates the requests and responses against the served document. */
 @Timeout(300)
 class OpenApiTest {
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private final ClientConfig config = TestCluster.getShared().getClientConfig();
   private final Set<String> calledOperations = new HashSet<>();
@@ -40,21 +36,21 @@ class OpenApiTest {
 
   @BeforeEach
   void readDocument() throws Exception {
-    HttpResponse<String> response = send("GET", "/v1/openapi.json", "", "", "key");
+    HttpResponse<String> response = sendRequest("GET", "/v1/openapi.json", "", "", "key");
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     document = Json.MAPPER.readTree(response.body());
     validator =
         OpenApiInteractionValidator.createForInlineApiSpecification(response.body()).build();
   }
 
-  private HttpResponse<String> send(
+  private HttpResponse<String> sendRequest(
       String method, String path, String body, String token, String idempotencyKey)
       throws Exception {
-    return HTTP.send(
-        HttpRequest.newBuilder(URI.create("http://" + config.addresses().getFirst() + path))
+    return TestCluster.HTTP.send(
+        TestCluster.getShared()
+            .createRequest(method, path, body)
             .header("Authorization", "Bearer " + token)
             .header("Idempotency-Key", idempotencyKey)
-            .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build(),
         HttpResponse.BodyHandlers.ofString());
   }
@@ -71,7 +67,7 @@ class OpenApiTest {
   /**
    * Sends {@code request}, a method and a path; {@code body} is JSON with ' for ", or an upload.
    */
-  private String call(int expectedStatus, String request, String body) throws Exception {
+  private String callOperation(int expectedStatus, String request, String body) throws Exception {
     String method = request.substring(0, request.indexOf(' '));
     URI uri = URI.create(request.substring(method.length() + 1));
     String content = body.replace('\'', '"');
@@ -88,7 +84,7 @@ class OpenApiTest {
     assertThat(validator.validateRequest(model.build()).getMessages()).as(request).isEmpty();
 
     HttpResponse<String> response =
-        send(method, uri.toString(), content, config.token(), UUID.randomUUID().toString());
+        sendRequest(method, uri.toString(), content, config.token(), UUID.randomUUID().toString());
     assertThat(response.statusCode())
         .as(request + ": " + response.body())
         .isEqualTo(expectedStatus);
@@ -102,15 +98,19 @@ class OpenApiTest {
     return response.body();
   }
 
-  private String get(String path) throws Exception {
-    return call(200, "GET " + path, "");
+  private String getBody(String path) throws Exception {
+    return callOperation(200, "GET " + path, "");
   }
 
   /** Returns the id of the complete job. */
   private String runJob(String kind, String body) throws Exception {
     String jobId =
-        Json.MAPPER.readTree(call(200, "POST /v1/jobs/" + kind, body)).get("job_id").asText();
-    assertThat(get("/v1/jobs/" + jobId + "?wait_millis=60000")).contains("\"state\":\"complete\"");
+        Json.MAPPER
+            .readTree(callOperation(200, "POST /v1/jobs/" + kind, body))
+            .get("job_id")
+            .asText();
+    assertThat(getBody("/v1/jobs/" + jobId + "?wait_millis=60000"))
+        .contains("\"state\":\"complete\"");
     return jobId;
   }
 
@@ -128,7 +128,7 @@ class OpenApiTest {
 
   @Test
   void describesEveryRequestAndResponse() throws Exception {
-    String chunk = call(200, "POST /v1/uploads", "0,1,2\n1,2,3\n7,8,1\n");
+    String chunk = callOperation(200, "POST /v1/uploads", "0,1,2\n1,2,3\n7,8,1\n");
     runJob(
         "load",
         "{'name': 'described', 'directed': false, 'files': [{'name': 'a', 'chunks': [%s]}]}"
@@ -141,27 +141,28 @@ class OpenApiTest {
     for (String path :
         "health ready openapi.json identity cluster jobs snapshots snapshots/described metrics metrics/cluster metrics/targets"
             .split(" ", -1)) {
-      get("/v1/" + path);
+      getBody("/v1/" + path);
     }
-    get(search + "/trace");
-    get(search + "/distance?source=0&vertex=2");
-    get(search + "/distance?source=0&vertex=8");
-    call(200, "POST " + search + "/export", "{'sources': ['0']}");
-    call(200, "POST " + search + "/export-plan", "{}");
-    call(200, "POST " + search + "/export-plan", "{'targets': ['2']}");
-    call(200, "POST " + search + "/export-piece", "{'export': {}, 'cell': 0, 'index': 0}");
-    call(200, "POST " + search + "/server-export?wait_millis=60000", "{'name': 'described'}");
-    get(search + "/path?source=0&vertex=2");
-    get(search + "/path?source=0&vertex=8");
-    call(200, "POST " + forest + "/cancel", "");
-    call(204, "DELETE " + forest, "");
-    call(404, "GET " + forest, "");
-    call(409, "DELETE /v1/snapshots/described", "");
-    call(204, "DELETE /v1/snapshots/described-generated", "");
-    call(404, "POST /v1/nodes/999/drain", "");
-    call(200, "POST /v1/tokens", "{'name': 'described'}");
-    get("/v1/tokens");
-    call(204, "DELETE /v1/tokens/described", "");
+    getBody(search + "/trace");
+    getBody(search + "/distance?source=0&vertex=2");
+    getBody(search + "/distance?source=0&vertex=8");
+    callOperation(200, "POST " + search + "/export", "{'sources': ['0']}");
+    callOperation(200, "POST " + search + "/export-plan", "{}");
+    callOperation(200, "POST " + search + "/export-plan", "{'targets': ['2']}");
+    callOperation(200, "POST " + search + "/export-piece", "{'export': {}, 'cell': 0, 'index': 0}");
+    callOperation(
+        200, "POST " + search + "/server-export?wait_millis=60000", "{'name': 'described'}");
+    getBody(search + "/path?source=0&vertex=2");
+    getBody(search + "/path?source=0&vertex=8");
+    callOperation(200, "POST " + forest + "/cancel", "");
+    callOperation(204, "DELETE " + forest, "");
+    callOperation(404, "GET " + forest, "");
+    callOperation(409, "DELETE /v1/snapshots/described", "");
+    callOperation(204, "DELETE /v1/snapshots/described-generated", "");
+    callOperation(404, "POST /v1/nodes/999/drain", "");
+    callOperation(200, "POST /v1/tokens", "{'name': 'described'}");
+    getBody("/v1/tokens");
+    callOperation(204, "DELETE /v1/tokens/described", "");
 
     assertThat(listOperations().keySet())
         .allMatch(
@@ -186,7 +187,7 @@ class OpenApiTest {
     for (Map.Entry<String, JsonNode> operation : listOperations().entrySet()) {
       String[] words = operation.getKey().replaceAll("\\{\\w+}", "999").split(" ", 2);
       boolean isPublic = operation.getValue().has("security");
-      assertThat(send(words[0], words[1], "", "wrong", "key").statusCode())
+      assertThat(sendRequest(words[0], words[1], "", "wrong", "key").statusCode())
           .as(operation.getKey())
           .isEqualTo(isPublic ? 200 : 401);
       if (isPublic) {
@@ -199,28 +200,30 @@ class OpenApiTest {
   @Test
   void returnsTheSameTokenToARetryUntilItIsRevoked() throws Exception {
     String body = "{\"name\": \"retried\"}";
-    String first = send("POST", "/v1/tokens", body, config.token(), "one").body();
+    String first = sendRequest("POST", "/v1/tokens", body, config.token(), "one").body();
     assertThat(first).contains("dsp_");
-    assertThat(send("POST", "/v1/tokens", body, config.token(), "one").body()).isEqualTo(first);
-    call(204, "DELETE /v1/tokens/retried", "");
-    assertThat(send("POST", "/v1/tokens", body, config.token(), "one").statusCode()).isEqualTo(409);
+    assertThat(sendRequest("POST", "/v1/tokens", body, config.token(), "one").body())
+        .isEqualTo(first);
+    callOperation(204, "DELETE /v1/tokens/retried", "");
+    assertThat(sendRequest("POST", "/v1/tokens", body, config.token(), "one").statusCode())
+        .isEqualTo(409);
   }
 
   @Test
   void countsRequestsAndJobsInMetrics() throws Exception {
-    get("/v1/metrics");
-    call(404, "GET /v1/snapshots/missing", "");
+    getBody("/v1/metrics");
+    callOperation(404, "GET /v1/snapshots/missing", "");
     runJob("generate", "{'name': 'measured', 'model': 'transport', 'scale': 12}");
-    assertThat(get("/v1/metrics"))
+    assertThat(getBody("/v1/metrics"))
         .containsPattern(
             "request_duration_seconds_count\\{route=\"GET /v1/snapshots/\\{}\",status=\"404\"} [1-9]")
         .containsPattern("\ndeltaspan_exchange_sent_bytes_total [1-9]")
         .containsPattern("\ndeltaspan_disk_free_bytes [1-9]")
         .contains("\njvm_memory_used_bytes");
-    assertThat(get("/v1/metrics/cluster"))
+    assertThat(getBody("/v1/metrics/cluster"))
         .contains("\ndeltaspan_nodes{state=\"drained\"} 0", "\ndeltaspan_accepting_jobs 1")
         .containsPattern("\ndeltaspan_jobs\\{state=\"complete\"} [1-9]")
         .contains("\ndeltaspan_last_job_elapsed_seconds{kind=\"load\"}");
-    assertThat(get("/v1/metrics/targets")).contains(config.addresses());
+    assertThat(getBody("/v1/metrics/targets")).contains(config.addresses());
   }
 }

@@ -3,16 +3,11 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
-import io.deltaspan.graph.EdgeBatch;
-import io.deltaspan.graph.WeightFormat;
-import io.deltaspan.testing.SequentialDijkstra;
-import io.deltaspan.testing.SequentialKruskal;
+import io.deltaspan.faults.GraphOracle;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,56 +24,20 @@ final class OracleAssertions {
   }
 
   static void assertDistances(TestCluster cluster, Job job, TestGraph graph, List<String> sources) {
-    SequentialDijkstra dijkstra = new SequentialDijkstra(graph);
-    WeightFormat format = graph.weightFormat();
-    List<String> expectedRows = new ArrayList<>();
-    List<Job.SourceSummary> expectedSummaries = new ArrayList<>();
-    for (String source : sources) {
-      long[] distances = dijkstra.computeDistances(Long.parseLong(source));
-      long reachedCount = 0;
-      long maximum = 0;
-      BigDecimal sum = BigDecimal.ZERO;
-      for (int vertex = 0; vertex < distances.length; vertex++) {
-        if (distances[vertex] != WeightFormat.UNREACHABLE) {
-          expectedRows.add(
-              source
-                  + ","
-                  + dijkstra.getVertexIds()[vertex]
-                  + ","
-                  + format.format(distances[vertex]));
-          reachedCount++;
-          maximum = Math.max(maximum, distances[vertex]);
-          sum = sum.add(format.toExactDecimal(distances[vertex]));
-        }
-      }
-      expectedSummaries.add(
-          new Job.SourceSummary(
-              source, reachedCount, format.format(maximum), format.formatSum(sum)));
-    }
-    assertThat(job.summary().sources()).isEqualTo(expectedSummaries);
-    assertRows(cluster.exportLines(job), "source,vertex,distance", expectedRows);
+    assertThat(sources).isNotEmpty();
+    assertResult(cluster, job, graph, sources);
   }
 
   static void assertForest(TestCluster cluster, Job job, TestGraph graph) {
-    SequentialKruskal.Forest forest = SequentialKruskal.computeForest(graph);
-    EdgeBatch edges = graph.edges();
-    List<String> expectedRows = new ArrayList<>();
-    for (int row = 0; row < edges.getEdgeCount(); row++) {
-      if (Arrays.binarySearch(forest.edgeIds(), edges.edgeIds()[row]) >= 0) {
-        expectedRows.add(
-            "%d,%d,%d,%s"
-                .formatted(
-                    edges.edgeIds()[row],
-                    edges.sources()[row],
-                    edges.targets()[row],
-                    graph.weightFormat().format(edges.weights()[row])));
-      }
-    }
-    assertThat(job.summary().edgeCount()).isEqualTo(forest.edgeIds().length);
-    assertThat(job.summary().componentCount()).isEqualTo(forest.componentCount());
-    assertThat(job.summary().totalWeight())
-        .isEqualTo(graph.weightFormat().formatSum(forest.totalWeight()));
-    assertRows(cluster.exportLines(job), "edge_id,source,target,weight", expectedRows);
+    assertResult(cluster, job, graph, List.of());
+  }
+
+  private static void assertResult(
+      TestCluster cluster, Job job, TestGraph graph, List<String> sources) {
+    GraphOracle oracle = new GraphOracle(graph);
+    assertThat(job.summary()).isEqualTo(oracle.computeSummary(sources));
+    List<String> lines = oracle.listExportLines(sources);
+    assertRows(cluster.exportLines(job), lines.getFirst(), lines.subList(1, lines.size()));
   }
 
   /** Reports the first difference only, since the lists can have millions of rows. */

@@ -12,9 +12,6 @@ import io.deltaspan.testing.SequentialPaths;
 import io.deltaspan.testing.TestGraph;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -26,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -120,7 +118,7 @@ class ResultQueriesTest {
         cluster.exportLines(jobs.get(kind), filters), HEADER, expectedRows.toList());
   }
 
-  private Stream<String> streamReachedRows(java.util.function.LongFunction<String> rowOfVertex) {
+  private Stream<String> streamReachedRows(LongFunction<String> rowOfVertex) {
     return Arrays.stream(oracle.getVertexIds())
         .mapToObj(rowOfVertex)
         .filter(row -> !row.endsWith(","));
@@ -215,7 +213,7 @@ class ResultQueriesTest {
     double sum = 0;
     for (String address : cluster.getClientConfig().addresses()) {
       String metrics =
-          new String(send(address, "GET", "/v1/metrics", "").body(), StandardCharsets.UTF_8);
+          new String(sendRequest(address, "GET", "/v1/metrics", "").body(), StandardCharsets.UTF_8);
       sum +=
           Double.parseDouble(
               metrics.replaceAll("(?s).*\ndeltaspan_decoded_columns_total (\\S+).*", "$1"));
@@ -223,26 +221,21 @@ class ResultQueriesTest {
     return (long) sum;
   }
 
-  private HttpResponse<byte[]> send(String address, String method, String path, String body)
+  private HttpResponse<byte[]> sendRequest(String address, String method, String path, String body)
       throws Exception {
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return client.send(
-          HttpRequest.newBuilder(URI.create("http://" + address + path))
-              .header("Authorization", "Bearer " + cluster.getClientConfig().token())
-              .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
-              .build(),
-          HttpResponse.BodyHandlers.ofByteArray());
-    }
+    return cluster.sendAsRoot(
+        TestCluster.createRequest(address, method, path, body.replace('\'', '"')),
+        HttpResponse.BodyHandlers.ofByteArray());
   }
 
-  private HttpResponse<byte[]> post(String action, String body) throws Exception {
+  private HttpResponse<byte[]> postRequest(String action, String body) throws Exception {
     String path = "/v1/jobs/" + jobs.get("indexed").jobId() + "/" + action;
-    return send(cluster.getClientConfig().addresses().getFirst(), "POST", path, body);
+    return sendRequest(cluster.getClientConfig().addresses().getFirst(), "POST", path, body);
   }
 
   @Test
   void writesTheSameParquetThroughEveryInterface(@TempDir Path directory) throws Exception {
-    byte[] streamed = post("export", "{'format': 'parquet', 'max_distance': '150'}").body();
+    byte[] streamed = postRequest("export", "{'format': 'parquet', 'max_distance': '150'}").body();
     assertThat(streamed)
         .hasSizeGreaterThan(100_000)
         .startsWith("PAR1".getBytes(StandardCharsets.UTF_8));
@@ -287,7 +280,7 @@ class ResultQueriesTest {
         "server-export | {}"
       })
   void refusesInvalidRequest(String action, String body) throws Exception {
-    assertThat(post(action, body).statusCode()).isEqualTo(400);
+    assertThat(postRequest(action, body).statusCode()).isEqualTo(400);
   }
 
   @Test
@@ -333,6 +326,6 @@ class ResultQueriesTest {
 
   @Test
   void writesOnlyHeaderForNoTargets() throws Exception {
-    assertThat(post("export", "{'targets': []}").body()).asString().isEqualTo(HEADER + "\n");
+    assertThat(postRequest("export", "{'targets': []}").body()).asString().isEqualTo(HEADER + "\n");
   }
 }

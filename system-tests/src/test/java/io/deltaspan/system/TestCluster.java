@@ -15,6 +15,10 @@ import io.deltaspan.testing.TestGraph;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +32,9 @@ import java.util.stream.Stream;
  * A cluster of real processes, driven through the CLI. Its logs stay in {@code target/clusters}.
  */
 final class TestCluster implements AutoCloseable {
+  static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
   private static TestCluster sharedCluster;
@@ -130,6 +137,24 @@ final class TestCluster implements AutoCloseable {
     }
     joiner.finishFile();
     return output.toByteArray();
+  }
+
+  /** Starts a request to the first node, as curl would: without the client, and without a token. */
+  HttpRequest.Builder createRequest(String method, String path, String body) {
+    return createRequest(getClientConfig().addresses().getFirst(), method, path, body);
+  }
+
+  static HttpRequest.Builder createRequest(
+      String address, String method, String path, String body) {
+    return HttpRequest.newBuilder(URI.create("http://" + address + path))
+        .method(method, HttpRequest.BodyPublishers.ofString(body));
+  }
+
+  /** Sends {@code request} with the root token. */
+  <T> HttpResponse<T> sendAsRoot(HttpRequest.Builder request, HttpResponse.BodyHandler<T> handler)
+      throws IOException, InterruptedException {
+    return HTTP.send(
+        request.header("Authorization", "Bearer " + getClientConfig().token()).build(), handler);
   }
 
   ClusterStatus getStatus() {

@@ -21,7 +21,7 @@ record ApiOperation(
     List<String> contentTypes,
     boolean hasIdempotencyKey) {
 
-  static ApiOperation describe(String request, String id, String summary) {
+  static ApiOperation describeOperation(String request, String id, String summary) {
     return new ApiOperation(request, id, summary, null, null, List.of(), false);
   }
 

@@ -1,6 +1,6 @@
 package io.deltaspan.server.http;
 
-import static io.deltaspan.server.http.ApiOperation.describe;
+import static io.deltaspan.server.http.ApiOperation.describeOperation;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Distance;
@@ -31,21 +31,24 @@ import java.util.Locale;
 final class ApiOperations {
   static final List<ApiOperation> ALL =
       List.of(
-          describe("GET /v1/health", "getHealth", "Succeeds while the process serves.")
+          describeOperation("GET /v1/health", "getHealth", "Succeeds while the process serves.")
               .withResponse(Health.class),
-          describe("GET /v1/ready", "getReadiness", "Succeeds while the node hears from a leader.")
+          describeOperation(
+                  "GET /v1/ready", "getReadiness", "Succeeds while the node hears from a leader.")
               .withResponse(Health.class),
-          describe("GET /v1/openapi.json", "getDescription", "This document.")
+          describeOperation("GET /v1/openapi.json", "getDescription", "This document.")
               .withContent("application/json"),
-          describe("GET /v1/identity", "getIdentity", "The user and role of the request's token.")
+          describeOperation(
+                  "GET /v1/identity", "getIdentity", "The user and role of the request's token.")
               .withResponse(Identity.class),
-          describe("GET /v1/cluster", "getCluster", "The nodes and the health of the replicas.")
+          describeOperation(
+                  "GET /v1/cluster", "getCluster", "The nodes and the health of the replicas.")
               .withResponse(ClusterStatus.class),
-          describe(
+          describeOperation(
               "POST /v1/nodes/{node_id}/drain",
               "drainNode",
               "Starts to move a node's data and duties to the others."),
-          describe(
+          describeOperation(
                   "POST /v1/uploads?[copies]",
                   "uploadChunk",
                   "Stores a piece of an input file for a load, on as many machines as a snapshot unless copies is lower.")
@@ -56,82 +59,88 @@ final class ApiOperations {
           describeSubmission("Sssp", SsspRequest.class, "Computes all distances from sources."),
           describeSubmission("Mst", MstRequest.class, "Computes the minimum spanning forest."),
           describeSubmission("Verify", VerifyRequest.class, "Checks a result by certificate."),
-          describe(
+          describeOperation(
                   "GET /v1/jobs", "listJobs", "All jobs in order of submission, without summaries.")
               .withResponse(Job[].class),
-          describe(
+          describeOperation(
                   "GET /v1/jobs/{job_id}?[wait_millis]",
                   "getJob",
                   "A job, as soon as it has finished or after wait_millis (0 to 60000).")
               .withResponse(Job.class),
-          describe(
+          describeOperation(
                   "POST /v1/jobs/{job_id}/cancel",
                   "cancelJob",
                   "Cancels an unfinished job. For its owner or an administrator.")
               .withResponse(Job.class),
-          describe(
+          describeOperation(
               "DELETE /v1/jobs/{job_id}",
               "deleteJob",
               "Deletes a finished job and its result. For its owner or an administrator."),
-          describe("GET /v1/jobs/{job_id}/trace", "getTrace", "A job's counters per superstep.")
+          describeOperation(
+                  "GET /v1/jobs/{job_id}/trace", "getTrace", "A job's counters per superstep.")
               .withResponse(JobTrace.class),
-          describe(
+          describeOperation(
                   "GET /v1/jobs/{job_id}/distance?source&vertex",
                   "getDistance",
                   "One distance; it is absent if the vertex is unreachable.")
               .withResponse(Distance.class),
-          describe(
+          describeOperation(
                   "GET /v1/jobs/{job_id}/path?source&vertex",
                   "getPath",
                   "The edges of a shortest path.")
               .withResponse(ShortestPath.class),
-          describe("POST /v1/jobs/{job_id}/export", "exportResult", "Streams rows of a result.")
+          describeOperation(
+                  "POST /v1/jobs/{job_id}/export", "exportResult", "Streams rows of a result.")
               .withBody(ExportRequest.class)
               .withContent("text/csv", "application/vnd.apache.parquet"),
-          describe(
+          describeOperation(
                   "POST /v1/jobs/{job_id}/export-piece",
                   "exportPiece",
                   "One piece of an export's plan, as a whole file.")
               .withBody(ExportPiece.class)
               .withContent("text/csv", "application/vnd.apache.parquet"),
-          describe(
+          describeOperation(
                   "POST /v1/jobs/{job_id}/server-export?[wait_millis]",
                   "exportOnServer",
                   "Starts or resumes an export to the nodes' export directory. Repeat it until the state is complete.")
               .withBody(ServerExportRequest.class)
               .withResponse(ServerExport.class),
-          describe(
+          describeOperation(
                   "POST /v1/jobs/{job_id}/export-plan",
                   "planExport",
                   "The pieces of an export, for a parallel download.")
               .withBody(ExportRequest.class)
               .withResponse(ExportPlan.class),
-          describe("GET /v1/snapshots", "listSnapshots", "All snapshots, by name.")
+          describeOperation("GET /v1/snapshots", "listSnapshots", "All snapshots, by name.")
               .withResponse(Snapshot[].class),
-          describe("GET /v1/snapshots/{name}", "getSnapshot", "One snapshot.")
+          describeOperation("GET /v1/snapshots/{name}", "getSnapshot", "One snapshot.")
               .withResponse(Snapshot.class),
-          describe(
+          describeOperation(
               "DELETE /v1/snapshots/{name}",
               "deleteSnapshot",
               "Deletes a snapshot that no result pins. For its owner or an administrator."),
-          describe("POST /v1/tokens", "createToken", "Creates a user's token, and shows it once.")
+          describeOperation(
+                  "POST /v1/tokens", "createToken", "Creates a user's token, and shows it once.")
               .withBody(TokenRequest.class)
               .withResponse(Token.class)
               .withIdempotencyKey(),
-          describe("GET /v1/tokens", "listTokens", "All tokens, without their secrets.")
+          describeOperation("GET /v1/tokens", "listTokens", "All tokens, without their secrets.")
               .withResponse(Token[].class),
-          describe("DELETE /v1/tokens/{name}", "revokeToken", "Revokes a token within 5 s."),
-          describe("GET /v1/metrics", "getNodeMetrics", "This node's Prometheus metrics.")
+          describeOperation(
+              "DELETE /v1/tokens/{name}", "revokeToken", "Revokes a token within 5 s."),
+          describeOperation("GET /v1/metrics", "getNodeMetrics", "This node's Prometheus metrics.")
               .withContent("text/plain"),
-          describe("GET /v1/metrics/cluster", "getClusterMetrics", "Cluster-wide metrics.")
+          describeOperation("GET /v1/metrics/cluster", "getClusterMetrics", "Cluster-wide metrics.")
               .withContent("text/plain"),
-          describe("GET /v1/metrics/targets", "listScrapeTargets", "The nodes, for Prometheus.")
+          describeOperation(
+                  "GET /v1/metrics/targets", "listScrapeTargets", "The nodes, for Prometheus.")
               .withResponse(ScrapeTarget[].class));
 
   private ApiOperations() {}
 
   private static ApiOperation describeSubmission(String kind, Class<?> bodyType, String summary) {
-    return describe("POST /v1/jobs/" + kind.toLowerCase(Locale.ROOT), "submit" + kind, summary)
+    return describeOperation(
+            "POST /v1/jobs/" + kind.toLowerCase(Locale.ROOT), "submit" + kind, summary)
         .withBody(bodyType)
         .withResponse(Job.class)
         .withIdempotencyKey();

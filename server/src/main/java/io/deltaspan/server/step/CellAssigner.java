@@ -3,6 +3,7 @@ package io.deltaspan.server.step;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -19,7 +20,7 @@ final class CellAssigner {
     /** Prefers each cell's first holder, so a node has one region and few edges leave it. */
     CONTIGUOUS,
 
-    /** Deals consecutive cells to different workers, so every wavefront is shared by many. */
+    /** Assigns consecutive cells to different workers, so every wavefront is shared by many. */
     INTERLEAVED
   }
 
@@ -72,7 +73,7 @@ final class CellAssigner {
             pass == 2
                 ? IntStream.range(0, threadCounts.length)
                 : Arrays.stream(holdersOfCell.apply(cell)).limit(pass == 0 ? 1 : Long.MAX_VALUE);
-        java.util.function.IntToDoubleFunction loadWithCell =
+        IntToDoubleFunction loadWithCell =
             node -> loadsPerThread[node] + (double) cellSizes[cell] / threadCounts[node];
         int node = findMinimum(candidates, loadWithCell);
         if (node >= 0 && (pass == 2 || loadWithCell.applyAsDouble(node) <= limit)) {
@@ -84,7 +85,7 @@ final class CellAssigner {
     return nodeOfCell;
   }
 
-  private static int findMinimum(IntStream indexes, java.util.function.IntToDoubleFunction cost) {
+  private static int findMinimum(IntStream indexes, IntToDoubleFunction cost) {
     return indexes
         .reduce((best, next) -> cost.applyAsDouble(next) < cost.applyAsDouble(best) ? next : best)
         .orElse(-1);

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The downsampled course of one step, as the catalog stores it. Its size has a bound that depends
- * on neither the supersteps nor the workers (journal/job-traces.md).
+ * The downsampled time series of one step, as the catalog stores it. Its size has a bound that
+ * depends on neither the supersteps nor the workers (journal/job-traces.md).
  *
  * @param rows indexed by {@link TraceField}
  * @param groupMaxima for each group of ranks, the largest work and the largest busy microseconds
