@@ -1,5 +1,6 @@
 package io.deltaspan.engine.path;
 
+
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
@@ -18,7 +19,7 @@ import java.util.function.IntToLongFunction;
  * vertex: its incoming arcs in this cell that the search may use. Those are the descending tight
  * arc of lowest edge id or, without one, all level tight arcs; and the arcs from other cells'
  * vertices, whose distances the cell does not know, unless their edge id loses to that descending
- * arc.
+ * arc. The caller's {@code minHubDistance}, a lower bound on the distances of all hubs, excludes the arcs from mirrors that are too heavy to be tight.
  */
 public final class CellTracer {
   /** Bounds the vertices that one call returns without being asked for them. */
@@ -48,9 +49,11 @@ public final class CellTracer {
   private final CellLayout layout;
   private final Distances distances;
   private final long minDistance;
+  private final long minHubDistance;
   private final List<PathArc> arcs = new ArrayList<>();
 
-  private CellTracer(SnapshotLayout snapshot, IncomingEdges edges, Distances distances) {
+  private CellTracer(SnapshotLayout snapshot, IncomingEdges edges, Distances distances, long minHubDistance) {
+ this.minHubDistance = minHubDistance;
     this.snapshot = snapshot;
     this.edges = edges;
     this.distances = distances;
@@ -91,9 +94,9 @@ public final class CellTracer {
       PartSource cells,
       int cellIndex,
       Distances distances,
-      int[] localIndexes) {
+      int[] localIndexes, long minHubDistance) {
     IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), false);
-    CellTracer tracer = new CellTracer(snapshot, edges, distances);
+    CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubDistance);
     long[] values = distances.readDistances();
     IntArrayList queue = new IntArrayList(localIndexes);
     IntOpenHashSet queued = new IntOpenHashSet(localIndexes);
@@ -114,8 +117,7 @@ public final class CellTracer {
   }
 
   /**
-   * Returns the cell's candidates of each of {@code hubIndexes}, whose distances are {@code
-   * hubDistances}. The cell's distances are decoded only if one of its arcs can be tight.
+   * Returns the cell's candidates of each of {@code hubIndexes}, which are all at {@code distance}. The cell's distances are decoded only if one of its arcs can be tight.
    */
   public static List<PathArc> traceHubs(
       SnapshotLayout snapshot,
@@ -123,19 +125,19 @@ public final class CellTracer {
       int cellIndex,
       Distances distances,
       int[] hubIndexes,
-      long[] hubDistances) {
+      long distance, long minHubDistance) {
     IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), true);
-    CellTracer tracer = new CellTracer(snapshot, edges, distances);
+    CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubDistance);
     CellLayout layout = tracer.layout;
     int ownedHubCount = layout.ownedCount() - layout.firstHub();
-    for (int index = 0; index < hubIndexes.length; index++) {
-      int[] localHubs = layout.hubIndexes();
-      int rank =
-          hubIndexes[index] % snapshot.countCells() == cellIndex
-              ? Arrays.binarySearch(localHubs, 0, ownedHubCount, hubIndexes[index])
-              : Arrays.binarySearch(localHubs, ownedHubCount, localHubs.length, hubIndexes[index]);
-      if (rank >= 0) {
-        tracer.addCandidates(layout.firstHub() + rank, hubDistances[index]);
+    int[] localHubs = layout.hubIndexes();
+    for (int hubIndex : hubIndexes) {
+      int position =
+          hubIndex % snapshot.countCells() == cellIndex
+              ? Arrays.binarySearch(localHubs, 0, ownedHubCount, hubIndex)
+              : Arrays.binarySearch(localHubs, ownedHubCount, localHubs.length, hubIndex);
+      if (position >= 0) {
+        tracer.addCandidates(layout.firstHub() + position, distance);
       }
     }
     return tracer.arcs;
@@ -155,7 +157,9 @@ public final class CellTracer {
         continue;
       }
       if (tail >= layout.ownedCount()) {
-        candidates.add(createArc(edge, tail, head, PathArc.UNKNOWN));
+        if (tail >= layout.getFirstGhost() || format.add(minHubDistance, weight) <= headDistance) {
+          candidates.add(createArc(edge, tail, head, PathArc.UNKNOWN));
+        }
       } else if (minDistance <= headDistance && format.add(minDistance, weight) <= headDistance) {
         long tailDistance = distances.readDistances()[tail];
         if (PathTracer.isTight(format, tailDistance, weight, headDistance)) {

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.path;
 
+
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.VertexAddress;
 

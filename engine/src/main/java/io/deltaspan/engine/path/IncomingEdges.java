@@ -1,5 +1,6 @@
 package io.deltaspan.engine.path;
 
+
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.Cell;
 import java.util.List;

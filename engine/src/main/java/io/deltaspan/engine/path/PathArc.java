@@ -1,5 +1,6 @@
 package io.deltaspan.engine.path;
 
+
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.path;
 
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -9,8 +10,8 @@ public interface PathCells {
   CompletableFuture<long[]> readDistances(int cellIndex, int[] localIndexes);
 
   /** Calls {@link CellTracer#traceVertices}. */
-  CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes);
+  CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes, long minHubDistance);
 
   /** Calls {@link CellTracer#traceHubs}. */
-  CompletableFuture<List<PathArc>> traceHubs(int cellIndex, int[] hubIndexes, long[] hubDistances);
+  CompletableFuture<List<PathArc>> traceHubs(int cellIndex, int[] hubIndexes, long distance, long minHubDistance);
 }

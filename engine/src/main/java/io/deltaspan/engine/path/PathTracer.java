@@ -1,5 +1,9 @@
 package io.deltaspan.engine.path;
 
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
@@ -38,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * arcs, and one for the distances of tails in other cells. The arcs that enter a hub are spread
  * over all cells, which are asked in parallel. Only tight arcs are retained: in a power-law graph,
  * the other candidates of a few hundred hubs are a large share of all edges.
+ *
+ * <p>There, zero weights also join thousands of hubs in one region of equal distance. A search that fills a batch of hubs therefore reads the smallest distance of any hub once, by which the cells exclude most candidates, and doubles its batches while their candidates are few (journal/routes.md).
  */
 public final class PathTracer {
   /** The path's length, {@code UNREACHABLE} without one, and its arcs from the source on. */
@@ -45,8 +51,13 @@ public final class PathTracer {
 
   private static final Comparator<PathArc> BY_EDGE_ID = Comparator.comparingLong(PathArc::edgeId);
 
-  /** Bounds the hubs whose candidates are in memory at once. */
-  private static final int MAX_BATCH_HUB_COUNT = 16;
+  /** The hubs that one round trip asks for at first. */
+  private static final int MIN_BATCH_HUB_COUNT = 16;
+
+  /** Batches grow while their candidates take less than this share of the remaining arcs. */
+  private static final double BATCH_ARC_SHARE = 0.125;
+
+  private static final long NOT_READ = -1;
 
   private final SnapshotLayout layout;
   private final PathCells cells;
@@ -55,6 +66,8 @@ public final class PathTracer {
   private final Long2ObjectOpenHashMap<List<PathArc>> tightArcsOfHead =
       new Long2ObjectOpenHashMap<>();
   private long arcCount;
+  private int batchHubLimit = MIN_BATCH_HUB_COUNT;
+  private long minHubDistance = NOT_READ;
 
   /** A search that needs to hold more than {@code maxArcCount} arcs is refused. */
   public PathTracer(SnapshotLayout layout, PathCells cells, long source, long maxArcCount) {
@@ -82,8 +95,8 @@ public final class PathTracer {
     for (long[] frontier = {start}; frontier.length > 0; ) {
       LongArrayList nextFrontier = new LongArrayList();
       for (int index = 0; index < frontier.length; index++) {
-        if (!tightArcsOfHead.containsKey(frontier[index])) {
-          fetchTightArcs(selectBatch(frontier, index), distance);
+        while (!tightArcsOfHead.containsKey(frontier[index])) {
+          fetchBatch(frontier, index, distance);
         }
         List<PathArc> tightArcs = tightArcsOfHead.get(frontier[index]);
         PathArc descending = findDescendingArc(tightArcs, distance);
@@ -115,19 +128,47 @@ public final class PathTracer {
     return arcs.reversed();
   }
 
-  /** Returns the next vertices of {@code frontier}, from {@code start}, whose arcs are missing. */
-  private long[] selectBatch(long[] frontier, int start) {
+  /**
+   * Fetches the missing arcs of the next vertices of {@code frontier}, from {@code start}. A grown
+   * batch that exceeds the arc limit is discarded, and the next one is smaller.
+   */
+  private void fetchBatch(long[] frontier, int start, long distance) {
     LongArrayList batch = new LongArrayList();
     int hubCount = 0;
-    for (int index = start; index < frontier.length && hubCount < MAX_BATCH_HUB_COUNT; index++) {
+    for (int index = start; index < frontier.length && hubCount < batchHubLimit; index++) {
       if (!tightArcsOfHead.containsKey(frontier[index])) {
         batch.add(frontier[index]);
-        if (HubAddresses.findHubIndex(layout, frontier[index]) != HubAddresses.NOT_A_HUB) {
-          hubCount++;
-        }
+        hubCount += HubAddresses.findHubIndex(layout, frontier[index]) == HubAddresses.NOT_A_HUB ? 0 : 1;
       }
     }
-    return batch.toLongArray();
+    if (hubCount == batchHubLimit && minHubDistance == NOT_READ) {
+      minHubDistance = readMinHubDistance();
+    }
+    long[] heads = batch.toLongArray();
+    List<PathArc> candidates = fetchCandidates(heads, distance);
+    long remainingCount = maxArcCount - arcCount;
+    if (candidates.size() <= remainingCount) {
+      storeTightArcs(heads, distance, candidates);
+    } else if (batchHubLimit == MIN_BATCH_HUB_COUNT) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "the path search needs more than %d edges, the limit for this node's memory; the path is that long, or crosses a region of zero-weight edges of that size"
+              .formatted(maxArcCount));
+    }
+    if (candidates.size() > BATCH_ARC_SHARE * (double) remainingCount) {
+      batchHubLimit = Math.max(MIN_BATCH_HUB_COUNT, batchHubLimit / 2);
+    } else if (hubCount == batchHubLimit) {
+      batchHubLimit *= 2;
+    }
+  }
+
+  private long readMinHubDistance() {
+    Map<Integer, IntArrayList> indexesOfCell =
+        groupByCell(IntStream.range(0, layout.hubCount()).mapToLong(hub -> HubAddresses.getAddress(layout, hub)));
+    return requestDistances(indexesOfCell).stream()
+        .flatMapToLong(response -> Arrays.stream(Futures.awaitResult(response)))
+        .min()
+        .orElseThrow();
   }
 
   static boolean isTight(WeightFormat format, long tailDistance, long weight, long headDistance) {
@@ -145,9 +186,7 @@ public final class PathTracer {
   /**
    * Stores the tight arcs of {@code heads}, all at {@code distance}, and of prefetched vertices.
    */
-  private void fetchTightArcs(long[] heads, long distance) {
-    List<PathArc> candidates = fetchCandidates(heads, distance);
-    checkArcCount(arcCount + candidates.size());
+  private void storeTightArcs(long[] heads, long distance, List<PathArc> candidates) {
     Long2LongOpenHashMap distances =
         readDistances(
             candidates.stream()
@@ -179,47 +218,42 @@ public final class PathTracer {
   }
 
   private List<PathArc> fetchCandidates(long[] heads, long distance) {
+    long hubBound = minHubDistance == NOT_READ ? 0 : minHubDistance;
     List<CompletableFuture<List<PathArc>>> responses = new ArrayList<>();
     groupByCell(
             Arrays.stream(heads)
                 .filter(head -> HubAddresses.findHubIndex(layout, head) == HubAddresses.NOT_A_HUB))
-        .forEach((cell, indexes) -> responses.add(cells.traceVertices(cell, indexes.toIntArray())));
+        .forEach((cell, indexes) -> responses.add(cells.traceVertices(cell, indexes.toIntArray(), hubBound)));
     int[] hubIndexes =
         Arrays.stream(heads)
             .mapToInt(head -> HubAddresses.findHubIndex(layout, head))
             .filter(hubIndex -> hubIndex != HubAddresses.NOT_A_HUB)
             .toArray();
-    long[] hubDistances = new long[hubIndexes.length];
-    Arrays.fill(hubDistances, distance);
     for (int cell = 0; hubIndexes.length > 0 && cell < layout.countCells(); cell++) {
-      responses.add(cells.traceHubs(cell, hubIndexes, hubDistances));
+      responses.add(cells.traceHubs(cell, hubIndexes, distance, hubBound));
     }
     return responses.stream().flatMap(response -> Futures.awaitResult(response).stream()).toList();
   }
 
-  private void checkArcCount(long count) {
-    if (count > maxArcCount) {
-      throw new DeltaspanException(
-          ErrorCode.INSUFFICIENT_CAPACITY,
-          "the path search needs more than %d edges, the limit for this node's memory; the path is that long, or crosses a region of zero-weight edges of that size"
-              .formatted(maxArcCount));
-    }
-  }
-
   private Long2LongOpenHashMap readDistances(LongStream vertices) {
-    Map<Integer, IntArrayList> indexesOfCell = groupByCell(vertices.distinct());
+    Map<Integer, IntArrayList> indexesOfCell = groupByCell(LongOpenHashSet.toSet(vertices).longStream());
+    Iterator<CompletableFuture<long[]>> responses = requestDistances(indexesOfCell).iterator();
     Long2LongOpenHashMap distanceOfVertex = new Long2LongOpenHashMap();
-    Map<Integer, CompletableFuture<long[]>> responses = new HashMap<>();
-    indexesOfCell.forEach(
-        (cell, indexes) -> responses.put(cell, cells.readDistances(cell, indexes.toIntArray())));
     indexesOfCell.forEach(
         (cell, indexes) -> {
-          long[] distances = Futures.awaitResult(Objects.requireNonNull(responses.get(cell)));
+          long[] distances = Futures.awaitResult(responses.next());
           for (int index = 0; index < distances.length; index++) {
             distanceOfVertex.put(VertexAddress.pack(cell, indexes.getInt(index)), distances[index]);
           }
         });
     return distanceOfVertex;
+  }
+
+  /** Starts one call per cell, and returns them in the order of {@code indexesOfCell}. */
+  private List<CompletableFuture<long[]>> requestDistances(Map<Integer, IntArrayList> indexesOfCell) {
+    return indexesOfCell.entrySet().stream()
+        .map(cell -> cells.readDistances(cell.getKey(), cell.getValue().toIntArray()))
+        .toList();
   }
 
   private static Map<Integer, IntArrayList> groupByCell(LongStream addresses) {

@@ -1,5 +1,9 @@
 package io.deltaspan.engine.verify;
 
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import io.deltaspan.engine.Reductions;
+
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
@@ -15,40 +19,44 @@ import java.util.BitSet;
  * Checks the forest claims that no single cell can decide: the claimed edges are acyclic, and they
  * connect the ends of every other edge by lighter edges.
  *
- * <p>Only claimed edges drive the contraction. In each round every group of vertices learns the
- * lightest claimed edge that leaves it, and merges along that edge if its own coin shows tails and
- * its neighbor's heads. The forest path of an unclaimed edge that leaves a group has an edge at
- * least as heavy as that one, so the unclaimed edge must be heavier still. See King, "A simpler
- * minimum spanning tree verification algorithm" (1997).
+ * <p>Only claimed edges drive the contraction, by random mating. In each round every group of
+ * vertices learns the lightest claimed edge that leaves it, and merges along that edge if its own
+ * random bit is 0 and its neighbor's is 1. The forest path of an unclaimed edge that leaves a group
+ * has an edge at least as heavy as that one, so the unclaimed edge must be heavier still. See King,
+ * "A simpler minimum spanning tree verification algorithm" (1997).
  */
 final class CrossCellCheck {
-  /** A claimed edge that leaves a group. */
-  private record Exit(long neighborGroup, long weight, long edgeId) {
-    boolean isLighterThan(long otherWeight, long otherEdgeId) {
-      return weight != otherWeight ? weight < otherWeight : edgeId < otherEdgeId;
-    }
+  /** Edges between groups, by their indexes in {@link #groups}. */
+  private static final class Edges {
+    final IntArrayList sources = new IntArrayList();
+    final IntArrayList targets = new IntArrayList();
+    final LongArrayList weights = new LongArrayList();
+    final LongArrayList edgeIds = new LongArrayList();
 
-    static Exit selectLighter(Exit first, Exit second) {
-      return first.isLighterThan(second.weight, second.edgeId) ? first : second;
+    /** Keeps the edges that {@code filter} accepts, and renumbers their groups. */
+    void retainEdges(IntPredicate filter, IntUnaryOperator newIndexOfGroup) {
+      int keptCount = 0;
+      for (int edge = 0; edge < sources.size(); edge++) {
+        if (filter.test(edge)) {
+          sources.set(keptCount, newIndexOfGroup.applyAsInt(sources.getInt(edge)));
+          targets.set(keptCount, newIndexOfGroup.applyAsInt(targets.getInt(edge)));
+          weights.set(keptCount, weights.getLong(edge));
+          edgeIds.set(keptCount++, edgeIds.getLong(edge));
+        }
+      }
+      sources.size(keptCount);
+      targets.size(keptCount);
+      weights.size(keptCount);
+      edgeIds.size(keptCount);
     }
   }
-
-  /** Heavier than every edge. */
-  private static final Exit NO_EXIT = new Exit(-1, Long.MAX_VALUE, Long.MAX_VALUE);
 
   private final Exchange exchange;
   private final ViolationLog claimedViolations;
   private final ViolationLog unclaimedViolations;
-
-  private Long2IntOpenHashMap groupIndexes = new Long2IntOpenHashMap();
-  private LongArrayList groups = new LongArrayList();
-
-  private final IntArrayList sources = new IntArrayList();
-  private final IntArrayList targets = new IntArrayList();
-  private final LongArrayList weights = new LongArrayList();
-  private final LongArrayList edgeIds = new LongArrayList();
-  private final BitSet claimed = new BitSet();
-  private int edgeCount;
+  private final Edges claimed = new Edges();
+  private final Edges unclaimed = new Edges();
+  private GroupTable groups = new GroupTable(0);
 
   CrossCellCheck(
       Exchange exchange, ViolationLog claimedViolations, ViolationLog unclaimedViolations) {
@@ -58,140 +66,88 @@ final class CrossCellCheck {
   }
 
   void addEdge(long sourceGroup, long targetGroup, long weight, long edgeId, boolean isClaimed) {
-    sources.add(addGroup(sourceGroup));
-    targets.add(addGroup(targetGroup));
-    weights.add(weight);
-    edgeIds.add(edgeId);
-    claimed.set(edgeCount++, isClaimed);
-  }
-
-  private int addGroup(long group) {
-    int index = groupIndexes.computeIfAbsent(group, _ -> groups.size());
-    if (index == groups.size()) {
-      groups.add(group);
-    }
-    return index;
+    Edges edges = isClaimed ? claimed : unclaimed;
+    edges.sources.add(groups.addGroup(sourceGroup));
+    edges.targets.add(groups.addGroup(targetGroup));
+    edges.weights.add(weight);
+    edges.edgeIds.add(edgeId);
   }
 
   /** Collective: contracts until every edge is certified or reported. */
   void checkEdges() {
-    for (int round = 0;
-        exchange.allReduce(new long[] {edgeCount}, Exchange.Reducer.SUM)[0] > 0;
-        round++) {
-      contractGroups(findLightestExits(), round);
+    for (int round = 0; Reductions.sumValue(exchange, groups.getSize()) > 0; round++) {
+      contractGroups(findLightestEdges(), round);
     }
   }
 
-  private Exit[] findLightestExits() {
-    Exit[] exits = new Exit[groups.size()];
-    Arrays.fill(exits, NO_EXIT);
-    for (int edge = claimed.nextSetBit(0); edge >= 0; edge = claimed.nextSetBit(edge + 1)) {
-      offerExit(exits, sources.getInt(edge), targets.getInt(edge), edge);
-      offerExit(exits, targets.getInt(edge), sources.getInt(edge), edge);
+  private LightestEdges findLightestEdges() {
+    LightestEdges lightest = new LightestEdges(groups.getSize());
+    for (int edge = 0; edge < claimed.sources.size(); edge++) {
+      int source = claimed.sources.getInt(edge);
+      int target = claimed.targets.getInt(edge);
+      long weight = claimed.weights.getLong(edge);
+      long edgeId = claimed.edgeIds.getLong(edge);
+      lightest.offerEdge(source, groups.getName(target), weight, edgeId);
+      lightest.offerEdge(target, groups.getName(source), weight, edgeId);
     }
-    Long2ObjectOpenHashMap<Exit> ownedExits = new Long2ObjectOpenHashMap<>();
-    LongArrayList requestedGroups = new LongArrayList();
-    IntArrayList requesterRanks = new IntArrayList();
-    exchange.exchangeRecords(
-        outbox -> {
-          for (int index = 0; index < exits.length; index++) {
-            long group = groups.getLong(index);
-            int ownerRank = Hashing.selectBucket(group, exchange.getWorkerCount());
-            writeExit(outbox.beginRecord(ownerRank).putLong(group), exits[index]);
-          }
-        },
-        (senderRank, records) -> {
-          while (records.hasRemaining()) {
-            long group = records.getLong();
-            ownedExits.merge(group, readExit(records), Exit::selectLighter);
-            requestedGroups.add(group);
-            requesterRanks.add(senderRank);
-          }
-        });
-    exchange.exchangeRecords(
-        outbox -> {
-          for (int request = 0; request < requesterRanks.size(); request++) {
-            long group = requestedGroups.getLong(request);
-            ByteWriter record = outbox.beginRecord(requesterRanks.getInt(request)).putLong(group);
-            writeExit(record, ownedExits.getOrDefault(group, NO_EXIT));
-          }
-        },
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            exits[groupIndexes.get(records.getLong())] = readExit(records);
-          }
-        });
-    return exits;
+    lightest.reduceAcrossWorkers(exchange, groups);
+    return lightest;
   }
 
-  private void offerExit(Exit[] exits, int group, int neighbor, int edge) {
-    Exit exit = new Exit(groups.getLong(neighbor), weights.getLong(edge), edgeIds.getLong(edge));
-    exits[group] = Exit.selectLighter(exits[group], exit);
-  }
-
-  private static void writeExit(ByteWriter record, Exit exit) {
-    record.putLong(exit.neighborGroup()).putLong(exit.weight()).putLong(exit.edgeId());
-  }
-
-  private static Exit readExit(ByteReader records) {
-    return new Exit(records.getLong(), records.getLong(), records.getLong());
-  }
-
-  private void contractGroups(Exit[] exits, int round) {
-    long[] mergedGroups = groups.toLongArray();
-    for (int index = 0; index < exits.length; index++) {
-      long neighbor = exits[index].neighborGroup();
-      if (neighbor >= 0 && !showsHeads(mergedGroups[index], round) && showsHeads(neighbor, round)) {
-        mergedGroups[index] = neighbor;
-      }
+  /** Merges the groups, and keeps those that still have an edge. */
+  private void contractGroups(LightestEdges lightest, int round) {
+    long[] mergedNames = new long[groups.getSize()];
+    for (int group = 0; group < mergedNames.length; group++) {
+      long name = groups.getName(group);
+      long neighbor = lightest.getNeighbor(group);
+      boolean merges =
+          neighbor != LightestEdges.NO_NEIGHBOR && !drawBit(name, round) && drawBit(neighbor, round);
+      mergedNames[group] = merges ? neighbor : name;
     }
-    groups = new LongArrayList();
-    groupIndexes = new Long2IntOpenHashMap(exits.length / 2);
-    int keptCount = 0;
-    for (int edge = 0; edge < edgeCount; edge++) {
-      int source = sources.getInt(edge);
-      int target = targets.getInt(edge);
-      boolean isLoop = mergedGroups[source] == mergedGroups[target];
-      boolean passed =
-          claimed.get(edge)
-              ? !isLoop || checkClaimedLoop(edge, exits[source], exits[target])
-              : checkUnclaimedEdge(edge, exits[source]) && checkUnclaimedEdge(edge, exits[target]);
-      if (passed && !isLoop) {
-        sources.set(keptCount, addGroup(mergedGroups[source]));
-        targets.set(keptCount, addGroup(mergedGroups[target]));
-        weights.set(keptCount, weights.getLong(edge));
-        edgeIds.set(keptCount, edgeIds.getLong(edge));
-        claimed.set(keptCount++, claimed.get(edge));
-      }
-    }
-    claimed.clear(keptCount, edgeCount);
-    edgeCount = keptCount;
+    groups = new GroupTable(mergedNames.length);
+    int[] newIndexes = new int[mergedNames.length];
+    Arrays.fill(newIndexes, -1);
+    IntUnaryOperator newIndexOfGroup =
+        group -> {
+          if (newIndexes[group] < 0) {
+            newIndexes[group] = groups.addGroup(mergedNames[group]);
+          }
+          return newIndexes[group];
+        };
+    claimed.retainEdges(edge -> checkClaimedEdge(edge, lightest, mergedNames), newIndexOfGroup);
+    unclaimed.retainEdges(edge -> checkUnclaimedEdge(edge, lightest, mergedNames), newIndexOfGroup);
   }
 
-  private static boolean showsHeads(long group, int round) {
-    return Hashing.mixBits(Hashing.mixBits(group) + round) < 0;
+  private static boolean drawBit(long name, int round) {
+    return Hashing.mixBits(Hashing.mixBits(name) + round) < 0;
   }
 
   /**
-   * The ends of a claimed edge may only merge along that edge. If it is the exit of one end and the
-   * other end merged, the other end's exit joins the same two groups and is therefore the same
-   * edge.
+   * Returns whether the edge remains. Its ends may only merge along itself. If it is the lightest
+   * edge of one end and the other end merged, the other end's lightest edge joins the same two
+   * groups and is therefore the same edge.
    */
-  private boolean checkClaimedLoop(int edge, Exit sourceExit, Exit targetExit) {
-    long edgeId = edgeIds.getLong(edge);
-    boolean isExit = sourceExit.edgeId() == edgeId || targetExit.edgeId() == edgeId;
-    if (!isExit) {
+  private boolean checkClaimedEdge(int edge, LightestEdges lightest, long[] mergedNames) {
+    int source = claimed.sources.getInt(edge);
+    int target = claimed.targets.getInt(edge);
+    long edgeId = claimed.edgeIds.getLong(edge);
+    boolean isLoop = mergedNames[source] == mergedNames[target];
+    if (isLoop && lightest.getEdgeId(source) != edgeId && lightest.getEdgeId(target) != edgeId) {
       claimedViolations.addViolation(() -> "forest edge " + edgeId + " closes a cycle");
     }
-    return isExit;
+    return !isLoop;
   }
 
-  private boolean checkUnclaimedEdge(int edge, Exit exit) {
-    long edgeId = edgeIds.getLong(edge);
-    boolean isHeavier = exit.isLighterThan(weights.getLong(edge), edgeId);
-    if (!isHeavier) {
+  /** Returns whether the edge remains, neither certified nor reported. */
+  private boolean checkUnclaimedEdge(int edge, LightestEdges lightest, long[] mergedNames) {
+    int source = unclaimed.sources.getInt(edge);
+    int target = unclaimed.targets.getInt(edge);
+    long weight = unclaimed.weights.getLong(edge);
+    long edgeId = unclaimed.edgeIds.getLong(edge);
+    if (!lightest.isLighterThan(source, weight, edgeId) || !lightest.isLighterThan(target, weight, edgeId)) {
       unclaimedViolations.addViolation(() -> ForestVerifier.describeMissingEdge(edgeId));
+      return false;
     }
-    return isHeavier;
+    return mergedNames[source] != mergedNames[target];
   }
 }

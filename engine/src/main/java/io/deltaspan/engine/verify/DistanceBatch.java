@@ -1,5 +1,7 @@
 package io.deltaspan.engine.verify;
 
+import io.deltaspan.engine.Reductions;
+
 import static io.deltaspan.graph.WeightFormat.OVERFLOW;
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
@@ -170,7 +172,7 @@ final class DistanceBatch {
       for (CellSupport support : supports) {
         changedCellCount += support.propagateSupport() ? 1 : 0;
       }
-    } while (exchange.allReduce(new long[] {changedCellCount}, Exchange.Reducer.SUM)[0] > 0);
+    } while (Reductions.sumValue(exchange, changedCellCount) > 0);
   }
 
   private void reportUnsupportedVertices(int slot) {

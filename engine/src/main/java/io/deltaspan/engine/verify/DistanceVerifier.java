@@ -1,5 +1,7 @@
 package io.deltaspan.engine.verify;
 
+import io.deltaspan.engine.Reductions;
+
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.Worker;
@@ -57,8 +59,7 @@ public final class DistanceVerifier {
 
   private static int chooseBatchSize(Worker worker, List<CellLayout> layouts) {
     long laneBytes = Long.BYTES * (1 + layouts.stream().mapToLong(CellLayout::getLocalCount).sum());
-    long[] fitting = {worker.getMemoryBudgetBytes() / 2 / laneBytes};
-    long laneCount = worker.getExchange().allReduce(fitting, Exchange.Reducer.MIN)[0];
+    long laneCount = Reductions.minValue(worker.getExchange(), worker.getMemoryBudgetBytes() / 2 / laneBytes);
     return Integer.highestOneBit(Math.clamp(laneCount, 1, Long.SIZE));
   }
 }

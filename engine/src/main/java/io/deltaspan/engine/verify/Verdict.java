@@ -1,5 +1,6 @@
 package io.deltaspan.engine.verify;
 
+
 import java.util.List;
 
 /**

@@ -36,6 +36,7 @@ class PathTracerTest {
     final long[][] distances;
     final Set<Integer> decodedCells = new TreeSet<>();
     int callCount;
+    int arcCount;
 
     OracleCells(TestGraph graph, TestSnapshot snapshot, long sourceId) {
       this.snapshot = snapshot;
@@ -77,15 +78,15 @@ class PathTracerTest {
     }
 
     @Override
-    public CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes) {
+    public CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes, long minHubDistance) {
       return transferArcs(
           CellTracer.traceVertices(
-              snapshot.layout(), snapshot.parts(), cellIndex, openCell(cellIndex), localIndexes));
+              snapshot.layout(), snapshot.parts(), cellIndex, openCell(cellIndex), localIndexes, minHubDistance));
     }
 
     @Override
     public CompletableFuture<List<PathArc>> traceHubs(
-        int cellIndex, int[] hubIndexes, long[] hubDistances) {
+        int cellIndex, int[] hubIndexes, long distance, long minHubDistance) {
       return transferArcs(
           CellTracer.traceHubs(
               snapshot.layout(),
@@ -93,10 +94,11 @@ class PathTracerTest {
               cellIndex,
               openCell(cellIndex),
               hubIndexes,
-              hubDistances));
+              distance, minHubDistance));
     }
 
-    private static CompletableFuture<List<PathArc>> transferArcs(List<PathArc> arcs) {
+    private CompletableFuture<List<PathArc>> transferArcs(List<PathArc> arcs) {
+ arcCount += arcs.size();
       return CompletableFuture.completedFuture(PathArc.decodeArcs(PathArc.encodeArcs(arcs)));
     }
 
@@ -230,6 +232,39 @@ class PathTracerTest {
     assertThat(createCells(graph, 10, 50, 0, 100).traceSteps(0, 2500))
         .extracting(Step::edgeId)
         .containsExactly(4950L, 98L);
+  }
+
+  @Test
+  void boundsCallsAndCandidatesInZeroWeightRegionOfManyHubs() {
+    // The search visits all 2,000 leaves of a zero-weight star, which have ten other edges each.
+    SplittableRandom random = new SplittableRandom(1);
+    LongStream.Builder triples = LongStream.builder();
+    for (int leaf = 1; leaf <= 2000; leaf++) {
+      triples.add(0).add(leaf).add(0);
+      for (long other : random.longs(5, 1, 2001).toArray()) {
+        triples.add(leaf).add(other).add(random.nextLong(1, 100));
+      }
+    }
+    TestGraph graph = TestGraph.fromTriples(false, triples.add(5000).add(2000).add(100).build().toArray());
+    OracleCells cells = createCells(graph, 4, 3, 0, 5000);
+    assertThat(cells.traceSteps(0, Long.MAX_VALUE)).isEqualTo(new SequentialPaths(graph, 5000).listSteps(0));
+    // Fixed batches without the bound on hub distances take 1,000 calls and 24,000 arcs.
+    assertThat(cells.callCount).isLessThan(100);
+    assertThat(cells.arcCount).isLessThan(4100);
+  }
+
+  @Test
+  void retriesGrownBatchThatExceedsArcLimit() {
+    // The first 240 leaves of a zero-weight star are cheap; each of the others has 30 candidates.
+    LongStream.Builder triples = LongStream.builder();
+    for (int leaf = 1; leaf <= 500; leaf++) {
+      triples.add(leaf).add(0).add(0);
+      for (int copy = 0; copy < (leaf > 240 ? 30 : 0); copy++) {
+        triples.add(1000 + copy).add(leaf).add(0);
+      }
+    }
+    TestGraph graph = TestGraph.fromTriples(true, triples.add(5000).add(500).add(9).build().toArray());
+    assertThat(createCells(graph, 40, 1, 0, 5000).traceSteps(0, 2000)).isEqualTo(new SequentialPaths(graph, 5000).listSteps(0));
   }
 
   private static TestGraph createChain(int vertexCount, long weight) {

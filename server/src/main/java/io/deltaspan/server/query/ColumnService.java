@@ -19,14 +19,16 @@ final class ColumnService {
 
   record VertexLookup(Column column, int[] localIndexes) {}
 
-  record HubLookup(Column column, int[] hubIndexes, long[] hubDistances) {}
+  record TraceLookup(Column column, int[] localIndexes, long minHubDistance) {}
+
+  record HubLookup(Column column, int[] hubIndexes, long distance, long minHubDistance) {}
 
   private static final RpcMethod.Codec<List<PathArc>> ARCS =
       new RpcMethod.Codec<>(PathArc::encodeArcs, PathArc::decodeArcs);
   static final RpcMethod<VertexLookup, long[]> READ_DISTANCES =
       RpcMethod.forJson("query.distances", VertexLookup.class, long[].class);
-  static final RpcMethod<VertexLookup, List<PathArc>> TRACE_VERTICES =
-      new RpcMethod<>("query.trace", RpcMethod.Codec.forJson(VertexLookup.class), ARCS);
+  static final RpcMethod<TraceLookup, List<PathArc>> TRACE_VERTICES =
+      new RpcMethod<>("query.trace", RpcMethod.Codec.forJson(TraceLookup.class), ARCS);
   static final RpcMethod<HubLookup, List<PathArc>> TRACE_HUBS =
       new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), ARCS);
 
@@ -61,13 +63,13 @@ final class ColumnService {
     return Arrays.stream(lookup.localIndexes()).mapToLong(index -> distances[index]).toArray();
   }
 
-  private List<PathArc> serveVertices(VertexLookup lookup) {
+  private List<PathArc> serveVertices(TraceLookup lookup) {
     int cellIndex = lookup.column().cellIndex();
     return serveColumn(
         lookup.column(),
         (result, stored) ->
             CellTracer.traceVertices(
-                result.layout(), result.cells(), cellIndex, stored, lookup.localIndexes()));
+                result.layout(), result.cells(), cellIndex, stored, lookup.localIndexes(), lookup.minHubDistance()));
   }
 
   private List<PathArc> serveHubs(HubLookup lookup) {
@@ -80,7 +82,7 @@ final class ColumnService {
                 lookup.column().cellIndex(),
                 stored,
                 lookup.hubIndexes(),
-                lookup.hubDistances()));
+                lookup.distance(), lookup.minHubDistance()));
   }
 
   /** Starts to decode the cell, and returns the one that probably precedes it on the route. */

@@ -10,6 +10,7 @@ import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.server.query.ColumnService.Column;
 import io.deltaspan.server.query.ColumnService.HubLookup;
+import io.deltaspan.server.query.ColumnService.TraceLookup;
 import io.deltaspan.server.query.ColumnService.VertexLookup;
 import io.deltaspan.transport.RpcMethod;
 import java.util.ArrayList;
@@ -115,14 +116,13 @@ public final class DistanceQuery {
     }
 
     @Override
-    public CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes) {
+    public CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes, long minHubDistance) {
       if (++traceCount >= PREFETCH_CALL_COUNT) {
         prefetchRoute(cellIndex);
       }
       return callCell(
           cellIndex,
-          ColumnService.TRACE_VERTICES,
-          column -> new VertexLookup(column, localIndexes));
+          ColumnService.TRACE_VERTICES, column -> new TraceLookup(column, localIndexes, minHubDistance));
     }
 
     /** Runs ahead of the search, so that the cells of a route are decoded in parallel. */
@@ -136,11 +136,11 @@ public final class DistanceQuery {
 
     @Override
     public CompletableFuture<List<PathArc>> traceHubs(
-        int cellIndex, int[] hubIndexes, long[] hubDistances) {
+        int cellIndex, int[] hubIndexes, long distance, long minHubDistance) {
       return callCell(
           cellIndex,
           ColumnService.TRACE_HUBS,
-          column -> new HubLookup(column, hubIndexes, hubDistances));
+          column -> new HubLookup(column, hubIndexes, distance, minHubDistance));
     }
 
     private <Q, R> CompletableFuture<R> callCell(

@@ -1,0 +1,43 @@
+package io.deltaspan.engine.verify;
+
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.Hashing;
+import io.deltaspan.transport.Exchange;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Assigns consecutive indexes to the names of groups, which are vertex ids. */
+final class GroupTable {
+  private final Long2IntOpenHashMap indexes;
+  private final LongArrayList names;
+
+  GroupTable(int expectedCount) {
+    indexes = new Long2IntOpenHashMap(expectedCount);
+    indexes.defaultReturnValue(-1);
+    names = new LongArrayList(expectedCount);
+  }
+
+  /** Returns the index of {@code name}; a new name gets the next index. */
+  int addGroup(long name) {
+    int index = indexes.putIfAbsent(name, names.size());
+    if (index >= 0) {
+      return index;
+    }
+    names.add(name);
+    return names.size() - 1;
+  }
+
+  long getName(int index) {
+    return names.getLong(index);
+  }
+
+  int getSize() {
+    return names.size();
+  }
+}
