@@ -1,6 +1,7 @@
 package io.deltaspan.engine.verify;
 
 
+
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.transport.Exchange;

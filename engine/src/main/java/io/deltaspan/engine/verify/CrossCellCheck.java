@@ -1,5 +1,6 @@
 package io.deltaspan.engine.verify;
 
+
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import io.deltaspan.engine.Reductions;
@@ -19,11 +20,11 @@ import java.util.BitSet;
  * Checks the forest claims that no single cell can decide: the claimed edges are acyclic, and they
  * connect the ends of every other edge by lighter edges.
  *
- * <p>Only claimed edges drive the contraction, by random mating. In each round every group of
- * vertices learns the lightest claimed edge that leaves it, and merges along that edge if its own
- * random bit is 0 and its neighbor's is 1. The forest path of an unclaimed edge that leaves a group
+ * <p>Only claimed edges drive the contraction. In each round every group of vertices merges along
+ * the lightest claimed edge that leaves it. The forest path of an unclaimed edge that leaves a group
  * has an edge at least as heavy as that one, so the unclaimed edge must be heavier still. See King,
- * "A simpler minimum spanning tree verification algorithm" (1997).
+ * "A simpler minimum spanning tree verification algorithm" (1997). This package shares no
+ * contraction code with the kernel, so that their errors do not coincide.
  */
 final class CrossCellCheck {
   /** Edges between groups, by their indexes in {@link #groups}. */
@@ -75,8 +76,8 @@ final class CrossCellCheck {
 
   /** Collective: contracts until every edge is certified or reported. */
   void checkEdges() {
-    for (int round = 0; Reductions.sumValue(exchange, groups.getSize()) > 0; round++) {
-      contractGroups(findLightestEdges(), round);
+    while (Reductions.sumValue(exchange, groups.getSize()) > 0) {
+      contractGroups(findLightestEdges());
     }
   }
 
@@ -95,14 +96,11 @@ final class CrossCellCheck {
   }
 
   /** Merges the groups, and keeps those that still have an edge. */
-  private void contractGroups(LightestEdges lightest, int round) {
+  private void contractGroups(LightestEdges lightest) {
     long[] mergedNames = new long[groups.getSize()];
     for (int group = 0; group < mergedNames.length; group++) {
-      long name = groups.getName(group);
-      long neighbor = lightest.getNeighbor(group);
-      boolean merges =
-          neighbor != LightestEdges.NO_NEIGHBOR && !drawBit(name, round) && drawBit(neighbor, round);
-      mergedNames[group] = merges ? neighbor : name;
+      long root = lightest.getNeighbor(group);
+      mergedNames[group] = root == LightestEdges.NO_NEIGHBOR ? groups.getName(group) : root;
     }
     groups = new GroupTable(mergedNames.length);
     int[] newIndexes = new int[mergedNames.length];
@@ -118,15 +116,7 @@ final class CrossCellCheck {
     unclaimed.retainEdges(edge -> checkUnclaimedEdge(edge, lightest, mergedNames), newIndexOfGroup);
   }
 
-  private static boolean drawBit(long name, int round) {
-    return Hashing.mixBits(Hashing.mixBits(name) + round) < 0;
-  }
-
-  /**
-   * Returns whether the edge remains. Its ends may only merge along itself. If it is the lightest
-   * edge of one end and the other end merged, the other end's lightest edge joins the same two
-   * groups and is therefore the same edge.
-   */
+  /** Returns whether the edge remains. It may become a loop only if an end merged along it. */
   private boolean checkClaimedEdge(int edge, LightestEdges lightest, long[] mergedNames) {
     int source = claimed.sources.getInt(edge);
     int target = claimed.targets.getInt(edge);

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.verify;
 
+
 import io.deltaspan.engine.Reductions;
 
 import static io.deltaspan.graph.WeightFormat.OVERFLOW;

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.verify;
 
+
 import io.deltaspan.engine.Reductions;
 
 import io.deltaspan.engine.AssignedSnapshot;

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.verify;
 
 
+
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.DecimalSums;
 import io.deltaspan.engine.PartSource;

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.verify;
 
 
+
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
@@ -33,8 +34,18 @@ final class GroupTable {
     return names.size() - 1;
   }
 
+  /** Returns the index of {@code name}, or -1. */
+  int findIndex(long name) {
+    return indexes.get(name);
+  }
+
   long getName(int index) {
     return names.getLong(index);
+  }
+
+  /** Returns the worker that reduces the edges of the group at {@code index}. */
+  int getOwnerRank(int index, Exchange exchange) {
+    return Hashing.selectBucket(getName(index), exchange.getWorkerCount());
   }
 
   int getSize() {

@@ -1,4 +1,8 @@
 package io.deltaspan.engine.verify;
+import java.util.function.ObjIntConsumer;
+
+import java.util.stream.IntStream;
+import io.deltaspan.engine.Reductions;
 
 
 import io.deltaspan.common.ByteReader;
@@ -21,6 +25,33 @@ final class LightestEdges {
   private static final int WEIGHT = 1;
   private static final int EDGE_ID = 2;
   private static final int ROW_LENGTH = 3;
+
+  /** The requests that an owner has received, kept until it replies. */
+  private static final class Requests {
+    private final IntArrayList triples = new IntArrayList();
+
+    void addRequest(int senderRank, int ownedIndex, int senderIndex) {
+      triples.add(senderRank);
+      triples.add(ownedIndex);
+      triples.add(senderIndex);
+    }
+
+    /** Collective: {@code writer} gets the owner's index of a group, {@code reader} the sender's. */
+    void sendReplies(Exchange exchange, ObjIntConsumer<ByteWriter> writer, ObjIntConsumer<ByteReader> reader) {
+      exchange.exchangeRecords(
+          outbox -> {
+            for (int offset = 0; offset < triples.size(); offset += 3) {
+              ByteWriter record = outbox.beginRecord(triples.getInt(offset));
+              writer.accept(record.putInt(triples.getInt(offset + 2)), triples.getInt(offset + 1));
+            }
+          },
+          (_, records) -> {
+            while (records.hasRemaining()) {
+              reader.accept(records, records.getInt());
+            }
+          });
+    }
+  }
 
   private long[] rows = new long[0];
 
@@ -50,43 +81,81 @@ final class LightestEdges {
     return rows[group * ROW_LENGTH + EDGE_ID];
   }
 
-  /** Collective: lowers each edge to the lightest that any worker has for that group. */
+  /**
+   * Collective: lowers each edge to the lightest that any worker has for that group, and replaces
+   * each neighbor by the root of the tree that those edges form.
+   */
   void reduceAcrossWorkers(Exchange exchange, GroupTable groups) {
     GroupTable ownedGroups = new GroupTable(groups.getSize() / 2);
     LightestEdges owned = new LightestEdges(groups.getSize() / 2);
-    // Triples of the sender's rank, the sender's index and the owner's index of a group.
-    IntArrayList requests = new IntArrayList(3 * groups.getSize());
+    Requests requests = new Requests();
     exchange.exchangeRecords(
         outbox -> {
           for (int group = 0; group < groups.getSize(); group++) {
-            long name = groups.getName(group);
-            int ownerRank = Hashing.selectBucket(name, exchange.getWorkerCount());
-            writeEdge(outbox.beginRecord(ownerRank).putLong(name).putInt(group), group);
+            ByteWriter record = outbox.beginRecord(groups.getOwnerRank(group, exchange));
+            writeEdge(record.putLong(groups.getName(group)).putInt(group), group);
           }
         },
         (senderRank, records) -> {
           while (records.hasRemaining()) {
             int group = ownedGroups.addGroup(records.getLong());
-            requests.add(senderRank);
-            requests.add(records.getInt());
-            requests.add(group);
+            requests.addRequest(senderRank, group, records.getInt());
             owned.reserveRows(group + 1);
             owned.readEdge(records, group);
           }
         });
+    owned.jumpToRoots(exchange, ownedGroups);
+    requests.sendReplies(exchange, owned::writeEdge, this::readEdge);
+  }
+
+  /**
+   * Collective, on the owners: pointer jumping. The only cycles are pairs of groups with the same
+   * edge, whose root is the lower name.
+   */
+  private void jumpToRoots(Exchange exchange, GroupTable ownedGroups) {
+    int[] pending = IntStream.range(0, ownedGroups.getSize()).filter(group -> getNeighbor(group) != NO_NEIGHBOR).toArray();
+    int[] queries = new int[pending.length];
+    for (int pendingCount = pending.length; Reductions.sumValue(exchange, pendingCount) > 0; ) {
+      GroupTable parents = new GroupTable(pendingCount / 2);
+      for (int index = 0; index < pendingCount; index++) {
+        queries[index] = parents.addGroup(getNeighbor(pending[index]));
+      }
+      long[] grandparents = fetchNeighbors(exchange, ownedGroups, parents);
+      int changedCount = 0;
+      for (int index = 0; index < pendingCount; index++) {
+        int group = pending[index];
+        long name = ownedGroups.getName(group);
+        long grandparent = grandparents[queries[index]];
+        long ancestor = grandparent == name ? Math.min(name, getNeighbor(group)) : grandparent;
+        if (ancestor != getNeighbor(group)) {
+          rows[group * ROW_LENGTH + NEIGHBOR] = ancestor;
+          pending[changedCount++] = group;
+        }
+      }
+      pendingCount = changedCount;
+    }
+  }
+
+  /** Collective: returns the neighbor that its owner has for each of {@code queries}. */
+  private long[] fetchNeighbors(Exchange exchange, GroupTable ownedGroups, GroupTable queries) {
+    Requests requests = new Requests();
     exchange.exchangeRecords(
         outbox -> {
-          for (int offset = 0; offset < requests.size(); offset += 3) {
-            owned.writeEdge(
-                outbox.beginRecord(requests.getInt(offset)).putInt(requests.getInt(offset + 1)),
-                requests.getInt(offset + 2));
+          for (int query = 0; query < queries.getSize(); query++) {
+            outbox.beginRecord(queries.getOwnerRank(query, exchange)).putLong(queries.getName(query)).putInt(query);
           }
         },
-        (_, records) -> {
+        (senderRank, records) -> {
           while (records.hasRemaining()) {
-            readEdge(records, records.getInt());
+            requests.addRequest(senderRank, ownedGroups.findIndex(records.getLong()), records.getInt());
           }
         });
+    long[] neighbors = new long[queries.getSize()];
+    requests.sendReplies(
+        exchange,
+        (record, group) -> record.putLong(getNeighbor(group)),
+        (records, query) -> neighbors[query] = records.getLong());
+    return neighbors;
   }
 
   private void reserveRows(int groupCount) {

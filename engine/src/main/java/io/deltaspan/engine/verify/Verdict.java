@@ -1,6 +1,7 @@
 package io.deltaspan.engine.verify;
 
 
+
 import java.util.List;
 
 /**
