@@ -24,10 +24,21 @@ in a cache line would share those misses, and is the next thing to try.
 
 ## Forests
 
-Running Borůvka again would repeat the kernel's errors. The check instead contracts the claimed edges only,
-by random mating instead of pointer jumping, and unclaimed edges merely follow and must be heavier than each
-edge they pass. It names vertices by their ids, not their addresses, and uses neither hub levels nor the
-kernel's moving of endpoints. It shares the part format and the exact sums with the kernel.
+Running the kernel again would repeat its errors. The check instead contracts the claimed edges only, and unclaimed edges
+merely follow and must be heavier than each edge they pass. It names vertices by their ids, not their addresses, and uses
+neither hub levels nor the kernel's moving of endpoints. It shares the part format and the exact sums with the kernel.
 
-Transport-26 takes 16 s of CPU (0.9 s on 32 workers), twice the kernel. Kronecker-22 takes 8.4 s, eight times
-the kernel, because far more edges remain for the rounds. Kronecker-26 was not run.
+The first version merged groups by random mating, to differ from the kernel in that too. Transport-26 took 16 s of CPU,
+twice the kernel, but a power-law graph took over ten times the kernel. Mating removes a quarter of the groups per round,
+and the unclaimed edges of an expander survive until the last rounds. Each row adds to the one above (`kronecker-22`,
+8 workers, three warm runs; the kernel took 0.9 to 2.6 s in the same processes):
+
+| Variant | CPU, s | Supersteps | MB sent by one worker |
+|---|---|---|---|
+| Random mating; an object per candidate and two hash lookups per edge and round | 16.9 to 17.9 | 136 | 54 |
+| Arrays, and one hash lookup per group | 10.4 to 12.0 | 136 | 46 |
+| Whole trees per round, by pointer jumping with deduplicated queries (kept) | 4.3 to 7.6 | 87 | 15 |
+| Group indexes cached per cell (dropped: within the noise) | 4.2 to 4.6 | 87 | 15 |
+
+The check still takes about four times the kernel there, since the kernel's hub levels drop most edges before any round.
+Kronecker-26 was not run.

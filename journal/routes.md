@@ -51,3 +51,24 @@ A cell cannot tell whether an arc from a ghost or a hub is tight, and the first 
 power-law graph of one million edges, 0.4% of them with zero weight, the zero-weight region joins hundreds of hubs, and 2
 of 198 routes exceeded the limit of 235,929 arcs of a 900 MiB node. The tracer now drops an arc once it knows that it is not
 tight, and asks for at most 16 hubs at a time, so that the search can end before it has read a whole frontier.
+
+## Large regions of equal distance
+
+On `kronecker-20` with weights from 0 to 254, most routes cross one zero-weight region of thousands of hubs, and took up to
+seconds. Two causes: a round trip to all cells per 16 hubs, and every edge between hubs that weighs less than the head's
+distance was a candidate. Once a batch of hubs is full, the tracer now reads the smallest distance of any hub and passes it
+to the cells. A source is far from its first hub and that hub is near the region, so the bound excludes nearly all of
+those edges. Batches double while their candidates take under an eighth of the remaining limit; one that exceeds the limit is
+discarded and repeated at half the size.
+
+120 routes on 24 cells, in one JVM without a network, on a shared host. The routes are identical. Median / maximum:
+
+| | Before | After |
+|---|---|---|
+| Batches of hubs, each two round trips | 100 / 236 | 15 / 22 |
+| Calls to cells | 5,583 / 13,385 | 883 / 1,329 |
+| Candidate arcs | 186,979 / 1,284,814 | 14,247 / 50,068 |
+| CPU, ms | 274 / 1,927 | 123 / 858 |
+
+The bound accounts for the arcs and the doubling for the batches; their times were not measured apart. A bound per cell, from
+the stored minima, needs no extra read of distances, but every holder would read the minima of all cells.

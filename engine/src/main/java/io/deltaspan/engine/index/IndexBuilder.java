@@ -1,6 +1,7 @@
 package io.deltaspan.engine.index;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.index.contraction.ContractionOptions;
@@ -113,17 +114,15 @@ public final class IndexBuilder {
     int cellCount = snapshot.layout().countCells();
     int arcsPerEdge = directed ? 1 : 2;
     long coreEdgeCount = cores.stream().mapToLong(core -> core.sources().length).sum();
-    long[] totals =
-        exchange.allReduce(
-            new long[] {arcsPerEdge * coreEdgeCount, sweepArcCount}, Exchange.Reducer.SUM);
-    long[] budgetBytes = {worker.getMemoryBudgetBytes()};
+    long coreArcCount = Reductions.sumValue(exchange, arcsPerEdge * coreEdgeCount);
+    long totalSweepArcCount = Reductions.sumValue(exchange, sweepArcCount);
     LevelPlanner planner =
         new LevelPlanner(
-            exchange.getWorkerCount(), exchange.allReduce(budgetBytes, Exchange.Reducer.MIN)[0]);
+            exchange.getWorkerCount(),
+            Reductions.minValue(exchange, worker.getMemoryBudgetBytes()));
     List<IndexLevel> levels = new ArrayList<>();
-    long totalSweepArcCount = totals[1];
     BuiltLevel top =
-        contractLevel(cores, planner.planFirstLevel(cellCount, totals[0]), 0, cellCount + 1);
+        contractLevel(cores, planner.planFirstLevel(cellCount, coreArcCount), 0, cellCount + 1);
     while (true) {
       IndexLevel level = top.level();
       levels.add(level);
@@ -190,7 +189,6 @@ public final class IndexBuilder {
         addressesByMember);
     AssignedLevel assigned = new AssignedLevel(groups, owners, new TreeMap<>());
     List<CoreCell> remainingCores = new ArrayList<>();
-    long[] totals = new long[4];
     for (GroupMerger merger : mergers) {
       Cell cell = merger.mergeCells(addressesByMember, directed);
       CellIndex index =
@@ -201,19 +199,30 @@ public final class IndexBuilder {
               cell.layout().cellIndex(),
               GroupIndex.create(index.program(), merger.listMemberIndexes()));
       remainingCores.add(index.core());
-      SearchGraph remaining = index.core().buildGraph(directed);
-      totals[0] += remaining.getArcCount();
-      totals[1] += remaining.getMemoryBytes();
-      totals[2] += remaining.getLayout().ownedCount();
-      totals[3] += index.program().inArcs().getArcCount();
     }
-    totals = exchange.allReduce(totals, Exchange.Reducer.SUM);
-    return new BuiltLevel(
-        new IndexLevel(groups, firstPart, totals[0], totals[1]),
-        assigned,
-        remainingCores,
-        totals[2],
-        totals[3]);
+    return summarizeLevel(assigned, remainingCores, firstPart);
+  }
+
+  /** Collective: adds up the sizes of all workers' groups and of the graph that they leave. */
+  private BuiltLevel summarizeLevel(AssignedLevel assigned, List<CoreCell> cores, int firstPart) {
+    long arcCount = 0;
+    long memoryBytes = 0;
+    long vertexCount = 0;
+    long groupSweepArcCount = 0;
+    for (CoreCell core : cores) {
+      SearchGraph remaining = core.buildGraph(directed);
+      arcCount += remaining.getArcCount();
+      memoryBytes += remaining.getMemoryBytes();
+      vertexCount += core.layout().ownedCount();
+      groupSweepArcCount +=
+          assigned.getGroup(core.layout().cellIndex()).program().inArcs().getArcCount();
+    }
+    long[] totals =
+        exchange.allReduce(
+            new long[] {arcCount, memoryBytes, vertexCount, groupSweepArcCount},
+            Exchange.Reducer.SUM);
+    IndexLevel level = new IndexLevel(assigned.groups(), firstPart, totals[0], totals[1]);
+    return new BuiltLevel(level, assigned, cores, totals[2], totals[3]);
   }
 
   /** Collective: sends each core to the worker of its group. Returns those received, by cell. */

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.path;
 
-
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
@@ -19,7 +18,8 @@ import java.util.function.IntToLongFunction;
  * vertex: its incoming arcs in this cell that the search may use. Those are the descending tight
  * arc of lowest edge id or, without one, all level tight arcs; and the arcs from other cells'
  * vertices, whose distances the cell does not know, unless their edge id loses to that descending
- * arc. The caller's {@code minHubDistance}, a lower bound on the distances of all hubs, excludes the arcs from mirrors that are too heavy to be tight.
+ * arc. The caller's {@code minHubDistance}, a lower bound on the distances of all hubs, excludes
+ * the arcs from mirrors that are too heavy to be tight.
  */
 public final class CellTracer {
   /** Bounds the vertices that one call returns without being asked for them. */
@@ -52,8 +52,9 @@ public final class CellTracer {
   private final long minHubDistance;
   private final List<PathArc> arcs = new ArrayList<>();
 
-  private CellTracer(SnapshotLayout snapshot, IncomingEdges edges, Distances distances, long minHubDistance) {
- this.minHubDistance = minHubDistance;
+  private CellTracer(
+      SnapshotLayout snapshot, IncomingEdges edges, Distances distances, long minHubDistance) {
+    this.minHubDistance = minHubDistance;
     this.snapshot = snapshot;
     this.edges = edges;
     this.distances = distances;
@@ -94,7 +95,8 @@ public final class CellTracer {
       PartSource cells,
       int cellIndex,
       Distances distances,
-      int[] localIndexes, long minHubDistance) {
+      int[] localIndexes,
+      long minHubDistance) {
     IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), false);
     CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubDistance);
     long[] values = distances.readDistances();
@@ -117,7 +119,8 @@ public final class CellTracer {
   }
 
   /**
-   * Returns the cell's candidates of each of {@code hubIndexes}, which are all at {@code distance}. The cell's distances are decoded only if one of its arcs can be tight.
+   * Returns the cell's candidates of each of {@code hubIndexes}, which are all at {@code distance}.
+   * The cell's distances are decoded only if one of its arcs can be tight.
    */
   public static List<PathArc> traceHubs(
       SnapshotLayout snapshot,
@@ -125,7 +128,8 @@ public final class CellTracer {
       int cellIndex,
       Distances distances,
       int[] hubIndexes,
-      long distance, long minHubDistance) {
+      long distance,
+      long minHubDistance) {
     IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), true);
     CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubDistance);
     CellLayout layout = tracer.layout;

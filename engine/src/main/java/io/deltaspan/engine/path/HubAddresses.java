@@ -1,6 +1,5 @@
 package io.deltaspan.engine.path;
 
-
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.VertexAddress;
 

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.path;
 
-
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.Cell;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.path;
 
-
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import java.util.ArrayList;

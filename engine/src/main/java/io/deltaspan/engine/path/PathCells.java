@@ -1,6 +1,5 @@
 package io.deltaspan.engine.path;
 
-
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,8 +9,10 @@ public interface PathCells {
   CompletableFuture<long[]> readDistances(int cellIndex, int[] localIndexes);
 
   /** Calls {@link CellTracer#traceVertices}. */
-  CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes, long minHubDistance);
+  CompletableFuture<List<PathArc>> traceVertices(
+      int cellIndex, int[] localIndexes, long minHubDistance);
 
   /** Calls {@link CellTracer#traceHubs}. */
-  CompletableFuture<List<PathArc>> traceHubs(int cellIndex, int[] hubIndexes, long distance, long minHubDistance);
+  CompletableFuture<List<PathArc>> traceHubs(
+      int cellIndex, int[] hubIndexes, long distance, long minHubDistance);
 }

@@ -1,9 +1,5 @@
 package io.deltaspan.engine.path;
 
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
@@ -14,15 +10,16 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +40,10 @@ import org.jspecify.annotations.Nullable;
  * over all cells, which are asked in parallel. Only tight arcs are retained: in a power-law graph,
  * the other candidates of a few hundred hubs are a large share of all edges.
  *
- * <p>There, zero weights also join thousands of hubs in one region of equal distance. A search that fills a batch of hubs therefore reads the smallest distance of any hub once, by which the cells exclude most candidates, and doubles its batches while their candidates are few (journal/routes.md).
+ * <p>There, zero weights also join thousands of hubs in one region of equal distance. A search that
+ * fills a batch of hubs therefore reads the smallest distance of any hub once, by which the cells
+ * exclude most candidates, and doubles its batches while their candidates are few
+ * (journal/routes.md).
  */
 public final class PathTracer {
   /** The path's length, {@code UNREACHABLE} without one, and its arcs from the source on. */
@@ -138,7 +138,8 @@ public final class PathTracer {
     for (int index = start; index < frontier.length && hubCount < batchHubLimit; index++) {
       if (!tightArcsOfHead.containsKey(frontier[index])) {
         batch.add(frontier[index]);
-        hubCount += HubAddresses.findHubIndex(layout, frontier[index]) == HubAddresses.NOT_A_HUB ? 0 : 1;
+        hubCount +=
+            HubAddresses.findHubIndex(layout, frontier[index]) == HubAddresses.NOT_A_HUB ? 0 : 1;
       }
     }
     if (hubCount == batchHubLimit && minHubDistance == NOT_READ) {
@@ -164,7 +165,9 @@ public final class PathTracer {
 
   private long readMinHubDistance() {
     Map<Integer, IntArrayList> indexesOfCell =
-        groupByCell(IntStream.range(0, layout.hubCount()).mapToLong(hub -> HubAddresses.getAddress(layout, hub)));
+        groupByCell(
+            IntStream.range(0, layout.hubCount())
+                .mapToLong(hub -> HubAddresses.getAddress(layout, hub)));
     return requestDistances(indexesOfCell).stream()
         .flatMapToLong(response -> Arrays.stream(Futures.awaitResult(response)))
         .min()
@@ -223,7 +226,9 @@ public final class PathTracer {
     groupByCell(
             Arrays.stream(heads)
                 .filter(head -> HubAddresses.findHubIndex(layout, head) == HubAddresses.NOT_A_HUB))
-        .forEach((cell, indexes) -> responses.add(cells.traceVertices(cell, indexes.toIntArray(), hubBound)));
+        .forEach(
+            (cell, indexes) ->
+                responses.add(cells.traceVertices(cell, indexes.toIntArray(), hubBound)));
     int[] hubIndexes =
         Arrays.stream(heads)
             .mapToInt(head -> HubAddresses.findHubIndex(layout, head))
@@ -236,7 +241,8 @@ public final class PathTracer {
   }
 
   private Long2LongOpenHashMap readDistances(LongStream vertices) {
-    Map<Integer, IntArrayList> indexesOfCell = groupByCell(LongOpenHashSet.toSet(vertices).longStream());
+    Map<Integer, IntArrayList> indexesOfCell =
+        groupByCell(LongOpenHashSet.toSet(vertices).longStream());
     Iterator<CompletableFuture<long[]>> responses = requestDistances(indexesOfCell).iterator();
     Long2LongOpenHashMap distanceOfVertex = new Long2LongOpenHashMap();
     indexesOfCell.forEach(
@@ -250,7 +256,8 @@ public final class PathTracer {
   }
 
   /** Starts one call per cell, and returns them in the order of {@code indexesOfCell}. */
-  private List<CompletableFuture<long[]>> requestDistances(Map<Integer, IntArrayList> indexesOfCell) {
+  private List<CompletableFuture<long[]>> requestDistances(
+      Map<Integer, IntArrayList> indexesOfCell) {
     return indexesOfCell.entrySet().stream()
         .map(cell -> cells.readDistances(cell.getKey(), cell.getValue().toIntArray()))
         .toList();

@@ -1,7 +1,5 @@
 package io.deltaspan.engine.verify;
 
-
-
 import io.deltaspan.graph.Cell;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,7 +1,5 @@
 package io.deltaspan.engine.verify;
 
-
-
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.transport.Exchange;

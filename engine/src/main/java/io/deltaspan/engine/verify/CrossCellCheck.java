@@ -1,29 +1,21 @@
 package io.deltaspan.engine.verify;
 
-
-import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import io.deltaspan.engine.Reductions;
-
-import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.Hashing;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Checks the forest claims that no single cell can decide: the claimed edges are acyclic, and they
  * connect the ends of every other edge by lighter edges.
  *
  * <p>Only claimed edges drive the contraction. In each round every group of vertices merges along
- * the lightest claimed edge that leaves it. The forest path of an unclaimed edge that leaves a group
- * has an edge at least as heavy as that one, so the unclaimed edge must be heavier still. See King,
- * "A simpler minimum spanning tree verification algorithm" (1997). This package shares no
+ * the lightest claimed edge that leaves it. The forest path of an unclaimed edge that leaves a
+ * group has an edge at least as heavy as that one, so the unclaimed edge must be heavier still. See
+ * King, "A simpler minimum spanning tree verification algorithm" (1997). This package shares no
  * contraction code with the kernel, so that their errors do not coincide.
  */
 final class CrossCellCheck {
@@ -134,7 +126,8 @@ final class CrossCellCheck {
     int target = unclaimed.targets.getInt(edge);
     long weight = unclaimed.weights.getLong(edge);
     long edgeId = unclaimed.edgeIds.getLong(edge);
-    if (!lightest.isLighterThan(source, weight, edgeId) || !lightest.isLighterThan(target, weight, edgeId)) {
+    if (!lightest.isLighterThan(source, weight, edgeId)
+        || !lightest.isLighterThan(target, weight, edgeId)) {
       unclaimedViolations.addViolation(() -> ForestVerifier.describeMissingEdge(edgeId));
       return false;
     }

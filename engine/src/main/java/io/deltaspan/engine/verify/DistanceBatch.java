@@ -1,14 +1,12 @@
 package io.deltaspan.engine.verify;
 
-
-import io.deltaspan.engine.Reductions;
-
 import static io.deltaspan.graph.WeightFormat.OVERFLOW;
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.DecimalSums;
 import io.deltaspan.engine.PartSource;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.ExactSum;

@@ -1,10 +1,8 @@
 package io.deltaspan.engine.verify;
 
-
-import io.deltaspan.engine.Reductions;
-
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.transport.Exchange;
@@ -60,7 +58,8 @@ public final class DistanceVerifier {
 
   private static int chooseBatchSize(Worker worker, List<CellLayout> layouts) {
     long laneBytes = Long.BYTES * (1 + layouts.stream().mapToLong(CellLayout::getLocalCount).sum());
-    long laneCount = Reductions.minValue(worker.getExchange(), worker.getMemoryBudgetBytes() / 2 / laneBytes);
+    long laneCount =
+        Reductions.minValue(worker.getExchange(), worker.getMemoryBudgetBytes() / 2 / laneBytes);
     return Integer.highestOneBit(Math.clamp(laneCount, 1, Long.SIZE));
   }
 }

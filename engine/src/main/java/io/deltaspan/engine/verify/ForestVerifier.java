@@ -1,7 +1,5 @@
 package io.deltaspan.engine.verify;
 
-
-
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.DecimalSums;
 import io.deltaspan.engine.PartSource;
@@ -29,7 +27,10 @@ public final class ForestVerifier {
   /** The verdict, and the totals recomputed from the stored forest. */
   public record Result(Verdict verdict, long edgeCount, BigDecimal totalWeight) {}
 
-  /** An unclaimed edge's columns, its two groups and their lightest edges, with room for array growth. */
+  /**
+   * An unclaimed edge's columns, its two groups and their lightest edges, with room for array
+   * growth.
+   */
   private static final int BYTES_PER_UNCLAIMED_EDGE = 512;
 
   private final PartSource forestParts;

@@ -1,17 +1,9 @@
 package io.deltaspan.engine.verify;
 
-
-
-import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.transport.Exchange;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 
 /** Assigns consecutive indexes to the names of groups, which are vertex ids. */
 final class GroupTable {

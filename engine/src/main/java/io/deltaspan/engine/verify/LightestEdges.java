@@ -1,20 +1,13 @@
 package io.deltaspan.engine.verify;
-import java.util.function.ObjIntConsumer;
-
-import java.util.stream.IntStream;
-import io.deltaspan.engine.Reductions;
-
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.Hashing;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /** For each group of a {@link GroupTable}, the lightest claimed edge that leaves it. */
 final class LightestEdges {
@@ -36,8 +29,11 @@ final class LightestEdges {
       triples.add(senderIndex);
     }
 
-    /** Collective: {@code writer} gets the owner's index of a group, {@code reader} the sender's. */
-    void sendReplies(Exchange exchange, ObjIntConsumer<ByteWriter> writer, ObjIntConsumer<ByteReader> reader) {
+    /**
+     * Collective: {@code writer} gets the owner's index of a group, {@code reader} the sender's.
+     */
+    void sendReplies(
+        Exchange exchange, ObjIntConsumer<ByteWriter> writer, ObjIntConsumer<ByteReader> reader) {
       exchange.exchangeRecords(
           outbox -> {
             for (int offset = 0; offset < triples.size(); offset += 3) {
@@ -113,7 +109,10 @@ final class LightestEdges {
    * edge, whose root is the lower name.
    */
   private void jumpToRoots(Exchange exchange, GroupTable ownedGroups) {
-    int[] pending = IntStream.range(0, ownedGroups.getSize()).filter(group -> getNeighbor(group) != NO_NEIGHBOR).toArray();
+    int[] pending =
+        IntStream.range(0, ownedGroups.getSize())
+            .filter(group -> getNeighbor(group) != NO_NEIGHBOR)
+            .toArray();
     int[] queries = new int[pending.length];
     for (int pendingCount = pending.length; Reductions.sumValue(exchange, pendingCount) > 0; ) {
       GroupTable parents = new GroupTable(pendingCount / 2);
@@ -142,12 +141,16 @@ final class LightestEdges {
     exchange.exchangeRecords(
         outbox -> {
           for (int query = 0; query < queries.getSize(); query++) {
-            outbox.beginRecord(queries.getOwnerRank(query, exchange)).putLong(queries.getName(query)).putInt(query);
+            outbox
+                .beginRecord(queries.getOwnerRank(query, exchange))
+                .putLong(queries.getName(query))
+                .putInt(query);
           }
         },
         (senderRank, records) -> {
           while (records.hasRemaining()) {
-            requests.addRequest(senderRank, ownedGroups.findIndex(records.getLong()), records.getInt());
+            requests.addRequest(
+                senderRank, ownedGroups.findIndex(records.getLong()), records.getInt());
           }
         });
     long[] neighbors = new long[queries.getSize()];

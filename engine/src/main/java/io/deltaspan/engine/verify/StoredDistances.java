@@ -1,7 +1,5 @@
 package io.deltaspan.engine.verify;
 
-
-
 /** The distances under verification. Called by each worker for its own cells. */
 @FunctionalInterface
 public interface StoredDistances {

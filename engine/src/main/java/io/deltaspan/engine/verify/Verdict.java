@@ -1,7 +1,5 @@
 package io.deltaspan.engine.verify;
 
-
-
 import java.util.List;
 
 /**

@@ -1,7 +1,5 @@
 package io.deltaspan.engine.verify;
 
-
-
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
 import java.util.List;

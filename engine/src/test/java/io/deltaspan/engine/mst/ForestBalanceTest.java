@@ -1,5 +1,6 @@
 package io.deltaspan.engine.mst;
 
+import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.Remedy;
@@ -17,7 +18,6 @@ class ForestBalanceTest {
   private static final int WORKER_COUNT = 64;
   private static final int SIDE_LENGTH = 128;
   private static final long MIN_MEASURED_ROUND_BYTES = 4 << 10;
-  private static final int NO_HUBS = Integer.MAX_VALUE;
   private static final double LIMIT = 2;
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.mst;
 
+import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.Remedy;
@@ -22,7 +23,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ForestRunnerTest {
   private static final ForestOptions ROUNDS_ONLY = TestForests.createOptions(0, 1);
-  private static final int NO_HUBS = Integer.MAX_VALUE;
 
   @Test
   void equalsKruskalOnRandomGraphs() {

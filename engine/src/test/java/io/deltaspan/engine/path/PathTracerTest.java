@@ -1,5 +1,6 @@
 package io.deltaspan.engine.path;
 
+import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PathTracerTest {
-  private static final int NO_HUBS = Integer.MAX_VALUE;
 
   /** Serves the oracle's distances, and records what the search asks for. */
   private static final class OracleCells implements PathCells {
@@ -78,10 +78,16 @@ class PathTracerTest {
     }
 
     @Override
-    public CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes, long minHubDistance) {
+    public CompletableFuture<List<PathArc>> traceVertices(
+        int cellIndex, int[] localIndexes, long minHubDistance) {
       return transferArcs(
           CellTracer.traceVertices(
-              snapshot.layout(), snapshot.parts(), cellIndex, openCell(cellIndex), localIndexes, minHubDistance));
+              snapshot.layout(),
+              snapshot.parts(),
+              cellIndex,
+              openCell(cellIndex),
+              localIndexes,
+              minHubDistance));
     }
 
     @Override
@@ -94,11 +100,12 @@ class PathTracerTest {
               cellIndex,
               openCell(cellIndex),
               hubIndexes,
-              distance, minHubDistance));
+              distance,
+              minHubDistance));
     }
 
     private CompletableFuture<List<PathArc>> transferArcs(List<PathArc> arcs) {
- arcCount += arcs.size();
+      arcCount += arcs.size();
       return CompletableFuture.completedFuture(PathArc.decodeArcs(PathArc.encodeArcs(arcs)));
     }
 
@@ -245,9 +252,11 @@ class PathTracerTest {
         triples.add(leaf).add(other).add(random.nextLong(1, 100));
       }
     }
-    TestGraph graph = TestGraph.fromTriples(false, triples.add(5000).add(2000).add(100).build().toArray());
+    TestGraph graph =
+        TestGraph.fromTriples(false, triples.add(5000).add(2000).add(100).build().toArray());
     OracleCells cells = createCells(graph, 4, 3, 0, 5000);
-    assertThat(cells.traceSteps(0, Long.MAX_VALUE)).isEqualTo(new SequentialPaths(graph, 5000).listSteps(0));
+    assertThat(cells.traceSteps(0, Long.MAX_VALUE))
+        .isEqualTo(new SequentialPaths(graph, 5000).listSteps(0));
     // Fixed batches without the bound on hub distances take 1,000 calls and 24,000 arcs.
     assertThat(cells.callCount).isLessThan(100);
     assertThat(cells.arcCount).isLessThan(4100);
@@ -263,8 +272,10 @@ class PathTracerTest {
         triples.add(1000 + copy).add(leaf).add(0);
       }
     }
-    TestGraph graph = TestGraph.fromTriples(true, triples.add(5000).add(500).add(9).build().toArray());
-    assertThat(createCells(graph, 40, 1, 0, 5000).traceSteps(0, 2000)).isEqualTo(new SequentialPaths(graph, 5000).listSteps(0));
+    TestGraph graph =
+        TestGraph.fromTriples(true, triples.add(5000).add(500).add(9).build().toArray());
+    assertThat(createCells(graph, 40, 1, 0, 5000).traceSteps(0, 2000))
+        .isEqualTo(new SequentialPaths(graph, 5000).listSteps(0));
   }
 
   private static TestGraph createChain(int vertexCount, long weight) {

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.sssp;
 
+import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
 import static io.deltaspan.graph.WeightFormat.OVERFLOW;
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,26 +27,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WaveRunnerTest {
-  private static final int NO_HUBS = Integer.MAX_VALUE;
-
-  static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("deltaspan.seedCount", 150));
-  }
 
   @ParameterizedTest
-  @MethodSource("listSeeds")
+  @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
   void matchesDijkstraOnRandomGraphs(long seed) {
     SplittableRandom random = new SplittableRandom(~seed);
     TestGraph graph = RandomGraphs.createGraph(seed, seed % 5 == 0 ? 2000 : 200);
     int hubDegree = new int[] {1, 4, 8, 40, NO_HUBS}[random.nextInt(5)];
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(graph, 1 + random.nextInt(9), hubDegree, seed);
-    long[] vertexIds = graph.listVertexIds();
-    long[] sourceIds =
-        random
-            .ints(1 + random.nextInt(6), 0, vertexIds.length)
-            .mapToLong(index -> vertexIds[index])
-            .toArray();
+    long[] sourceIds = graph.drawVertexIds(1 + random.nextInt(6), random);
     long delta = new long[] {0, 0, 1, 1000, OVERFLOW - 1}[random.nextInt(5)];
     if (graph.weightFormat().float64()) {
       delta = Double.doubleToLongBits((double) delta);

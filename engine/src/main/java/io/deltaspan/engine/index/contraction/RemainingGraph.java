@@ -1,7 +1,6 @@
 package io.deltaspan.engine.index.contraction;
 
 import io.deltaspan.graph.Cell;
-import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
@@ -65,11 +64,6 @@ final class RemainingGraph {
         putEdge(sources[edge], targets[edge], cell.weights()[edge]);
       }
     }
-  }
-
-  /** Adds two weights, saturating at {@code OVERFLOW}. */
-  static long addWeights(long left, long right) {
-    return left + Math.min(right, WeightFormat.OVERFLOW - left);
   }
 
   /** Returns the number of edges at {@code vertex}, which is not a terminal. */

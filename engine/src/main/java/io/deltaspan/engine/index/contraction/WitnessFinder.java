@@ -1,5 +1,7 @@
 package io.deltaspan.engine.index.contraction;
 
+import io.deltaspan.graph.WeightFormat;
+
 /**
  * Decides from a region's {@link DistanceMatrix} which arcs and shortcuts of its inner vertices are
  * needed.
@@ -75,7 +77,7 @@ final class WitnessFinder {
           outArc < outEnd;
           outArc++) {
         int target = out.neighbors[outArc];
-        long weight = RemainingGraph.addWeights(in.weights[inArc], out.weights[outArc]);
+        long weight = WeightFormat.INTEGER.add(in.weights[inArc], out.weights[outArc]);
         if (matrix.getBound(indexes[source], indexes[target]) >= weight
             && source != target
             && !hasWitness(source, target, vertex, weight)) {
