@@ -69,7 +69,12 @@ final class ColumnService {
         lookup.column(),
         (result, stored) ->
             CellTracer.traceVertices(
-                result.layout(), result.cells(), cellIndex, stored, lookup.localIndexes(), lookup.minHubDistance()));
+                result.layout(),
+                result.cells(),
+                cellIndex,
+                stored,
+                lookup.localIndexes(),
+                lookup.minHubDistance()));
   }
 
   private List<PathArc> serveHubs(HubLookup lookup) {
@@ -82,7 +87,8 @@ final class ColumnService {
                 lookup.column().cellIndex(),
                 stored,
                 lookup.hubIndexes(),
-                lookup.distance(), lookup.minHubDistance()));
+                lookup.distance(),
+                lookup.minHubDistance()));
   }
 
   /** Starts to decode the cell, and returns the one that probably precedes it on the route. */

@@ -116,13 +116,15 @@ public final class DistanceQuery {
     }
 
     @Override
-    public CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes, long minHubDistance) {
+    public CompletableFuture<List<PathArc>> traceVertices(
+        int cellIndex, int[] localIndexes, long minHubDistance) {
       if (++traceCount >= PREFETCH_CALL_COUNT) {
         prefetchRoute(cellIndex);
       }
       return callCell(
           cellIndex,
-          ColumnService.TRACE_VERTICES, column -> new TraceLookup(column, localIndexes, minHubDistance));
+          ColumnService.TRACE_VERTICES,
+          column -> new TraceLookup(column, localIndexes, minHubDistance));
     }
 
     /** Runs ahead of the search, so that the cells of a route are decoded in parallel. */
