@@ -1,5 +1,6 @@
 package io.deltaspan.engine.partition;
 
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
@@ -75,9 +76,7 @@ final class Bisection {
     return sides;
   }
 
-  long getCost() {
-    return cost;
-  }
+  
 
   /** Compares the violations of the load range, and then the costs. */
   boolean isBetterThan(Bisection other) {

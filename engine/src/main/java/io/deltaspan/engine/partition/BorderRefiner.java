@@ -116,7 +116,7 @@ final class BorderRefiner {
       long cell = assignment.cellOfVertex()[vertex];
       bands[vertex] =
           partner == RegionGrowth.UNLABELED
-              ? SubgraphBisections.NO_PROBLEM
+              ? SubgraphBisections.NO_SUBGRAPH
               : Math.min(cell, partner) << 32 | Math.max(cell, partner);
     }
     return bands;
@@ -132,7 +132,7 @@ final class BorderRefiner {
     long[] cellLoads = assignment.sumLoads(exchange, loads);
     long[] bandLoads =
         assignment.sumPerCell(
-            exchange, vertex -> bands[vertex] == SubgraphBisections.NO_PROBLEM ? 0 : loads[vertex]);
+            exchange, vertex -> bands[vertex] == SubgraphBisections.NO_SUBGRAPH ? 0 : loads[vertex]);
     BitSet onBorder = border.toBitSet();
     IntToLongFunction signedWeights =
         vertex -> {
@@ -144,7 +144,7 @@ final class BorderRefiner {
           return sides[vertex] == 1 ? towardOwnCell : -towardOwnCell;
         };
     new SubgraphBisections(graph, loads, bands, sides, signedWeights)
-        .solveProblems(
+        .bisectSubgraphs(
             exchange,
             band -> Hashing.selectBucket(band, exchange.getWorkerCount()),
             (band, subgraph, oldSides) ->
@@ -157,7 +157,7 @@ final class BorderRefiner {
     BitSet moved = new BitSet();
     for (int vertex = 0; vertex < bands.length; vertex++) {
       int cell = (int) (sides[vertex] == 0 ? bands[vertex] >>> 32 : bands[vertex]);
-      if (bands[vertex] != SubgraphBisections.NO_PROBLEM && cell != cells[vertex]) {
+      if (bands[vertex] != SubgraphBisections.NO_SUBGRAPH && cell != cells[vertex]) {
         cells[vertex] = cell;
         moved.set(vertex);
       }

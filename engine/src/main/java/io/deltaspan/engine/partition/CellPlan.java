@@ -1,5 +1,6 @@
 package io.deltaspan.engine.partition;
 
+
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -21,7 +22,7 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
   private static final int MIN_AUTOMATIC_VERTICES = 1 << 14;
   private static final int MIN_AUTOMATIC_EDGES = 1 << 16;
   private static final int MAX_LOAD_FLOOR = 8;
-  private static final int CELLS_PER_WORKER = 3;
+  
 
   /** The mean load as a share of the limit. The remainder lets borders move to smaller cuts. */
   private static final double FILL_RATIO = 0.92;
@@ -33,7 +34,7 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
    * @param hubEdgeCount the number of edges between two hubs in the whole graph
    */
   static CellPlan planCells(
-      Exchange exchange, int[] degrees, int hubCount, long hubEdgeCount, int requestedVertices) {
+      Exchange exchange, int[] degrees, int hubCount, long hubEdgeCount, int requestedVertices, long cellsPerWorker) {
     long[] loadOfFloor = sumLoadsByFloor(exchange, degrees);
     long degreeSum = loadOfFloor[1];
     long vertexCount =
@@ -42,7 +43,7 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
     boolean automatic = requestedVertices == PartitionOptions.AUTOMATIC;
     long maxVertices = automatic ? MAX_AUTOMATIC_VERTICES : requestedVertices;
     long workerCount = exchange.getWorkerCount();
-    long parallelCount = automatic ? CELLS_PER_WORKER * workerCount : 1;
+    long parallelCount = automatic ? cellsPerWorker * workerCount : 1;
 
     long hubCellCount =
         LongStream.of(

@@ -29,7 +29,7 @@ final class CellRouter {
   private final HandleCodec cellCodec;
   private final int firstCell;
   private final int maxRequestCount;
-  private final List<CellDraft> drafts;
+  private final List<CellBuilder> builders;
 
   CellRouter(Exchange exchange, int cellCount, LoadMemory memory) {
     maxRequestCount = memory.getMaxRequestCount();
@@ -37,15 +37,15 @@ final class CellRouter {
     this.cellCount = cellCount;
     cellCodec = HandleCodec.forOwnerCount(cellCount);
     firstCell = getFirstCell(exchange.getRank());
-    drafts =
+    builders =
         IntStream.range(firstCell, getFirstCell(exchange.getRank() + 1))
-            .mapToObj(cell -> new CellDraft(cell, cellCount, memory.store()))
+            .mapToObj(cell -> new CellBuilder(cell, cellCount, memory.store()))
             .toList();
   }
 
   /** Returns the cells that this worker writes: consecutive ones, which are near each other. */
-  List<CellDraft> getDrafts() {
-    return drafts;
+  List<CellBuilder> getBuilders() {
+    return builders;
   }
 
   /**
@@ -58,7 +58,7 @@ final class CellRouter {
         vertexIds.length,
         maxRequestCount,
         (start, end) -> routeSlice(vertexIds, cells, hubs, start, end, references));
-    drafts.forEach(CellDraft::trimVertices);
+    builders.forEach(CellBuilder::trimVertices);
     return references;
   }
 
@@ -85,7 +85,7 @@ final class CellRouter {
                     .putVarLong(cells[vertices[request]])
                     .putVarLong(vertexIds[vertices[request]]),
             Collectives.Responder.forEachRequest(
-                input -> getDraft(input.getVarInt()).addVertex(input.getVarLong())));
+                input -> getBuilder(input.getVarInt()).addVertex(input.getVarLong())));
     for (int request = 0; request < indexes.length; request++) {
       int vertex = vertices[request];
       references[vertex] =
@@ -124,7 +124,7 @@ final class CellRouter {
         (_, records) -> {
           while (records.hasRemaining()) {
             int blockIndex = records.getVarInt();
-            getDraft(blockIndex / 2).addEdges(records.getByteArray(), blockIndex % 2 == 1);
+            getBuilder(blockIndex / 2).addEdges(records.getByteArray(), blockIndex % 2 == 1);
           }
         });
   }
@@ -133,25 +133,25 @@ final class CellRouter {
    * Collective: numbers the boundary vertices, and gives each cell its ghosts' ids and addresses.
    */
   void resolveGhosts() {
-    drafts.forEach(CellDraft::numberBoundary);
+    builders.forEach(CellBuilder::numberBoundary);
     // Without locality nearly every edge has a ghost, so a worker resolves one cell at a time.
     int roundCount = Math.ceilDiv(cellCount, exchange.getWorkerCount());
     for (int position = 0; position < roundCount; position++) {
-      long[] ghosts = position < drafts.size() ? drafts.get(position).listGhosts() : new long[0];
-      long[] ids = queryCells(ghosts, CellDraft::getVertexId);
-      long[] addresses = queryCells(ghosts, CellDraft::getLocalIndex);
+      long[] ghosts = position < builders.size() ? builders.get(position).listGhosts() : new long[0];
+      long[] ids = queryCells(ghosts, CellBuilder::getVertexId);
+      long[] addresses = queryCells(ghosts, CellBuilder::getLocalIndex);
       Arrays.setAll(
           addresses,
           ghost -> VertexAddress.pack(cellCodec.getOwner(ghosts[ghost]), (int) addresses[ghost]));
-      if (position < drafts.size()) {
-        drafts.get(position).setGhosts(ghosts, addresses, ids);
+      if (position < builders.size()) {
+        builders.get(position).setGhosts(ghosts, addresses, ids);
       }
     }
   }
 
   @FunctionalInterface
   private interface VertexProperty {
-    long getValue(CellDraft draft, int provisionalIndex);
+    long getValue(CellBuilder builder, int provisionalIndex);
   }
 
   private long[] queryCells(long[] handles, VertexProperty property) {
@@ -164,7 +164,7 @@ final class CellRouter {
             input -> {
               long handle = input.getVarLong();
               return property.getValue(
-                  getDraft(cellCodec.getOwner(handle)), cellCodec.getIndex(handle));
+                  getBuilder(cellCodec.getOwner(handle)), cellCodec.getIndex(handle));
             }));
   }
 
@@ -208,8 +208,8 @@ final class CellRouter {
     return (reference & KIND_MASK) == HUB ? -1 : cellCodec.getOwner(reference >>> KIND_BITS);
   }
 
-  private CellDraft getDraft(int cell) {
-    return drafts.get(cell - firstCell);
+  private CellBuilder getBuilder(int cell) {
+    return builders.get(cell - firstCell);
   }
 
   private int getWriterRank(int cell) {

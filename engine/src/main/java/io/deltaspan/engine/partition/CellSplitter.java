@@ -57,18 +57,18 @@ final class CellSplitter {
       int pass,
       byte[] sides) {
     long salt = Hashing.mixBits((long) pass << 32 | exchange.getRank());
-    long[] problems = new long[loads.length];
-    Arrays.fill(problems, SubgraphBisections.NO_PROBLEM);
+    long[] subgraphKeys = new long[loads.length];
+    Arrays.fill(subgraphKeys, SubgraphBisections.NO_SUBGRAPH);
     for (int vertex = 0; vertex < loads.length; vertex++) {
       long cellLoad = loads[vertex] == 0 ? 0 : cellLoads[cells[vertex]];
       if (cellLoad > maxCellLoad && cellLoad <= 2 * maxCellLoad && pass < MAX_BISECTION_PASSES) {
-        problems[vertex] = cells[vertex];
+        subgraphKeys[vertex] = cells[vertex];
       } else if (cellLoad > maxCellLoad) {
         sides[vertex] = (byte) Hashing.selectBucket(salt + vertex, 2);
       }
     }
-    new SubgraphBisections(graph, loads, problems, sides, _ -> 0)
-        .solveProblems(
+    new SubgraphBisections(graph, loads, subgraphKeys, sides, _ -> 0)
+        .bisectSubgraphs(
             exchange,
             cell -> (int) (cell % exchange.getWorkerCount()),
             (cell, subgraph, _) -> {

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.partition;
 
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
@@ -42,7 +43,12 @@ public record LoadMemory(int workerCount, long budgetBytes, SpillStore store) {
   /** A bisection takes about 40 bytes per arc, and a third of the budget at most. */
   private static final int BUDGET_PER_GATHERED_ARC = 120;
 
-  private static final int MIN_GATHERED_ARCS = 100_000;
+  /** The index build takes about 120 bytes per edge of a cell, beside the cells' cores. */
+private static final int BUDGET_PER_CELL_EDGE = 200;
+
+private static final int MIN_CELLS_PER_WORKER = 3;
+
+private static final int MIN_GATHERED_ARCS = 100_000;
 
   /** One worker needs about 0.5 s for such a graph, while the others wait. */
   private static final int MAX_GATHERED_ARCS = 1_000_000;
@@ -121,7 +127,12 @@ public record LoadMemory(int workerCount, long budgetBytes, SpillStore store) {
     return Math.clamp(budgetBytes / BUDGET_PER_REQUEST, MIN_CHUNK_EDGES, Integer.MAX_VALUE);
   }
 
-  /** Returns the arcs up to which a graph is bisected on one worker without further contraction. */
+  /** Returns the fewest cells per worker at which a worker can build or contract one of them. */
+long countCellsPerWorker(long edgeCount) {
+return Math.max(MIN_CELLS_PER_WORKER, Math.ceilDiv(BUDGET_PER_CELL_EDGE * edgeCount / workerCount, budgetBytes));
+}
+
+/** Returns the arcs up to which a graph is bisected on one worker without further contraction. */
   int getMaxGatheredArcs() {
     return Math.clamp(budgetBytes / BUDGET_PER_GATHERED_ARC, MIN_GATHERED_ARCS, MAX_GATHERED_ARCS);
   }

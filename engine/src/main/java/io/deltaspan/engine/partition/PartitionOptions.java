@@ -1,5 +1,6 @@
 package io.deltaspan.engine.partition;
 
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 
@@ -14,7 +15,7 @@ public record PartitionOptions(long hubThreshold, int maxCellVertexCount) {
   /** Derives the value from the graph and the worker count. */
   public static final int AUTOMATIC = 0;
 
-  /** Switches hub delegation off, which shows the work imbalance that it prevents. */
+  /** Switches hub delegation off. That gains nothing, so use it only to show the work imbalance that delegation prevents (journal/scale-failures.md). */
   public static final long NO_HUBS = Long.MAX_VALUE;
 
   /** The largest valid {@code maxCellVertexCount}. */

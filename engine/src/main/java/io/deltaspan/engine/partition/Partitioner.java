@@ -1,5 +1,6 @@
 package io.deltaspan.engine.partition;
 
+
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
@@ -9,7 +10,7 @@ import java.util.BitSet;
  * Assigns the non-hub vertices to cells with small boundaries, from the topology alone.
  *
  * <p>This is multilevel partitioning with very few distributed levels, because the vertices are
- * spread by hash and every arc costs a message. One {@link Contraction} shrinks the graph by a
+ * spread by hash and every arc costs a message. One {@link Coarsening} shrinks the graph by a
  * factor of about 100. Once a graph is small enough, {@link RecursiveBisection} cuts it, and the
  * {@link BorderRefiner} then straightens the borders on each level. If a contraction leaves most of
  * the arcs, the graph has no locality, and its clusters are packed into cells as they are, like the
@@ -90,7 +91,7 @@ final class Partitioner {
             degrees,
             hubs.getHubCount(),
             Collectives.sumValue(exchange, hubEdgeCount[0]),
-            options.maxCellVertexCount());
+            options.maxCellVertexCount(), memory.countCellsPerWorker(input.edgeCount()));
     int[] loads = plan.convertToLoads(degrees);
     Level level =
         new Partitioner(exchange, plan, memory).partitionLevel(graph, loads, NO_FINER_LEVEL);
@@ -164,7 +165,7 @@ final class Partitioner {
               (double) plan.maxCellLoad() / MIN_SEEDS_PER_CELL);
       level =
           partitionClusters(
-              Contraction.contractGraph(exchange, graph, loads, loadPerSeed, memory.store()),
+              Coarsening.contractGraph(exchange, graph, loads, loadPerSeed, memory.store()),
               arcCount);
     }
     BorderRefiner refiner =
@@ -175,9 +176,9 @@ final class Partitioner {
   }
 
   /** Partitions the coarse graph and projects the result onto the fine one. */
-  private Level partitionClusters(Contraction contraction, long fineArcCount) {
-    Level coarse = partitionLevel(contraction.graph(), contraction.loads(), fineArcCount);
-    long[] clusters = contraction.clusterOfVertex();
+  private Level partitionClusters(Coarsening coarsening, long fineArcCount) {
+    Level coarse = partitionLevel(coarsening.graph(), coarsening.loads(), fineArcCount);
+    long[] clusters = coarsening.clusterOfVertex();
     int[] cells = new int[clusters.length];
     BitSet candidates = new BitSet(cells.length);
     Collectives.forEachSlice(

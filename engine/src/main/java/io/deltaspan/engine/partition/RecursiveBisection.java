@@ -35,11 +35,11 @@ final class RecursiveBisection {
           ranges,
           vertex ->
               cellCounts[vertex] == 1
-                  ? SubgraphBisections.NO_PROBLEM
+                  ? SubgraphBisections.NO_SUBGRAPH
                   : (long) firstCells[vertex] << 32 | cellCounts[vertex]);
       byte[] sides = new byte[loads.length];
       new SubgraphBisections(graph, loads, ranges, sides, _ -> 0)
-          .solveProblems(
+          .bisectSubgraphs(
               exchange,
               range -> (int) ((range >>> 32) * exchange.getWorkerCount() / usedCount),
               (range, subgraph, _) -> bisectRange(subgraph, (int) range, cellLimit, range));

@@ -32,7 +32,7 @@ import java.util.function.Consumer;
  */
 public final class SnapshotBuilder {
   private record RoutedGraph(
-      long vertexCount, long edgeCount, HubTable hubs, int cellCount, Deque<CellDraft> drafts) {}
+      long vertexCount, long edgeCount, HubTable hubs, int cellCount, Deque<CellBuilder> builders) {}
 
   private SnapshotBuilder() {}
 
@@ -80,11 +80,11 @@ public final class SnapshotBuilder {
     long[] edgeCounts = new long[cellCount];
     long boundaryCount = 0;
     long cutCopyCount = 0;
-    for (int position = 0, count = graph.drafts().size(); position < count; position++) {
+    for (int position = 0, count = graph.builders().size(); position < count; position++) {
       exchange.checkAborted();
       worker.reportProgress("writing cells", 0.8 + 0.15 * position / count);
-      CellDraft draft = graph.drafts().removeFirst();
-      Cell cell = draft.buildCell(graph.hubs());
+      CellBuilder builder = graph.builders().removeFirst();
+      Cell cell = builder.buildCell(graph.hubs());
       CellLayout layout = cell.layout();
       worker.writePart(layout.cellIndex(), cell.encode());
       directory.addCell(cell);
@@ -92,7 +92,7 @@ public final class SnapshotBuilder {
       vertexCounts[layout.cellIndex()] = layout.ownedCount();
       edgeCounts[layout.cellIndex()] = cell.getEdgeCount();
       boundaryCount += layout.boundaryCount();
-      cutCopyCount += draft.getCutEdgeCount();
+      cutCopyCount += builder.getCutEdgeCount();
     }
     worker.reportProgress("writing the vertex directory", 0.95);
     directory.writeShards(cellCount);
@@ -143,7 +143,7 @@ public final class SnapshotBuilder {
         input.edgeCount(),
         hubs,
         assignment.cellCount(),
-        new ArrayDeque<>(router.getDrafts()));
+        new ArrayDeque<>(router.getBuilders()));
   }
 
   private static int[] sumCounts(Exchange exchange, long[] counts) {

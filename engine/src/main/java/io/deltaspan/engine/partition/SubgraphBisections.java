@@ -19,40 +19,40 @@ import java.util.function.LongToIntFunction;
 /**
  * Disjoint subgraphs of a distributed graph, each to be bisected by one worker.
  *
- * @param problems the key of each vertex's subgraph, or {@link #NO_PROBLEM}
- * @param sides the side of each vertex, which {@link #solveProblems} overwrites
+ * @param subgraphKeys the key of each vertex's subgraph, or {@link #NO_SUBGRAPH}
+ * @param sides the side of each vertex, which {@link #bisectSubgraphs} overwrites
  * @param biases gives the solver's {@link LocalGraph#biases}
  */
 record SubgraphBisections(
-    DistributedGraph graph, int[] loads, long[] problems, byte[] sides, IntToLongFunction biases) {
-  static final long NO_PROBLEM = -1;
+    DistributedGraph graph, int[] loads, long[] subgraphKeys, byte[] sides, IntToLongFunction biases) {
+  static final long NO_SUBGRAPH = -1;
 
   /** Returns the new sides of the vertices of one subgraph. */
   @FunctionalInterface
   interface Solver {
-    byte[] solveProblem(long problem, LocalGraph subgraph, byte[] sides);
+    byte[] bisectSubgraph(long subgraphKey, LocalGraph subgraph, byte[] sides);
   }
 
   /** The encoded vertices that one worker has of one subgraph. */
   private record Share(int rank, int vertexCount, int arcCount, byte[] content) {}
 
-  private record Solution(long problem, int rank, byte[] sides) {}
+  private record Solution(long subgraphKey, int rank, byte[] sides) {}
 
   /** Collective: gathers and solves each subgraph on its rank, in two supersteps. */
-  void solveProblems(Exchange exchange, LongToIntFunction rankOfProblem, Solver solver) {
+  void bisectSubgraphs(Exchange exchange, LongToIntFunction rankOfKey, Solver solver) {
     Long2ObjectOpenHashMap<IntArrayList> members = new Long2ObjectOpenHashMap<>();
-    for (int vertex = 0; vertex < problems.length; vertex++) {
-      if (problems[vertex] != NO_PROBLEM) {
-        members.computeIfAbsent(problems[vertex], _ -> new IntArrayList()).add(vertex);
+    for (int vertex = 0; vertex < subgraphKeys.length; vertex++) {
+      if (subgraphKeys[vertex] != NO_SUBGRAPH) {
+        members.computeIfAbsent(subgraphKeys[vertex], _ -> new IntArrayList()).add(vertex);
       }
     }
     NavigableMap<Long, List<Share>> received = new TreeMap<>();
     exchange.exchangeRecords(
         outbox ->
             members.forEach(
-                (problem, vertices) ->
+                (subgraphKey, vertices) ->
                     writeShare(
-                        outbox.beginRecord(rankOfProblem.applyAsInt(problem)).putVarLong(problem),
+                        outbox.beginRecord(rankOfKey.applyAsInt(subgraphKey)).putVarLong(subgraphKey),
                         vertices.toIntArray())),
         (rank, records) -> {
           while (records.hasRemaining()) {
@@ -75,7 +75,7 @@ record SubgraphBisections(
             byte[] solved = solution.sides();
             outbox
                 .beginRecord(solution.rank())
-                .putVarLong(solution.problem())
+                .putVarLong(solution.subgraphKey())
                 .putPackedColumn(solved.length, position -> solved[position]);
           }
         },
@@ -112,17 +112,17 @@ record SubgraphBisections(
   }
 
   private static List<Solution> solveShares(
-      Exchange exchange, long problem, List<Share> shares, Solver solver) {
+      Exchange exchange, long subgraphKey, List<Share> shares, Solver solver) {
     shares.sort(Comparator.comparingInt(Share::rank));
     byte[] sides = new byte[shares.stream().mapToInt(Share::vertexCount).sum()];
     LocalGraph subgraph =
         decodeSubgraph(HandleCodec.forOwnerCount(exchange.getWorkerCount()), shares, sides);
-    byte[] solved = solver.solveProblem(problem, subgraph, sides);
+    byte[] solved = solver.bisectSubgraph(subgraphKey, subgraph, sides);
     List<Solution> solutions = new ArrayList<>();
     int start = 0;
     for (Share share : shares) {
       int end = start + share.vertexCount();
-      solutions.add(new Solution(problem, share.rank(), Arrays.copyOfRange(solved, start, end)));
+      solutions.add(new Solution(subgraphKey, share.rank(), Arrays.copyOfRange(solved, start, end)));
       start = end;
     }
     return solutions;

@@ -1,5 +1,6 @@
 package io.deltaspan.formats.edges;
 
+
 import static io.deltaspan.formats.edges.InvalidRowException.quoteText;
 
 import io.deltaspan.common.ByteWriter;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -168,7 +170,7 @@ public final class EndpointColumns {
     }
   }
 
-  private void replaceValues(java.util.function.LongUnaryOperator operator) {
+  private void replaceValues(LongUnaryOperator operator) {
     runUnpacked(
         () -> {
           sources.replaceAll(operator);

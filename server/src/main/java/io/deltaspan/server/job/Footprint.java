@@ -7,9 +7,9 @@ import io.deltaspan.graph.SnapshotLayout;
 record Footprint(long memoryBytes, long diskBytes) {
 
   private static final long SNAPSHOT_BYTES_PER_EDGE = 12;
-  private static final long INDEX_MEMORY_PER_EDGE = 24;
+  private static final long INDEX_MEMORY_PER_EDGE = 22;
   private static final long INDEX_BYTES_PER_EDGE = 10;
-  private static final long JOB_MEMORY_PER_EDGE = 24;
+  private static final long JOB_MEMORY_PER_EDGE = 22;
   private static final long RESULT_BYTES_PER_DISTANCE = 2;
 
   static Footprint estimateLoad(long edgeCount) {

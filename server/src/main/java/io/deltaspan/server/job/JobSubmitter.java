@@ -1,5 +1,7 @@
 package io.deltaspan.server.job;
 
+import io.deltaspan.server.load.LoadRequestValidator;
+
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
@@ -55,7 +57,7 @@ public record JobSubmitter(
   private static final int MIN_SOURCES_TO_WAIT = 64;
 
   public JobRecord submitLoad(Caller caller, LoadRequest request) {
-    long inputBytes = InputReader.validateRequest(request, imports);
+    long inputBytes = LoadRequestValidator.validateRequest(request, imports);
     return submitLoad(
         caller, request.name(), inputBytes / ESTIMATED_ROW_BYTES, new LoadSpec(request, null));
   }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part in finding out what each file is. The workers take the files in turn. A file
- * that can only be read from its start is decoded by its worker, which deals the text in blocks to
+ * that can only be read from its start is decoded by its worker, which distributes the text in blocks to
  * all workers; they keep their blocks in the upload store until this is closed.
  */
 final class FileInspector implements AutoCloseable {
@@ -102,7 +102,7 @@ final class FileInspector implements AutoCloseable {
         .toList();
   }
 
-  /** Reads a block that was dealt to this worker. */
+  /** Reads a block that was sent to this worker. */
   byte[] readBlock(int fileIndex, int blockIndex) {
     UploadedChunk block = Objects.requireNonNull(ownBlocks.get(new BlockId(fileIndex, blockIndex)));
     byte[] bytes = new byte[block.sizeBytes()];
@@ -125,9 +125,9 @@ final class FileInspector implements AutoCloseable {
       return new Inspection(
           fileIndex, LayoutDetector.detectLayout(file.getName(), head, columns), List.of(), null);
     }
-    BlockDealer dealer = new BlockDealer(fileIndex, file.getName(), outbox);
-    TextDecoder.decodeFile(file, dealer);
-    return dealer.finishFile();
+    BlockDistributor distributor = new BlockDistributor(fileIndex, file.getName(), outbox);
+    TextDecoder.decodeFile(file, distributor);
+    return distributor.finishFile();
   }
 
   private void receiveRecord(ByteReader records) {
@@ -157,7 +157,7 @@ final class FileInspector implements AutoCloseable {
   }
 
   /** Cuts a file's text into blocks, after a line feed where there is one, and sends them. */
-  private final class BlockDealer extends OutputStream {
+  private final class BlockDistributor extends OutputStream {
     private final int fileIndex;
     private final String fileName;
     private final Exchange.Outbox outbox;
@@ -165,7 +165,7 @@ final class FileInspector implements AutoCloseable {
     private final IntArrayList blockSizes = new IntArrayList();
     private @Nullable FileLayout layout;
 
-    BlockDealer(int fileIndex, String fileName, Exchange.Outbox outbox) {
+    BlockDistributor(int fileIndex, String fileName, Exchange.Outbox outbox) {
       this.fileIndex = fileIndex;
       this.fileName = fileName;
       this.outbox = outbox;

@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The first phase of a load: turns files, or a generator, into batches of edges spread over the
+ * The first phase of a load: turns files into chunks of edges spread over the
  * workers. Bad or lost input makes all workers throw the same exception.
  */
 public final class InputReader {
@@ -39,38 +39,6 @@ public final class InputReader {
       int[] nodeIdOfRank) {}
 
   private InputReader() {}
-
-  /**
-   * Checks what can be checked without reading the files, and returns their total size in bytes.
-   */
-  public static long validateRequest(LoadRequest request, ImportDirectories importDirectories) {
-    requireInput(
-        request.files() != null && !request.files().isEmpty(), "files must list at least one file");
-    for (LoadRequest.InputFile file : request.files()) {
-      requireInput(
-          file != null && file.name() != null && !file.name().isBlank(), "each file needs a name");
-      for (UploadedChunk chunk :
-          Objects.requireNonNullElse(file.chunks(), List.<UploadedChunk>of())) {
-        requireInput(
-            chunk != null
-                && chunk.nodeIds() != null
-                && chunk.nodeIds().stream().allMatch(Objects::nonNull)
-                && chunk.sizeBytes() >= 0
-                && chunk.sizeBytes() <= UploadedChunk.MAX_SIZE_BYTES,
-            "each chunk needs node_ids, and size_bytes from 0 to " + UploadedChunk.MAX_SIZE_BYTES);
-        UploadStore.validateChunkId(chunk.chunkId());
-      }
-    }
-    requireInput(
-        request.columns() == null || request.columns().stream().allMatch(Objects::nonNull),
-        "columns must not contain null");
-    var _ = new ColumnResolver(request.columns());
-    var _ = WeightOptions.parse(request.weightType(), request.weightDecimals());
-    var _ = IdType.parse(request.idType());
-    return SourceFile.listFiles(request, importDirectories).stream()
-        .mapToLong(SourceFile::sizeBytes)
-        .sum();
-  }
 
   /** Parses the files of a validated {@code request}. A collective call. */
   public static LoadedEdges readEdges(
@@ -133,32 +101,6 @@ public final class InputReader {
     }
   }
 
-  /**
-   * Generates the same edges and edge ids as a load of the graph's edge list. A collective call.
-   */
-  public static LoadedEdges generateEdges(
-      Worker worker, GenerateRequest request, LoadMemory memory) {
-    Exchange exchange = worker.getExchange();
-    GraphGenerator generator =
-        GraphGenerator.create(request.model(), request.scale(), request.seed());
-    int workerCount = exchange.getWorkerCount();
-    memory.reserveCapacity(0, generator.estimateEdgeCount());
-    long[] edgeCounts = new long[generator.getBlockCount()];
-    List<EdgeChunk> chunks = new ArrayList<>();
-    for (int block = exchange.getRank(); block < edgeCounts.length; block += workerCount) {
-      exchange.checkAborted();
-      chunks.add(EdgeChunk.storeBatch(memory.store(), generator.generateBlock(block)));
-      edgeCounts[block] = chunks.getLast().edgeCount();
-      worker.reportProgress("generate", (block + 1.0) / edgeCounts.length);
-    }
-    long[] rowOffsets = sumPrefixes(exchange, edgeCounts);
-    for (int i = 0; i < chunks.size(); i++) {
-      long firstRowIndex = rowOffsets[exchange.getRank() + i * workerCount];
-      chunks.set(i, chunks.get(i).renumberEdges(memory.store(), firstRowIndex));
-    }
-    return new LoadedEdges(chunks, VertexRange.EMPTY, WeightFormat.INTEGER, false, null, List.of());
-  }
-
   /** Adds all workers' {@code counts}, and returns the sum before each index, then the total. */
   static long[] sumPrefixes(Exchange exchange, long[] counts) {
     long[] totals = exchange.allReduce(counts, Exchange.Reducer.SUM);
@@ -190,9 +132,4 @@ public final class InputReader {
         Json.decode(agreement.selectFirst(listing).orElseThrow().content(), SourceFile[].class));
   }
 
-  private static void requireInput(boolean condition, String message) {
-    if (!condition) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
-    }
-  }
 }

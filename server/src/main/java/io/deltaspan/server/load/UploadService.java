@@ -1,5 +1,6 @@
 package io.deltaspan.server.load;
 
+import java.io.BufferedInputStream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.UploadedChunk;
@@ -132,7 +133,7 @@ public final class UploadService {
             List.of(request.chunk()),
             (chunk, offset, target) ->
                 readRemotely(request.sourceAddress(), chunk, offset, target));
-    InputStream content = new java.io.BufferedInputStream(source.openStream(), MAX_READ_BYTES / 4);
+    InputStream content = new BufferedInputStream(source.openStream(), MAX_READ_BYTES / 4);
     var _ = store.storeChunk(content, request.chunk().chunkId(), 0);
     return true;
   }

@@ -1,5 +1,8 @@
 package io.deltaspan.server.load;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -31,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * upload them again. A file is a sequence of blocks, each followed by its CRC-32C. Thread-safe.
  */
 public final class UploadStore {
-  private static final Duration DEFAULT_EXPIRY = Duration.ofHours(6);
+  private static final Logger LOG = LoggerFactory.getLogger(UploadStore.class);
+private static final Duration DEFAULT_EXPIRY = Duration.ofHours(6);
   private static final Duration MAX_EXPIRY_CHECK_INTERVAL = Duration.ofMinutes(1);
   private static final Pattern CHUNK_ID = Pattern.compile("[0-9a-f]{32}");
   private static final int BLOCK_BYTES = 64 << 10;
@@ -160,12 +164,8 @@ public final class UploadStore {
       for (Path file : listFiles(directory)) {
         if (isChunk(file)
             && Files.getLastModifiedTime(file).toInstant().plus(expiry).isBefore(now)) {
-          deleteChunkFile(file);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+          deleteChunkFile(file); } } } catch (IOException | UncheckedIOException e) {
+LOG.warn("cannot delete expired uploads in {}; the next check tries again", directory, e); }
   }
 
   static void validateChunkId(@Nullable String chunkId) {

@@ -1,5 +1,7 @@
 package io.deltaspan.server.step;
 
+import io.deltaspan.server.load.InputGenerator;
+
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.Json;
@@ -69,7 +71,7 @@ final class LoadProgram implements StepProgram {
     LoadedEdges edges =
         files != null
             ? InputReader.readEdges(worker, files, nodeContext, memory)
-            : InputReader.generateEdges(worker, Objects.requireNonNull(spec.generator()), memory);
+            : InputGenerator.generateEdges(worker, Objects.requireNonNull(spec.generator()), memory);
     NameDictionary names = edges.names();
     SnapshotLayout layout =
         SnapshotBuilder.buildSnapshot(

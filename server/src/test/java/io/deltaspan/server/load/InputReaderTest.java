@@ -1,5 +1,6 @@
 package io.deltaspan.server.load;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,7 +90,7 @@ class InputReaderTest extends LoadFixture {
     Outcome generated =
         runWorkers(
             worker ->
-                InputReader.generateEdges(
+                InputGenerator.generateEdges(
                     worker, new GenerateRequest("g", "transport", 15, 3), createMemory(worker)));
     assertThat(generated.edges())
         .hasSizeGreaterThan(100_000)

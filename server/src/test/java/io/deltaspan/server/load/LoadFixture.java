@@ -1,5 +1,6 @@
 package io.deltaspan.server.load;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.LoadRequest;
@@ -103,7 +104,7 @@ abstract class LoadFixture {
   }
 
   Outcome load(LoadRequest request) {
-    InputReader.validateRequest(request, imports);
+    LoadRequestValidator.validateRequest(request, imports);
     return runWorkers(worker -> readEdges(worker, request));
   }
 

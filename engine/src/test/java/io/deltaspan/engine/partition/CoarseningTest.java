@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ContractionTest {
+class CoarseningTest {
   @TempDir Path directory;
 
   private record Share(long[] clusters, Map<List<Long>, Integer> weights, long load) {}
@@ -57,7 +57,7 @@ class ContractionTest {
               int[] loads = IntStream.generate(() -> 2).limit(maxDegrees.length).toArray();
               try (SpillStore store = new SpillStore(directory)) {
                 return describeShare(
-                    exchange, Contraction.contractGraph(exchange, graph, loads, 40, store));
+                    exchange, Coarsening.contractGraph(exchange, graph, loads, 40, store));
               }
             });
     Map<List<Long>, Integer> expected = new HashMap<>();
@@ -75,9 +75,9 @@ class ContractionTest {
     assertThat(shares.stream().mapToLong(Share::load).sum()).isEqualTo(2L * vertexCount);
   }
 
-  private static Share describeShare(Exchange exchange, Contraction contraction) {
+  private static Share describeShare(Exchange exchange, Coarsening coarsening) {
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
-    DistributedGraph graph = contraction.graph();
+    DistributedGraph graph = coarsening.graph();
     Map<List<Long>, Integer> weights = new HashMap<>();
     for (int cluster = 0; cluster < graph.getVertexCount(); cluster++) {
       for (int arc = graph.offsets()[cluster]; arc < graph.offsets()[cluster + 1]; arc++) {
@@ -88,6 +88,6 @@ class ContractionTest {
       }
     }
     return new Share(
-        contraction.clusterOfVertex(), weights, IntStream.of(contraction.loads()).sum());
+        coarsening.clusterOfVertex(), weights, IntStream.of(coarsening.loads()).sum());
   }
 }

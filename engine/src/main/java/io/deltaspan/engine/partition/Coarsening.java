@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * @param graph the graph of the clusters
  * @param loads the load of each cluster
  */
-record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) {
+record Coarsening(long[] clusterOfVertex, DistributedGraph graph, int[] loads) {
 
   private static final double SEED_GROWTH = 1.25;
 
@@ -33,7 +33,7 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
    * Collective: contracts {@code fine}, starting with one seed per {@code loadPerSeed}. That bounds
    * the mean cluster load. On a planar graph the later seeds keep it near 100 vertices.
    */
-  static Contraction contractGraph(
+  static Coarsening contractGraph(
       Exchange exchange,
       DistributedGraph fine,
       int[] fineLoads,
@@ -73,7 +73,7 @@ record Contraction(long[] clusterOfVertex, DistributedGraph graph, int[] loads) 
         DistributedGraph.distributeEdges(
             exchange, degrees, DistributedGraph.WEIGHT_BITS, sink -> readContacts(contacts, sink));
     contacts.forEach(SpillBuffer::clear);
-    return new Contraction(clusters, graph, loads);
+    return new Coarsening(clusters, graph, loads);
   }
 
   /** Adds each round's seeds, then runs {@code growOneHop}. Returns this worker's cluster count. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Collects the vertices and edges that {@link CellRouter} sends to a cell, and builds the cell.
  * Edges and ghosts wait in the store, so that a worker holds only one cell's in decoded form.
  */
-final class CellDraft {
+final class CellBuilder {
   /** The ghosts' provisional handles, addresses and ids, in the order of their addresses. */
   private record Ghosts(SpillBuffer handles, SpillBuffer addresses, SpillBuffer ids) {}
 
@@ -64,7 +64,7 @@ final class CellDraft {
   private int edgeCount;
   private int cutEdgeCount;
 
-  CellDraft(int cellIndex, int cellCount, SpillStore store) {
+  CellBuilder(int cellIndex, int cellCount, SpillStore store) {
     this.cellIndex = cellIndex;
     this.cellCount = cellCount;
     this.store = store;
@@ -138,7 +138,7 @@ final class CellDraft {
         new Ghosts(store.storeLongs(handles), store.storeLongs(addresses), store.storeLongs(ids));
   }
 
-  /** Builds the cell and releases the draft's edges and ghosts. */
+  /** Builds the cell and releases the builder's edges and ghosts. */
   Cell buildCell(HubTable hubs) {
     Ghosts stored = Objects.requireNonNull(ghosts);
     int firstHub = vertexIds.size();
