@@ -16,6 +16,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Text vertex ids](text-ids.md)
 - [Partitioning without coordinates](partitioning.md)
 - [The load's time and memory](load-cost.md)
+- [A load in half of the memory](load-memory.md)
 
 ## Shortest paths
 

@@ -3,16 +3,37 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
+import io.deltaspan.client.ProgressListener;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A graph that exceeds the cluster's memory gets a refusal, and ends no node. */
+/**
+ * A graph within the documented memory loads. One that exceeds the cluster's memory gets a refusal,
+ * and ends no node.
+ */
 @Timeout(300)
 class MemoryLimitTest {
-  private static final int LEAF_COUNT = 1_000_000;
+  private static final int LEAF_COUNT = 1_600_000;
+
+  /** The heap is 32 bytes for each of the 4.1 million edges. */
+  @Test
+  void loadsAndIndexesInSmallHeap() {
+    try (TestCluster cluster =
+        new TestCluster(
+            "small-heap", "--nodes=1", "--fault-tolerance=0", "--memory-per-node=126m")) {
+      cluster.run("generate", "transport", "--scale=20", "--name=g").requireSuccess();
+      assertThat(
+              cluster
+                  .getLauncher()
+                  .createClient()
+                  .awaitIndex("g", ProgressListener.NONE)
+                  .indexState())
+          .isEqualTo("ready");
+    }
+  }
 
   @Test
   void refusesStarUntilMemorySuffices() {

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.partition;
 
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
@@ -75,8 +74,6 @@ final class Bisection {
   byte[] getSides() {
     return sides;
   }
-
-  
 
   /** Compares the violations of the load range, and then the costs. */
   boolean isBetterThan(Bisection other) {

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.partition;
 
 import io.deltaspan.common.Hashing;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -67,7 +68,7 @@ final class BorderRefiner {
     this.loads = loads;
     this.assignment = assignment;
     this.maxCellLoad = maxCellLoad;
-    vertexCount = Collectives.sumValue(exchange, graph.countConnectedVertices());
+    vertexCount = Reductions.sumValue(exchange, graph.countConnectedVertices());
   }
 
   /**
@@ -132,7 +133,8 @@ final class BorderRefiner {
     long[] cellLoads = assignment.sumLoads(exchange, loads);
     long[] bandLoads =
         assignment.sumPerCell(
-            exchange, vertex -> bands[vertex] == SubgraphBisections.NO_SUBGRAPH ? 0 : loads[vertex]);
+            exchange,
+            vertex -> bands[vertex] == SubgraphBisections.NO_SUBGRAPH ? 0 : loads[vertex]);
     BitSet onBorder = border.toBitSet();
     IntToLongFunction signedWeights =
         vertex -> {

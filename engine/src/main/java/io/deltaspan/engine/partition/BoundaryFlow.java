@@ -9,8 +9,9 @@ import java.util.Optional;
  *
  * <p>A vertex is on the boundary if it and its neighbors are not all on one side. So the boundary
  * is the cut of a hypergraph with one net per closed neighborhood, and Lawler's construction turns
- * that into a flow subgraphKey: a net is an arc of capacity 1, with unbounded arcs from its pins to its
- * tail and from its head to its pins. Vertices with a bias, the rim of the band, keep their sides.
+ * that into a flow subgraphKey: a net is an arc of capacity 1, with unbounded arcs from its pins to
+ * its tail and from its head to its pins. Vertices with a bias, the rim of the band, keep their
+ * sides.
  */
 final class BoundaryFlow {
   /** A vertex has three nodes: itself as a pin, and the tail and the head of its net. */

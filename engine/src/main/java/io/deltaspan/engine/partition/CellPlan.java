@@ -1,6 +1,6 @@
 package io.deltaspan.engine.partition;
 
-
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -22,7 +22,6 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
   private static final int MIN_AUTOMATIC_VERTICES = 1 << 14;
   private static final int MIN_AUTOMATIC_EDGES = 1 << 16;
   private static final int MAX_LOAD_FLOOR = 8;
-  
 
   /** The mean load as a share of the limit. The remainder lets borders move to smaller cuts. */
   private static final double FILL_RATIO = 0.92;
@@ -34,11 +33,16 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
    * @param hubEdgeCount the number of edges between two hubs in the whole graph
    */
   static CellPlan planCells(
-      Exchange exchange, int[] degrees, int hubCount, long hubEdgeCount, int requestedVertices, long cellsPerWorker) {
+      Exchange exchange,
+      int[] degrees,
+      int hubCount,
+      long hubEdgeCount,
+      int requestedVertices,
+      long cellsPerWorker) {
     long[] loadOfFloor = sumLoadsByFloor(exchange, degrees);
     long degreeSum = loadOfFloor[1];
     long vertexCount =
-        Collectives.sumValue(exchange, Arrays.stream(degrees).filter(degree -> degree > 0).count());
+        Reductions.sumValue(exchange, Arrays.stream(degrees).filter(degree -> degree > 0).count());
     int floor = Math.clamp(Math.ceilDiv(degreeSum, Math.max(1, vertexCount)), 1, MAX_LOAD_FLOOR);
     boolean automatic = requestedVertices == PartitionOptions.AUTOMATIC;
     long maxVertices = automatic ? MAX_AUTOMATIC_VERTICES : requestedVertices;

@@ -137,7 +137,8 @@ final class CellRouter {
     // Without locality nearly every edge has a ghost, so a worker resolves one cell at a time.
     int roundCount = Math.ceilDiv(cellCount, exchange.getWorkerCount());
     for (int position = 0; position < roundCount; position++) {
-      long[] ghosts = position < builders.size() ? builders.get(position).listGhosts() : new long[0];
+      long[] ghosts =
+          position < builders.size() ? builders.get(position).listGhosts() : new long[0];
       long[] ids = queryCells(ghosts, CellBuilder::getVertexId);
       long[] addresses = queryCells(ghosts, CellBuilder::getLocalIndex);
       Arrays.setAll(

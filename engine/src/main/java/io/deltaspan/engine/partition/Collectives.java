@@ -49,10 +49,6 @@ final class Collectives {
 
   private Collectives() {}
 
-  static long sumValue(Exchange exchange, long value) {
-    return exchange.allReduce(new long[] {value}, Exchange.Reducer.SUM)[0];
-  }
-
   /** Calls {@code action} for slices of {@code [0, count)}, equally often on all workers. */
   static void forEachSlice(Exchange exchange, int count, int sliceLength, SliceAction action) {
     long maxCount = exchange.allReduce(new long[] {count}, Exchange.Reducer.MAX)[0];

@@ -1,10 +1,9 @@
 package io.deltaspan.engine.partition;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
-
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -46,10 +45,12 @@ record DistributedGraph(int[] offsets, ArcArray arcs, BitSet longArcs) {
       Exchange exchange, int[] maxDegrees, int weightBitCount, Consumer<EdgeSink> producer) {
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     long arcCount = Arrays.stream(maxDegrees).asLongStream().sum();
-if (arcCount > Integer.MAX_VALUE) {
-throw new DeltaspanException(ErrorCode.INSUFFICIENT_CAPACITY, "one worker would hold " + arcCount + " edge ends, but at most 2^31 - 1 fit; add nodes");
-}
-int[] offsets = new int[maxDegrees.length + 1];
+    if (arcCount > Integer.MAX_VALUE) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "one worker would hold " + arcCount + " edge ends, but at most 2^31 - 1 fit; add nodes");
+    }
+    int[] offsets = new int[maxDegrees.length + 1];
     System.arraycopy(maxDegrees, 0, offsets, 1, maxDegrees.length);
     Grouping.accumulateCounts(offsets);
     int[] cursors = Arrays.copyOf(offsets, maxDegrees.length);

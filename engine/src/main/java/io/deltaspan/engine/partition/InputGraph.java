@@ -3,6 +3,7 @@ package io.deltaspan.engine.partition;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.graph.VertexRange;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayDeque;
@@ -55,7 +56,7 @@ record InputGraph(
     }
     dictionary.declareVertices(declaredVertices, chunkEdgeCount);
     VertexTable table = dictionary.getTable();
-    long vertexCount = Collectives.sumValue(exchange, table.getVertexCount());
+    long vertexCount = Reductions.sumValue(exchange, table.getVertexCount());
     memory.reserveCapacity(vertexCount, edgeCount);
     long[] vertexIds = new long[table.getVertexCount()];
     int[] degrees = new int[vertexIds.length];

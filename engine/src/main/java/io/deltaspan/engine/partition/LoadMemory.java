@@ -1,9 +1,9 @@
 package io.deltaspan.engine.partition;
 
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.transport.Exchange;
 
@@ -44,11 +44,11 @@ public record LoadMemory(int workerCount, long budgetBytes, SpillStore store) {
   private static final int BUDGET_PER_GATHERED_ARC = 120;
 
   /** The index build takes about 120 bytes per edge of a cell, beside the cells' cores. */
-private static final int BUDGET_PER_CELL_EDGE = 200;
+  private static final int BUDGET_PER_CELL_EDGE = 200;
 
-private static final int MIN_CELLS_PER_WORKER = 3;
+  private static final int MIN_CELLS_PER_WORKER = 3;
 
-private static final int MIN_GATHERED_ARCS = 100_000;
+  private static final int MIN_GATHERED_ARCS = 100_000;
 
   /** One worker needs about 0.5 s for such a graph, while the others wait. */
   private static final int MAX_GATHERED_ARCS = 1_000_000;
@@ -56,8 +56,7 @@ private static final int MIN_GATHERED_ARCS = 100_000;
   /** Collective. Until the graph's size is known, {@code store} gets half of the budget. */
   public static LoadMemory collectBudgets(Worker worker, SpillStore store) {
     Exchange exchange = worker.getExchange();
-    long[] ownBytes = {worker.getMemoryBudgetBytes()};
-    long budgetBytes = exchange.allReduce(ownBytes, Exchange.Reducer.MIN)[0];
+    long budgetBytes = Reductions.minValue(exchange, worker.getMemoryBudgetBytes());
     store.setHeapLimit(budgetBytes / 2);
     return new LoadMemory(exchange.getWorkerCount(), budgetBytes, store);
   }
@@ -128,11 +127,13 @@ private static final int MIN_GATHERED_ARCS = 100_000;
   }
 
   /** Returns the fewest cells per worker at which a worker can build or contract one of them. */
-long countCellsPerWorker(long edgeCount) {
-return Math.max(MIN_CELLS_PER_WORKER, Math.ceilDiv(BUDGET_PER_CELL_EDGE * edgeCount / workerCount, budgetBytes));
-}
+  long countCellsPerWorker(long edgeCount) {
+    return Math.max(
+        MIN_CELLS_PER_WORKER,
+        Math.ceilDiv(BUDGET_PER_CELL_EDGE * edgeCount / workerCount, budgetBytes));
+  }
 
-/** Returns the arcs up to which a graph is bisected on one worker without further contraction. */
+  /** Returns the arcs up to which a graph is bisected on one worker without further contraction. */
   int getMaxGatheredArcs() {
     return Math.clamp(budgetBytes / BUDGET_PER_GATHERED_ARC, MIN_GATHERED_ARCS, MAX_GATHERED_ARCS);
   }

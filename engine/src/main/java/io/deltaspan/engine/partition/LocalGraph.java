@@ -3,8 +3,8 @@ package io.deltaspan.engine.partition;
 import java.util.Arrays;
 
 /**
- * A weighted undirected graph on one worker, as a bisection subgraphKey. The cost of a bisection is the
- * weight of the cut edges plus the biases of the vertices on side 0.
+ * A weighted undirected graph on one worker, as a bisection subgraphKey. The cost of a bisection is
+ * the weight of the cut edges plus the biases of the vertices on side 0.
  *
  * @param biases for each vertex, the weight of its edges to fixed vertices of side 1, minus that of
  *     its edges to fixed vertices of side 0

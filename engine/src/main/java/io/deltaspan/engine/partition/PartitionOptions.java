@@ -1,6 +1,5 @@
 package io.deltaspan.engine.partition;
 
-
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 
@@ -15,7 +14,10 @@ public record PartitionOptions(long hubThreshold, int maxCellVertexCount) {
   /** Derives the value from the graph and the worker count. */
   public static final int AUTOMATIC = 0;
 
-  /** Switches hub delegation off. That gains nothing, so use it only to show the work imbalance that delegation prevents (journal/scale-failures.md). */
+  /**
+   * Switches hub delegation off. That gains nothing, so use it only to show the work imbalance that
+   * delegation prevents (journal/scale-failures.md).
+   */
   public static final long NO_HUBS = Long.MAX_VALUE;
 
   /** The largest valid {@code maxCellVertexCount}. */

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.partition;
 
-
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
@@ -90,8 +90,9 @@ final class Partitioner {
             exchange,
             degrees,
             hubs.getHubCount(),
-            Collectives.sumValue(exchange, hubEdgeCount[0]),
-            options.maxCellVertexCount(), memory.countCellsPerWorker(input.edgeCount()));
+            Reductions.sumValue(exchange, hubEdgeCount[0]),
+            options.maxCellVertexCount(),
+            memory.countCellsPerWorker(input.edgeCount()));
     int[] loads = plan.convertToLoads(degrees);
     Level level =
         new Partitioner(exchange, plan, memory).partitionLevel(graph, loads, NO_FINER_LEVEL);

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.partition;
 
 import io.deltaspan.common.SpillStore;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.CellLayout;
@@ -32,7 +33,11 @@ import java.util.function.Consumer;
  */
 public final class SnapshotBuilder {
   private record RoutedGraph(
-      long vertexCount, long edgeCount, HubTable hubs, int cellCount, Deque<CellBuilder> builders) {}
+      long vertexCount,
+      long edgeCount,
+      HubTable hubs,
+      int cellCount,
+      Deque<CellBuilder> builders) {}
 
   private SnapshotBuilder() {}
 
@@ -102,8 +107,8 @@ public final class SnapshotBuilder {
         graph.vertexCount(),
         graph.edgeCount(),
         graph.hubs().getHubCount(),
-        Collectives.sumValue(exchange, boundaryCount),
-        Collectives.sumValue(exchange, cutCopyCount) / 2,
+        Reductions.sumValue(exchange, boundaryCount),
+        Reductions.sumValue(exchange, cutCopyCount) / 2,
         directory.getShardCount(),
         sumCounts(exchange, vertexCounts),
         sumCounts(exchange, edgeCounts));

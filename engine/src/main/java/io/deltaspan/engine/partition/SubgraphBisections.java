@@ -24,7 +24,11 @@ import java.util.function.LongToIntFunction;
  * @param biases gives the solver's {@link LocalGraph#biases}
  */
 record SubgraphBisections(
-    DistributedGraph graph, int[] loads, long[] subgraphKeys, byte[] sides, IntToLongFunction biases) {
+    DistributedGraph graph,
+    int[] loads,
+    long[] subgraphKeys,
+    byte[] sides,
+    IntToLongFunction biases) {
   static final long NO_SUBGRAPH = -1;
 
   /** Returns the new sides of the vertices of one subgraph. */
@@ -52,7 +56,9 @@ record SubgraphBisections(
             members.forEach(
                 (subgraphKey, vertices) ->
                     writeShare(
-                        outbox.beginRecord(rankOfKey.applyAsInt(subgraphKey)).putVarLong(subgraphKey),
+                        outbox
+                            .beginRecord(rankOfKey.applyAsInt(subgraphKey))
+                            .putVarLong(subgraphKey),
                         vertices.toIntArray())),
         (rank, records) -> {
           while (records.hasRemaining()) {
@@ -122,7 +128,8 @@ record SubgraphBisections(
     int start = 0;
     for (Share share : shares) {
       int end = start + share.vertexCount();
-      solutions.add(new Solution(subgraphKey, share.rank(), Arrays.copyOfRange(solved, start, end)));
+      solutions.add(
+          new Solution(subgraphKey, share.rank(), Arrays.copyOfRange(solved, start, end)));
       start = end;
     }
     return solutions;

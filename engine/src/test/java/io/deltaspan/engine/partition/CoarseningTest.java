@@ -87,7 +87,6 @@ class CoarseningTest {
             DistributedGraph.getWeight(packed));
       }
     }
-    return new Share(
-        coarsening.clusterOfVertex(), weights, IntStream.of(coarsening.loads()).sum());
+    return new Share(coarsening.clusterOfVertex(), weights, IntStream.of(coarsening.loads()).sum());
   }
 }

@@ -29,12 +29,18 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
   /** Loads {@code graph}. For a non-zero seed the shares are uneven, and some are empty. */
   static LoadedSnapshot loadGraph(
       TestGraph graph, int workerCount, long seed, PartitionOptions options) {
+    return loadGraph(graph, workerCount, seed, options, 1L << 31);
+  }
+
+  static LoadedSnapshot loadGraph(
+      TestGraph graph, int workerCount, long seed, PartitionOptions options, long budgetBytes) {
     MemoryArtifact parts = new MemoryArtifact();
     int batchCount = 2 * workerCount;
     List<SnapshotLayout> layouts =
         TestWorkers.runWorkers(
             workerCount,
             seed,
+            budgetBytes,
             parts,
             worker -> {
               List<EdgeBatch> batches = new ArrayList<>();

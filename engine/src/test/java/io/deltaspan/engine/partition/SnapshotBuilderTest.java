@@ -43,6 +43,24 @@ class SnapshotBuilderTest {
     }
   }
 
+  /** The store has no heap, lookups take several slices, and the cells are smaller. */
+  @Test
+  void smallestBudgetKeepsEveryInvariant() {
+    int vertexCount = 160_000;
+    TestGraph graph =
+        new ShapedGraphs()
+            .addEdges(
+                4 * vertexCount,
+                edge -> edge / 4,
+                edge -> (edge / 4 + 1 + 133 * (edge % 4)) % vertexCount)
+            .buildGraph();
+    long budgetBytes = LoadMemory.estimateBytes(vertexCount, 4L * vertexCount) / 2;
+    LoadedSnapshot snapshot =
+        LoadedSnapshot.loadGraph(graph, 2, 0, PartitionOptions.DEFAULT, budgetBytes)
+            .checkInvariants();
+    assertThat(snapshot.layout().countCells()).isGreaterThan(6);
+  }
+
   /** Both graphs have 10,000 edges; the budget suffices for 1,000 vertices but not for 20,000. */
   @Test
   void refusesGraphWhoseVerticesExceedMemoryBudget() {

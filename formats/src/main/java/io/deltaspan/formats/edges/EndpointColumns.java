@@ -1,6 +1,5 @@
 package io.deltaspan.formats.edges;
 
-
 import static io.deltaspan.formats.edges.InvalidRowException.quoteText;
 
 import io.deltaspan.common.ByteWriter;
@@ -9,7 +8,6 @@ import io.deltaspan.common.SpillStore;
 import io.deltaspan.graph.TextIds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -82,20 +80,17 @@ public final class EndpointColumns {
     }
   }
 
-  /** Runs {@code action} with the columns and names on the heap, and then stores them again. */
-  private void runUnpacked(Runnable action) {
-    Stored previous = stored;
-    if (previous != null) {
-      sourceColumn.moveToList();
-      targetColumn.moveToList();
-      byte[] bytes = previous.names().takeBytes();
-      names.putBytes(bytes, 0, bytes.length);
-      stored = null;
+  /** Returns these columns, or a copy on the heap if they are in a store. */
+  private EndpointColumns readUnpacked() {
+    if (stored == null) {
+      return this;
     }
-    action.run();
-    if (previous != null) {
-      moveToStore(previous.store());
-    }
+    EndpointColumns copy = new EndpointColumns(0);
+    copy.sources.addAll(sourceColumn.getValues());
+    copy.targets.addAll(targetColumn.getValues());
+    byte[] bytes = stored.names().readBytes();
+    copy.names.putBytes(bytes, 0, bytes.length);
+    return copy;
   }
 
   private boolean hasNames() {
@@ -149,15 +144,13 @@ public final class EndpointColumns {
 
   /** Visits every endpoint, after {@link #convertToNames}. All calls pass the same array. */
   public void forEachName(NameConsumer consumer) {
-    runUnpacked(
-        () -> {
-          for (LongArrayList column : List.of(sources, targets)) {
-            for (int row = 0; row < column.size(); row++) {
-              long value = column.getLong(row);
-              consumer.acceptName(names.getArray(), getStart(value), getEnd(value));
-            }
-          }
-        });
+    EndpointColumns unpacked = readUnpacked();
+    for (LongArrayList column : List.of(unpacked.sources, unpacked.targets)) {
+      for (int row = 0; row < column.size(); row++) {
+        long value = column.getLong(row);
+        consumer.acceptName(unpacked.names.getArray(), getStart(value), unpacked.getEnd(value));
+      }
+    }
   }
 
   /** Replaces every name by its key under {@code seed}, after {@link #convertToNames}. */
@@ -171,19 +164,22 @@ public final class EndpointColumns {
   }
 
   private void replaceValues(LongUnaryOperator operator) {
-    runUnpacked(
-        () -> {
-          sources.replaceAll(operator);
-          targets.replaceAll(operator);
-        });
+    if (stored == null) {
+      sources.replaceAll(operator);
+      targets.replaceAll(operator);
+      return;
+    }
+    // The operator reads and appends names.
+    byte[] bytes = stored.names().readBytes();
+    names.putBytes(bytes, 0, bytes.length);
+    sourceColumn.replaceStored(stored.store(), operator);
+    targetColumn.replaceStored(stored.store(), operator);
+    stored.names().appendBytes(names.getArray(), bytes.length, names.getSize() - bytes.length);
+    names = new ByteWriter();
   }
 
   private Optional<Name> findName(Predicate<String> condition) {
-    List<Name> found = new ArrayList<>();
-    if (hasNames()) {
-      runUnpacked(() -> scanNames(condition).ifPresent(found::add));
-    }
-    return found.stream().findFirst();
+    return hasNames() ? readUnpacked().scanNames(condition) : Optional.empty();
   }
 
   private Optional<Name> scanNames(Predicate<String> condition) {

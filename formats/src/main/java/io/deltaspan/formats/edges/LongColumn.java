@@ -3,6 +3,8 @@ package io.deltaspan.formats.edges;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A column of a chunk: a list while it is parsed, and bit-packed in a store afterwards. */
@@ -38,9 +40,10 @@ final class LongColumn {
     stored = store.storeLongs(takeValues());
   }
 
-  /** Reverses {@link #moveToStore}. */
-  void moveToList() {
+  /** Replaces each value, after {@link #moveToStore}. */
+  void replaceStored(SpillStore store, LongUnaryOperator operator) {
     long[] values = takeValues();
-    list.addElements(0, values);
+    Arrays.setAll(values, row -> operator.applyAsLong(values[row]));
+    stored = store.storeLongs(values);
   }
 }

@@ -6,7 +6,9 @@ import io.deltaspan.graph.SnapshotLayout;
 /** A job's estimated minimum memory over all nodes, and the size of one replica of its output. */
 record Footprint(long memoryBytes, long diskBytes) {
 
-  private static final long SNAPSHOT_BYTES_PER_EDGE = 12;
+  /** With 63-bit or text ids, and a margin for the spill files. */
+  private static final long SNAPSHOT_BYTES_PER_EDGE = 18;
+
   private static final long INDEX_MEMORY_PER_EDGE = 22;
   private static final long INDEX_BYTES_PER_EDGE = 10;
   private static final long JOB_MEMORY_PER_EDGE = 22;

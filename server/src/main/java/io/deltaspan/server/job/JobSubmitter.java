@@ -1,7 +1,5 @@
 package io.deltaspan.server.job;
 
-import io.deltaspan.server.load.LoadRequestValidator;
-
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
@@ -19,7 +17,7 @@ import io.deltaspan.engine.index.IndexBuilder;
 import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.server.load.ImportDirectories;
-import io.deltaspan.server.load.InputReader;
+import io.deltaspan.server.load.LoadRequestValidator;
 import io.deltaspan.server.query.DistanceResult;
 import io.deltaspan.server.query.ResultCatalog;
 import io.deltaspan.server.query.UserValues;
@@ -49,7 +47,11 @@ public record JobSubmitter(
   private static final int MAX_INTERACTIVE_SOURCES = 16;
 
   private static final int MAX_SOURCE_COUNT = 20_000;
-  private static final int ESTIMATED_ROW_BYTES = 32;
+
+  /**
+   * The row of two 63-bit ids. A load with shorter rows checks its memory when it has counted them.
+   */
+  private static final int ESTIMATED_ROW_BYTES = 48;
 
   /**
    * An index build costs about as much as this many plain searches; a smaller job starts at once.

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part in finding out what each file is. The workers take the files in turn. A file
- * that can only be read from its start is decoded by its worker, which distributes the text in blocks to
- * all workers; they keep their blocks in the upload store until this is closed.
+ * that can only be read from its start is decoded by its worker, which distributes the text in
+ * blocks to all workers; they keep their blocks in the upload store until this is closed.
  */
 final class FileInspector implements AutoCloseable {
   private static final int BLOCK_BYTES = 2 << 20;

@@ -1,19 +1,19 @@
 package io.deltaspan.server.load;
 
-import java.util.ArrayList;
-import io.deltaspan.engine.partition.EdgeChunk;
-import io.deltaspan.transport.Exchange;
 import io.deltaspan.api.GenerateRequest;
-import io.deltaspan.formats.generate.GraphGenerator;
-import java.util.List;
+import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.partition.EdgeChunk;
 import io.deltaspan.engine.partition.LoadMemory;
+import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.VertexRange;
 import io.deltaspan.graph.WeightFormat;
-import io.deltaspan.engine.Worker;
+import io.deltaspan.transport.Exchange;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The first phase of a load whose edges come from a generator. */
 public final class InputGenerator {
-private InputGenerator() {}
+  private InputGenerator() {}
 
   /**
    * Generates the same edges and edge ids as a load of the graph's edge list. A collective call.
@@ -40,5 +40,4 @@ private InputGenerator() {}
     }
     return new LoadedEdges(chunks, VertexRange.EMPTY, WeightFormat.INTEGER, false, null, List.of());
   }
-
 }

@@ -1,10 +1,6 @@
 package io.deltaspan.server.load;
 
-import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.api.UploadedChunk;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.partition.EdgeChunk;
@@ -14,18 +10,16 @@ import io.deltaspan.formats.edges.FileContent;
 import io.deltaspan.formats.edges.IdType;
 import io.deltaspan.formats.edges.ParsedChunk;
 import io.deltaspan.formats.edges.WeightOptions;
-import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.VertexRange;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.server.load.Agreement.Proposal;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
- * The first phase of a load: turns files into chunks of edges spread over the
- * workers. Bad or lost input makes all workers throw the same exception.
+ * The first phase of a load: turns files into chunks of edges spread over the workers. Bad or lost
+ * input makes all workers throw the same exception.
  */
 public final class InputReader {
 
@@ -131,5 +125,4 @@ public final class InputReader {
     return List.of(
         Json.decode(agreement.selectFirst(listing).orElseThrow().content(), SourceFile[].class));
   }
-
 }

@@ -1,18 +1,18 @@
 package io.deltaspan.server.load;
 
-import io.deltaspan.formats.edges.ColumnResolver;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.formats.edges.ColumnResolver;
 import io.deltaspan.formats.edges.IdType;
-import java.util.List;
-import io.deltaspan.api.LoadRequest;
-import java.util.Objects;
-import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.formats.edges.WeightOptions;
+import java.util.List;
+import java.util.Objects;
 
 /** Checks a load request at its submission. */
 public final class LoadRequestValidator {
-private LoadRequestValidator() {}
+  private LoadRequestValidator() {}
 
   /**
    * Checks what can be checked without reading the files, and returns their total size in bytes.

@@ -1,6 +1,5 @@
 package io.deltaspan.server.load;
 
-import java.io.BufferedInputStream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.UploadedChunk;
@@ -14,6 +13,7 @@ import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.RpcEndpoint;
 import io.deltaspan.transport.RpcMethod;
+import java.io.BufferedInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -1,8 +1,5 @@
 package io.deltaspan.server.load;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -28,6 +25,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds uploaded chunks until a load has used them. They are not synced, because the client can
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UploadStore {
   private static final Logger LOG = LoggerFactory.getLogger(UploadStore.class);
-private static final Duration DEFAULT_EXPIRY = Duration.ofHours(6);
+  private static final Duration DEFAULT_EXPIRY = Duration.ofHours(6);
   private static final Duration MAX_EXPIRY_CHECK_INTERVAL = Duration.ofMinutes(1);
   private static final Pattern CHUNK_ID = Pattern.compile("[0-9a-f]{32}");
   private static final int BLOCK_BYTES = 64 << 10;
@@ -164,8 +163,12 @@ private static final Duration DEFAULT_EXPIRY = Duration.ofHours(6);
       for (Path file : listFiles(directory)) {
         if (isChunk(file)
             && Files.getLastModifiedTime(file).toInstant().plus(expiry).isBefore(now)) {
-          deleteChunkFile(file); } } } catch (IOException | UncheckedIOException e) {
-LOG.warn("cannot delete expired uploads in {}; the next check tries again", directory, e); }
+          deleteChunkFile(file);
+        }
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("cannot delete expired uploads in {}; the next check tries again", directory, e);
+    }
   }
 
   static void validateChunkId(@Nullable String chunkId) {

@@ -1,7 +1,5 @@
 package io.deltaspan.server.step;
 
-import io.deltaspan.server.load.InputGenerator;
-
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.Json;
@@ -14,6 +12,7 @@ import io.deltaspan.engine.partition.PartitionOptions;
 import io.deltaspan.engine.partition.SnapshotBuilder;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.TextIds;
+import io.deltaspan.server.load.InputGenerator;
 import io.deltaspan.server.load.InputReader;
 import io.deltaspan.server.load.LoadedEdges;
 import io.deltaspan.server.load.NameDictionary;
@@ -71,7 +70,8 @@ final class LoadProgram implements StepProgram {
     LoadedEdges edges =
         files != null
             ? InputReader.readEdges(worker, files, nodeContext, memory)
-            : InputGenerator.generateEdges(worker, Objects.requireNonNull(spec.generator()), memory);
+            : InputGenerator.generateEdges(
+                worker, Objects.requireNonNull(spec.generator()), memory);
     NameDictionary names = edges.names();
     SnapshotLayout layout =
         SnapshotBuilder.buildSnapshot(

@@ -1,6 +1,5 @@
 package io.deltaspan.server.load;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.LoadRequest;

@@ -1,0 +1,54 @@
+# A load in half of the memory
+
+Every job should complete in 32 bytes per edge. A load needed a budget of 46, a heap of 57, and did not spill
+([load-cost.md](load-cost.md)). The host was shared, at load averages of 50 to 220, so its times say little.
+
+## What was live
+
+Bytes per edge at four edges per vertex, computed from the structures of `transport-26`. Each row is one change.
+
+| Phase | Structure | Before | After | Change |
+|---|---|---|---|---|
+| Parsing | Rows | 25, then 33 | 8, or on disk | Each chunk is bit-packed when it is parsed |
+| Dictionary | Table while it grows | 16 | 8 | 256 segments grow one by one |
+| Partitioning | Arcs | 16 | 8.8 | 35 bits instead of 64; parallel input edges count up to 7 |
+| | Edges with handles | 9 | 9, or on disk | The store |
+| | Ids, degrees and loads | 6 | 1 | Ids wait in the store; one array is degrees and then loads |
+| | Labels and their copies | 4 | 2 | Converted in place |
+| | Lookups of all vertices at once | 8 | A tenth of the budget at most | Slices |
+| Assembly | Edges of unbuilt cells | 12 | 12, or on disk | The store |
+| | The cell being built, per edge of it | 80 | 45 | Ends are decoded as `int`, and columns are replaced one by one |
+
+The plan was to avoid spilling. Packing alone leaves about 27 bytes per edge while partitioning, against a budget of 25.6,
+and float64 weights or 63-bit edge ids add 8 each. So everything that is only read in order goes through one store, which
+has the rest of the budget and writes the excess to an unlinked file. Its pages have 64 KiB: G1 rounds an array above half
+a region up to whole regions, which would waste up to half of each column.
+
+Not built: several passes over the edges, each of which builds the arcs of a part of the vertices. It repeats the decoding,
+and the packed array gives the same peak in one pass.
+
+## Graphs without locality
+
+From reading the code, the old estimate was wrong for them. The refinement listed and sorted every cut arc before it
+found that it could gain nothing, and a worker resolved the ghosts of all its cells at once; each takes about 100 bytes per
+edge when nearly every edge is cut. Such a graph is no longer refined, and ghosts are resolved one cell at a time.
+
+## The index build failed next
+
+`transport-24` on 32 workers loaded in 32 bytes per edge, and its index build ran out of memory: with three cells per
+worker, one cell's contraction needs more than the budget. On 8 workers, with nine cells each, it completed. The load now
+makes cells small enough for 200 bytes of budget per edge of a cell, which changes nothing above 67 bytes per edge.
+
+## Smallest heaps
+
+Scale 22 on two nodes of two workers, in heaps of 28 bytes per edge, the least that admission allows:
+
+| Graph | Load | Written to disk, bytes per edge | Later jobs |
+|---|---|---|---|
+| `transport` | Completes | 36 | Index, depot run, plain run and tree complete |
+| The same with text ids | Completes | 180 at first: every pass over the names stored them again. Passes that only read no longer do | The same |
+| The same with 63-bit ids | Refused, wrongly: admission took a row for 32 bytes, and these have 43. It now assumes 48 | | |
+| `kronecker` | Completes | 32 | Refused: they need a heap of 29 |
+| Uniformly random | Completes | 57 | Refused: most edges are stored twice, so they need a heap of 48 |
+
+The file reuses the slots of released pages, so it is smaller than what is written to it.
