@@ -3,9 +3,7 @@ package io.deltaspan.graph;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
-import io.deltaspan.common.PackedColumn;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * One cluster of vertices with its edges: the unit of storage, placement and cache blocking.
@@ -28,7 +26,6 @@ public record Cell(
     long[] edgeIds) {
 
   static final int FORMAT_VERSION = 1;
-  private static final int SCAN_BATCH_LENGTH = 1024;
 
   public int getEdgeCount() {
     return edgeSources.length;
@@ -54,45 +51,6 @@ public record Cell(
         input.getPackedInts(),
         input.getPackedLongs(),
         input.getPackedLongs());
-  }
-
-  /** Decodes the cell with only its edges at hubs, whose weights and ids alone are unpacked. */
-  public static Cell decodeHubEdges(byte[] content) {
-    ByteReader input = FormatVersion.openPart(content, "cell", FORMAT_VERSION);
-    CellLayout layout = CellLayout.read(input);
-    long[] vertexIds = input.getPackedLongs();
-    PackedColumn sources = input.getPackedView();
-    PackedColumn targets = input.getPackedView();
-    int[] edges = selectHubEdges(layout, sources, targets);
-    return new Cell(
-        layout,
-        vertexIds,
-        Arrays.stream(edges).map(edge -> (int) sources.getValue(edge)).toArray(),
-        Arrays.stream(edges).map(edge -> (int) targets.getValue(edge)).toArray(),
-        Arrays.stream(edges).mapToLong(input.getPackedView()::getValue).toArray(),
-        Arrays.stream(edges).mapToLong(input.getPackedView()::getValue).toArray());
-  }
-
-  private static int[] selectHubEdges(
-      CellLayout layout, PackedColumn sources, PackedColumn targets) {
-    int firstHub = layout.firstHub();
-    int firstGhost = layout.getFirstGhost();
-    int[] sourceBatch = new int[SCAN_BATCH_LENGTH];
-    int[] targetBatch = new int[SCAN_BATCH_LENGTH];
-    IntStream.Builder edges = IntStream.builder();
-    for (int start = 0; start < sources.getLength(); start += SCAN_BATCH_LENGTH) {
-      int count = Math.min(SCAN_BATCH_LENGTH, sources.getLength() - start);
-      sources.unpackInts(start, count, sourceBatch);
-      targets.unpackInts(start, count, targetBatch);
-      for (int index = 0; index < count; index++) {
-        // A hub has no edge to a ghost, so it is the larger end of its edges.
-        int largerEnd = Math.max(sourceBatch[index], targetBatch[index]);
-        if (largerEnd >= firstHub && largerEnd < firstGhost) {
-          edges.add(start + index);
-        }
-      }
-    }
-    return edges.build().toArray();
   }
 
   public static CellLayout decodeLayout(byte[] content) {

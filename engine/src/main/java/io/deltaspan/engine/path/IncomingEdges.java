@@ -2,6 +2,8 @@ package io.deltaspan.engine.path;
 
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.graph.Cell;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -31,10 +33,35 @@ record IncomingEdges(Cell cell, int[] starts, int[] edgeIndexes) {
   private static PartSource.Decoder<IncomingEdges> createDecoder(
       boolean directed, boolean hubsOnly) {
     return new PartSource.Decoder<>(
-        content ->
-            indexEdges(hubsOnly ? Cell.decodeHubEdges(content) : Cell.decode(content), directed),
+        content -> {
+          Cell cell = Cell.decode(content);
+          return indexEdges(hubsOnly ? selectHubEdges(cell) : cell, directed);
+        },
         edges ->
             edges.cell.getMemoryBytes() + 4L * edges.starts.length + 4L * edges.edgeIndexes.length);
+  }
+
+  private static Cell selectHubEdges(Cell cell) {
+    int firstHub = cell.layout().firstHub();
+    int[] sources = cell.edgeSources();
+    int[] targets = cell.edgeTargets();
+    int firstGhost = cell.layout().getFirstGhost();
+    IntArrayList selected = new IntArrayList();
+    for (int edge = 0; edge < sources.length; edge++) {
+      // A hub has no edge to a ghost, so it is the larger end of its edges.
+      int largerEnd = Math.max(sources[edge], targets[edge]);
+      if (largerEnd >= firstHub && largerEnd < firstGhost) {
+        selected.add(edge);
+      }
+    }
+    int[] edges = selected.toIntArray();
+    return new Cell(
+        cell.layout(),
+        cell.vertexIds(),
+        Arrays.stream(edges).map(edge -> sources[edge]).toArray(),
+        Arrays.stream(edges).map(edge -> targets[edge]).toArray(),
+        Arrays.stream(edges).mapToLong(edge -> cell.weights()[edge]).toArray(),
+        Arrays.stream(edges).mapToLong(edge -> cell.edgeIds()[edge]).toArray());
   }
 
   /** A stable counting sort. */
