@@ -65,5 +65,8 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [The Python client: libraries, types and transfers](python-client.md)
 - [Routes: recovering a path from stored distances](routes.md)
 - [Exports and subset queries](exports.md)
+- [Tables: sweeping only what the targets depend on](restricted-sweep.md)
+- [Resolving vertex ids](vertex-resolution.md)
+- [Oracles at scale 26](oracle-speed.md)
 - [Named tokens](tokens.md)
 - [Job traces](job-traces.md)

@@ -44,9 +44,7 @@ On `transport-23` with 48 cells, a range of 2,000 decodes 1 cell for one source,
 same minima order the sources for `--nearest`, which decoded 1,993 of 24,000. A vertex that no source reaches defeats that
 bound, so later batches gather only unsettled vertices; the worst case is then about the cost of a table.
 
-A table still sweeps whole cells: two thirds of its samples are in the sweep. Sweeping only the targets' ancestors would
-be far cheaper, but could not verify the stored checksum, so it was not tried. On an idle host at `transport-25` the table
-took 3.6 s, after a first depot run of 4.2 s (one run).
+Tables have [their own entry](restricted-sweep.md).
 
 ## Server-side exports
 

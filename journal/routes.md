@@ -28,6 +28,12 @@ The edges into a hub lie in every cell. All cells are asked, but one decodes its
 plus the edge's weight can be tight: a route over a hub of a transport graph with 48 cells decoded 2 of them. The first such route still
 decodes every cell's edges, which is the 99th percentile of `path` (0.98 s against a median of 43 ms on `transport-25`).
 
+Unpacking only the hub edges of each cell (c95be56, reverted) made that percentile worse. On `transport-24`, with 8 nodes on an
+idle 32-core AMD EPYC, it was 733, 508 and 514 ms, against 403 and 379 ms. The guess was that decoding dominates. But the
+slowest of 100 routes is probably the first, and the new loop was not yet compiled, while the load had compiled the full decoder.
+In the next 100 routes both versions took 48 to 68 ms. Most cells could be skipped unread by their minimum distance, if an edge between
+two hubs were not stored in a cell chosen by its edge id. That needs another snapshot layout and was not tried.
+
 ## Decoding cells ahead
 
 Cells were decoded one after another, as the walk reached them. Now, from the third cell on, a chain of calls follows the

@@ -16,7 +16,10 @@ public record DirectoryShard(long[] vertexIds, int[] cellIndexes, int[] localInd
 
   /** An encoded shard, searched in place, since a request needs a few of its entries. */
   public record Packed(
-      PackedColumn vertexIds, PackedColumn cellIndexes, PackedColumn localIndexes, long memoryBytes) {
+      PackedColumn vertexIds,
+      PackedColumn cellIndexes,
+      PackedColumn localIndexes,
+      long memoryBytes) {
     /** Returns the address of {@code vertexId}, or {@link VertexAddress#ABSENT}. */
     public long findAddress(long vertexId) {
       int low = 0;

@@ -1,5 +1,6 @@
 package io.deltaspan.testing;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -23,11 +24,6 @@ final class RadixHeap {
     return entryCount == 0;
   }
 
-  /** Returns the key of the vertex that {@link #removeMinimum} returned last. */
-  long getLastKey() {
-    return lastKey;
-  }
-
   void addVertex(int vertex, long key) {
     if (key < lastKey) {
       throw new IllegalArgumentException("key " + key + " is below the last key " + lastKey);
@@ -36,14 +32,18 @@ final class RadixHeap {
     entryCount++;
   }
 
-  int removeMinimum() {
+  /** Replaces {@code vertices} with all those of the smallest key, which it returns. */
+  long removeMinima(IntArrayList vertices) {
     if (buckets[0].isEmpty()) {
       redistributeFirstBucket();
     }
-    entryCount--;
-    int vertex = (int) buckets[0].popLong();
-    buckets[0].popLong();
-    return vertex;
+    vertices.clear();
+    for (int index = 1; index < buckets[0].size(); index += 2) {
+      vertices.add((int) buckets[0].getLong(index));
+    }
+    buckets[0].clear();
+    entryCount -= vertices.size();
+    return lastKey;
   }
 
   private void redistributeFirstBucket() {

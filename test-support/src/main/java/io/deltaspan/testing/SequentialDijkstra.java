@@ -1,6 +1,7 @@
 package io.deltaspan.testing;
 
 import io.deltaspan.graph.WeightFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -89,21 +90,44 @@ public final class SequentialDijkstra {
     int source = Arrays.binarySearch(vertexIds, sourceId);
     distances[source] = 0;
     queue.addVertex(source, 0);
+    IntArrayList vertices = new IntArrayList();
+    IntArrayList arcs = new IntArrayList();
+    // All vertices of one distance go through each loop together, so their cache misses overlap.
     while (!queue.isEmpty()) {
-      int vertex = queue.removeMinimum();
-      long distance = queue.getLastKey();
-      if (distance != distances[vertex]) {
-        continue;
-      }
-      for (int arc = arcStarts[vertex]; arc < arcStarts[vertex + 1]; arc++) {
-        long candidate = addWeight(distance, arcWeights[arc]);
-        if (candidate < distances[arcTargets[arc]]) {
-          distances[arcTargets[arc]] = candidate;
-          queue.addVertex(arcTargets[arc], candidate);
-        }
-      }
+      long distance = queue.removeMinima(vertices);
+      vertices.removeIf(vertex -> distances[vertex] != distance);
+      listArcs(vertices, arcs);
+      relaxArcs(arcs, distance, distances, queue);
     }
     return distances;
+  }
+
+  private void listArcs(IntArrayList vertices, IntArrayList arcs) {
+    int[] starts = new int[vertices.size()];
+    Arrays.setAll(starts, index -> arcStarts[vertices.getInt(index)]);
+    arcs.clear();
+    for (int index = 0; index < starts.length; index++) {
+      for (int arc = starts[index]; arc < arcStarts[vertices.getInt(index) + 1]; arc++) {
+        arcs.add(arc);
+      }
+    }
+  }
+
+  private void relaxArcs(IntArrayList arcs, long distance, long[] distances, RadixHeap queue) {
+    int[] heads = arcs.toIntArray();
+    long[] candidates = new long[heads.length];
+    for (int index = 0; index < heads.length; index++) {
+      candidates[index] = addWeight(distance, arcWeights[heads[index]]);
+      heads[index] = arcTargets[heads[index]];
+    }
+    long[] previous = new long[heads.length];
+    Arrays.setAll(previous, index -> distances[heads[index]]);
+    for (int index = 0; index < heads.length; index++) {
+      if (candidates[index] < previous[index] && candidates[index] < distances[heads[index]]) {
+        distances[heads[index]] = candidates[index];
+        queue.addVertex(heads[index], candidates[index]);
+      }
+    }
   }
 
   long addWeight(long distance, long weight) {

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.partition;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 

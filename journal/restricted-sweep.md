@@ -1,0 +1,38 @@
+# Tables: sweeping only what the targets depend on
+
+A table of 500 depots by 10,000 targets took 3.6 s on `transport-25`, against a depot run of about 1.7 s. It has a few dozen targets
+in a cell of 175,000 vertices, but swept every cell whole, because the stored checksum covers the whole cell.
+
+## What the checksums must cover
+
+Damage on disk is the job of the blobs' CRC-32C, which covers every byte that a read uses. The checksum of the distances covers
+the decoding: a wrong index, a wrong column, a fault in a sweep.
+
+| Option | Outcome |
+|---|---|
+| A checksum per block of positions | Not built: the ancestors of a target lie in many blocks, and it would multiply the result's size |
+| Restrict the group and the cell, and rely on the CRC | Not built: nothing would verify the decoding |
+| Sweep the group whole; restrict the cell; sweep the cell whole for sources with stored seeds and for one more | Chosen |
+
+So every stored distance that a table uses still enters a verified checksum. The cell's program is verified by one source
+only, beside its CRC: a change in memory of an arc that this source does not use would pass. A test flips 2,000 single bits
+of a wave without a CRC, and no table is wrong.
+
+The restricted sweep is an ordinary `SweepProgram`, found by a liveness scan over the reused slots, so it needs no kernel of its own.
+
+## Gain
+
+`bin/benchmark --scale 24 --seed 303 --nodes 8 --oracle-sources 4 --repeats 2 --jobs reads,tables` on an idle 32-core AMD EPYC,
+alternately, in seconds. One more run of the old version exceeded the limit of 110 s, and its output was lost.
+
+| | Whole sweeps (e120bbd) | Restricted (c95be56) |
+|---|---|---|
+| First table | 1.55, 1.50 | 2.28, 1.38, 1.32 |
+| Second table | 1.01, 1.35 | 0.70, 0.67, 0.73 |
+| The depot run before the second | 1.28, 1.29 | 1.79, 1.38, 1.19 |
+
+The second column includes the [changes to id resolution](vertex-resolution.md), which were not timed apart. A tenfold gain was
+expected, and it is 1.7. In a profile on a shared host (`transport-22`), the restricted sweep is 9% of a piece's samples, and the group's sweep
+68%: each cell of a group repeats it, and half of it is decoding and transposing the stored columns. Restricting it
+too would save at most its relaxations, and lose the checksum. A piece per group would remove the repetition, but the cells of a
+group are stored on different nodes. The first table gains little; it also decodes index parts on nodes that did not run them.
