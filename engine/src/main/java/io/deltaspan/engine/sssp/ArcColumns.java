@@ -16,8 +16,9 @@ record ArcColumns(IntArrayList sources, IntArrayList targets, LongArrayList weig
     weights.add(weight);
   }
 
-  SearchGraph buildGraph(CellLayout layout) {
-    return buildGraph(layout, true);
+  /** Returns the same arcs with source and target exchanged, without copying them. */
+  ArcColumns reverseArcs() {
+    return new ArcColumns(targets, sources, weights);
   }
 
   /** Unless {@code directed}, each arc also stands for its reverse. */

@@ -7,7 +7,7 @@ import io.deltaspan.graph.WeightFormat;
 
 /**
  * Chooses one source's current bucket and adapts its Δ. Every worker runs an identical copy on the
- * reduced {@link StepReport}, so all agree without further messages.
+ * reduced {@link SuperstepReport}, so all agree without further messages.
  *
  * <p>Each superstep opens the next bucket of width Δ, skipping empty ones. It does not wait for the
  * corrections that cross cells in the buckets before, but at most {@link #OPEN_BUCKET_COUNT}
@@ -24,12 +24,6 @@ final class BucketSchedule {
   /** The tolerated share of repeated arcs in the last supersteps. */
   private static final double TARGET_REPEAT_RATIO = 0.1;
 
-  /** The share of the graph's arcs that any superstep may repeat, since barriers cost too. */
-  private static final double REPEAT_SHARE = 1.0 / 1500;
-
-  /** The excess of all scanned arcs over the reached ones, from which the limits tighten. */
-  private static final double TARGET_WASTE = 0.1;
-
   private static final double MAX_TIGHTENING = 4;
 
   /** The waste is taken relative to at least this share of the graph's arcs. */
@@ -38,15 +32,13 @@ final class BucketSchedule {
   /** A bucket may hold the largest of a count, a share of all arcs and one of the reached arcs. */
   private static final double MIN_BUCKET_ARC_COUNT = 1024;
 
-  private static final double GRAPH_SHARE = 1.0 / 256;
   private static final double REACHED_SHARE = 1.0 / 16;
 
   /** With too many repeated arcs, Δ is at most this multiple of the minimum's recent advance. */
   private static final double MAX_ADVANCE_MULTIPLE = 4;
 
-  private static final long MIN_ARC_LIMIT = 128;
-
   private final WeightFormat format;
+  private final BucketLimits limits;
   private final boolean adaptive;
   private double delta;
   private double smoothedScannedCount;
@@ -61,11 +53,12 @@ final class BucketSchedule {
   private int epoch;
   private double largestEpochDelta;
 
-  BucketSchedule(WeightFormat format, SearchOptions options) {
+  BucketSchedule(WeightFormat format, SearchOptions options, BucketLimits limits) {
+    this.limits = limits;
     this.format = format;
     adaptive = options.remedies().contains(Remedy.ADAPTIVE_DELTA);
     delta = toNumber(options.delta());
-    arcLimit = adaptive ? MIN_ARC_LIMIT : Long.MAX_VALUE;
+    arcLimit = adaptive ? limits.minArcLimit() : Long.MAX_VALUE;
   }
 
   boolean isFinished() {
@@ -105,7 +98,7 @@ final class BucketSchedule {
   }
 
   /** Moves on after a superstep; {@code arcCount} is that of the whole graph. */
-  void advanceBucket(StepReport report, int source, long arcCount) {
+  void advanceBucket(SuperstepReport report, int source, long arcCount) {
     long nextMinimum = report.getMinimum(source);
     if (nextMinimum != UNREACHABLE) {
       if (delta == 0 && threshold > 0) {
@@ -123,11 +116,11 @@ final class BucketSchedule {
   }
 
   /** Whether the source got no share of any {@link WorkBudget}, which says nothing about its Δ. */
-  private boolean isWaiting(StepReport report, int source) {
+  private boolean isWaiting(SuperstepReport report, int source) {
     return report.getScannedArcCount(source) == 0 && report.getMinimum(source) == minimum;
   }
 
-  private void adaptDelta(StepReport report, int source, long arcCount) {
+  private void adaptDelta(SuperstepReport report, int source, long arcCount) {
     double bucketArcCount = (double) report.getScannedArcCount(source);
     scannedArcCount += bucketArcCount;
     reachedArcCount += (double) report.getReachedArcCount(source);
@@ -135,11 +128,11 @@ final class BucketSchedule {
     smoothedRepeatedCount = smoothedRepeatedCount / 2 + (double) report.getRepeatedArcCount(source);
     tightening = computeTightening(arcCount);
     double toleratedCount =
-        Math.max(TARGET_REPEAT_RATIO * smoothedScannedCount, 2 * REPEAT_SHARE * arcCount);
+        Math.max(TARGET_REPEAT_RATIO * smoothedScannedCount, 2 * limits.repeatShare() * arcCount);
     double repeatLoad = tightening * smoothedRepeatedCount / Math.max(1, toleratedCount);
     double maxBucketArcCount =
         Math.max(
-            Math.max(MIN_BUCKET_ARC_COUNT, GRAPH_SHARE * arcCount),
+            Math.max(MIN_BUCKET_ARC_COUNT, limits.graphShare() * arcCount),
             REACHED_SHARE * reachedArcCount / tightening);
     double sizeLoad = Math.max(bucketArcCount, smoothedScannedCount / 2) / maxBucketArcCount;
     double load = Math.max(repeatLoad, sizeLoad);
@@ -159,7 +152,8 @@ final class BucketSchedule {
     double factor = Math.min(1 + 1 / tightening, 1 / StrictMath.cbrt(load));
     double smallestDelta = format.float64() ? Math.ulp(toNumber(minimum)) : 0.5;
     delta = Math.clamp(delta * factor, smallestDelta, Double.MAX_VALUE);
-    arcLimit = Math.max(MIN_ARC_LIMIT, Math.max(arcLimit / 2, 2 * report.getLargestVisit(source)));
+    arcLimit =
+        Math.max(limits.minArcLimit(), Math.max(arcLimit / 2, 2 * report.getLargestVisit(source)));
     largestEpochDelta = Math.max(largestEpochDelta, delta);
     if (delta < largestEpochDelta / 2) {
       epoch++;
@@ -170,7 +164,7 @@ final class BucketSchedule {
   /** Returns the factor, at least 1, by which the waste so far tightens the limits. */
   private double computeTightening(long arcCount) {
     double base = Math.max(1, Math.max(reachedArcCount, MIN_WASTE_BASE_SHARE * arcCount));
-    double excess = (scannedArcCount - reachedArcCount) / base / TARGET_WASTE;
+    double excess = (scannedArcCount - reachedArcCount) / base / limits.targetWaste();
     return Math.clamp(excess * excess, 1, MAX_TIGHTENING);
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * each source's bucket in each of its cells to a local fixpoint ({@link CellSearch}), as far as its
  * {@link WorkBudget} reaches, and spends any rest of that on later buckets. A ghost's slot combines
  * the updates to it by minimum and remembers the last value sent; improved ghosts go to their
- * owners after the visit. Improved hubs are reduced on the barrier ({@link StepReport}), after
+ * owners after the visit. Improved hubs are reduced on the barrier ({@link SuperstepReport}), after
  * which every cell relaxes its own share of the hub's arcs. The barrier also yields each source's
  * smallest pending distance, which selects the next non-empty bucket and detects termination.
  *
@@ -75,7 +75,7 @@ public final class DeltaStepping implements WaveSearch {
     hubSlots = HubSlots.build(this.graphs);
     states = new CellDistances[sourceCount][graphs.size()];
     schedules = new BucketSchedule[sourceCount];
-    Arrays.setAll(schedules, _ -> new BucketSchedule(format, options));
+    Arrays.setAll(schedules, _ -> new BucketSchedule(format, options, BucketLimits.SINGLE_SOURCE));
     budget = new WorkBudget(options, exchange.getWorkerCount());
     search =
         new CellSearch(format, graphs.stream().mapToInt(SearchGraph::getSlotCount).max().orElse(0));
@@ -105,7 +105,7 @@ public final class DeltaStepping implements WaveSearch {
 
   @Override
   public WorkCounters runSearch(DoubleConsumer progressListener) {
-    Exchange.Reducer reducer = StepReport.createReducer(schedules.length);
+    Exchange.Reducer reducer = SuperstepReport.createReducer(schedules.length);
     long localArcCount = Arrays.stream(graphs).mapToLong(SearchGraph::getArcCount).sum();
     long arcCount = exchange.allReduce(new long[] {localArcCount}, Exchange.Reducer.SUM)[0];
     long busiestWork = 0;
@@ -113,8 +113,8 @@ public final class DeltaStepping implements WaveSearch {
     long reachedArcCount = 0;
     boolean finished = false;
     while (!finished) {
-      StepReport report =
-          new StepReport(
+      SuperstepReport report =
+          new SuperstepReport(
               schedules.length,
               exchange.runSuperstep(this::visitCells, this::receiveGhostUpdates, reducer));
       applyHubUpdates(report);
@@ -151,7 +151,7 @@ public final class DeltaStepping implements WaveSearch {
   }
 
   private long[] visitCells(Exchange.Outbox outbox) {
-    StepReport report = new StepReport(schedules.length);
+    SuperstepReport report = new SuperstepReport(schedules.length);
     for (int pass = 0; pass < budget.getPassCount(); pass++) {
       // Serving the first sources first staggers sources whose wavefronts would coincide.
       for (int source = 0; source < schedules.length; source++) {
@@ -174,7 +174,8 @@ public final class DeltaStepping implements WaveSearch {
     return operand;
   }
 
-  private void visitCellsOfSource(Exchange.Outbox outbox, StepReport report, int pass, int source) {
+  private void visitCellsOfSource(
+      Exchange.Outbox outbox, SuperstepReport report, int pass, int source) {
     BucketSchedule schedule = schedules[source];
     long threshold = budget.getThreshold(pass, schedule);
     for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
@@ -220,7 +221,7 @@ public final class DeltaStepping implements WaveSearch {
   }
 
   private void proposeHubDistance(int source, int hubIndex, long distance) {
-    long key = StepReport.packHubKey(source, hubIndex);
+    long key = SuperstepReport.packHubKey(source, hubIndex);
     if (distance < improvedHubs.get(key)) {
       improvedHubs.put(key, distance);
     }
@@ -275,7 +276,7 @@ public final class DeltaStepping implements WaveSearch {
    * Gives each reduced hub distance to the hub's slot in every cell. A slot never exceeds the hub's
    * last reduced distance and only improved slots are proposed, so every update is an improvement.
    */
-  private void applyHubUpdates(StepReport report) {
+  private void applyHubUpdates(SuperstepReport report) {
     for (int update = 0; update < report.getHubUpdateCount(); update++) {
       int hubIndex = report.getHubIndex(update);
       long distance = report.getHubDistance(update);

@@ -18,15 +18,20 @@ import java.util.Objects;
 
 /**
  * Drops most useless edges of a power-law graph while they are still packed, so that even the
- * landmark's own search needs only the rest. With U the length of any path from the landmark, an
- * undirected edge (u, v) that weighs more than U(u) + U(v) is on no shortest path.
+ * landmark's own search needs only the rest. With A(u) the length of any path from u to the
+ * landmark and D(v) that of any path from there to v, an arc (u, v) that weighs more than A(u) +
+ * D(v) is on no shortest path.
  *
- * <p>A few Bellman-Ford rounds on the lightest edges between hubs give U for the hubs, and one pass
- * over all edges extends it to the other vertices. A poor U only keeps more edges.
+ * <p>A few Bellman-Ford rounds on the lightest edges between hubs give both bounds for the hubs,
+ * and one pass over all edges extends them to the other vertices. Poor bounds only keep more edges.
  */
 final class DetourFilter {
-  /** The filtered graphs of one worker's cells, and the cluster-wide work spent on them. */
-  record Result(List<SearchGraph> graphs, WorkCounters work) {}
+  /**
+   * The filtered graphs of one worker's cells, and the cluster-wide work spent on them.
+   *
+   * @param reverseGraphs the same cells with every arc reversed; empty in an undirected snapshot
+   */
+  record Result(List<SearchGraph> graphs, List<SearchGraph> reverseGraphs, WorkCounters work) {}
 
   private static final int BLOCK_LENGTH = 256;
   private static final int LIGHT_SHARE_DIVISOR = 16;
@@ -38,29 +43,40 @@ final class DetourFilter {
   private final int[] sources = new int[BLOCK_LENGTH];
   private final int[] targets = new int[BLOCK_LENGTH];
   private final long[] weights = new long[BLOCK_LENGTH];
+  private final Exchange exchange;
+  private final AssignedSnapshot snapshot;
+  private final boolean directed;
   private long relaxationCount;
 
-  private DetourFilter() {}
+  private DetourFilter(Exchange exchange, AssignedSnapshot snapshot) {
+    this.exchange = exchange;
+    this.snapshot = snapshot;
+    directed = snapshot.layout().directed();
+  }
 
   /** Collective: the landmark is hub 0. Removes each of {@code cells} once it is filtered. */
   static Result filterCells(Exchange exchange, AssignedSnapshot snapshot, List<PackedCell> cells) {
-    DetourFilter filter = new DetourFilter();
-    long[] hubBounds = filter.computeHubBounds(exchange, cells, snapshot.layout().hubCount());
-    Map<Integer, long[]> boundsByCell = new HashMap<>();
-    long arcCount = 0;
-    for (PackedCell cell : cells) {
-      exchange.checkAborted();
-      boundsByCell.put(cell.layout().cellIndex(), filter.computeBounds(cell, hubBounds));
-      arcCount += 2L * cell.getEdgeCount();
-    }
-    List<CellLayout> layouts = cells.stream().map(PackedCell::layout).toList();
-    GhostValues.fetchGhostValues(exchange, snapshot.rankOfCell(), layouts, boundsByCell);
+    DetourFilter filter = new DetourFilter(exchange, snapshot);
+    Map<Integer, long[]> potentials = filter.computeBounds(cells, false);
+    Map<Integer, long[]> offsets = filter.directed ? filter.computeBounds(cells, true) : potentials;
     List<SearchGraph> graphs = new ArrayList<>();
+    List<SearchGraph> reverseGraphs = new ArrayList<>();
+    long arcCount = 0;
     while (!cells.isEmpty()) {
       exchange.checkAborted();
       PackedCell cell = cells.removeFirst();
-      long[] bounds = Objects.requireNonNull(boundsByCell.remove(cell.layout().cellIndex()));
-      graphs.add(filter.filterCell(cell, bounds));
+      int cellIndex = cell.layout().cellIndex();
+      long[] cellOffsets = Objects.requireNonNull(offsets.get(cellIndex));
+      ArcColumns kept =
+          filter.filterCell(
+              cell, cellOffsets, Objects.requireNonNull(potentials.remove(cellIndex)));
+      offsets.remove(cellIndex);
+      CellLayout layout = dropUnusedCopies(cell.layout(), kept);
+      graphs.add(kept.buildGraph(layout, filter.directed));
+      if (filter.directed) {
+        reverseGraphs.add(kept.reverseArcs().buildGraph(layout, true));
+      }
+      arcCount += 2L * cell.getEdgeCount();
     }
     long relaxationCount = filter.relaxationCount + arcCount;
     exchange.recordWork(relaxationCount, 0);
@@ -69,9 +85,24 @@ final class DetourFilter {
             new long[] {relaxationCount, arcCount, relaxationCount},
             (left, right) ->
                 new long[] {left[0] + right[0], left[1] + right[1], Math.max(left[2], right[2])});
-    double meanWork = (double) totals[0] / exchange.getWorkerCount();
-    return new Result(
-        graphs, new WorkCounters(0, 0, 0, (double) totals[2], meanWork, totals[0], totals[1], 0));
+    WorkCounters work = WorkCounters.ofWork(totals[2], totals[0], exchange.getWorkerCount());
+    return new Result(graphs, reverseGraphs, work.withRelaxations(totals[0], totals[1]));
+  }
+
+  /**
+   * Collective: returns per cell index the bounds on the distances from the landmark or, if {@code
+   * reversed}, to it.
+   */
+  private Map<Integer, long[]> computeBounds(List<PackedCell> cells, boolean reversed) {
+    long[] hubBounds = computeHubBounds(cells, reversed);
+    Map<Integer, long[]> boundsByCell = new HashMap<>();
+    for (PackedCell cell : cells) {
+      exchange.checkAborted();
+      boundsByCell.put(cell.layout().cellIndex(), computeCellBounds(cell, hubBounds, reversed));
+    }
+    List<CellLayout> layouts = cells.stream().map(PackedCell::layout).toList();
+    GhostValues.fetchGhostValues(exchange, snapshot.rankOfCell(), layouts, boundsByCell);
+    return boundsByCell;
   }
 
   /** Unpacks the block of edges that starts at {@code start}, and returns its length. */
@@ -90,9 +121,11 @@ final class DetourFilter {
     return count;
   }
 
-  private long[] computeHubBounds(Exchange exchange, List<PackedCell> cells, int hubCount) {
-    ArcColumns edges = new ArcColumns(0);
-    cells.forEach(cell -> collectLightHubEdges(cell, edges));
+  private long[] computeHubBounds(List<PackedCell> cells, boolean reversed) {
+    ArcColumns lightEdges = new ArcColumns(0);
+    cells.forEach(cell -> collectLightHubEdges(cell, lightEdges));
+    ArcColumns edges = reversed ? lightEdges.reverseArcs() : lightEdges;
+    int hubCount = snapshot.layout().hubCount();
     long[] bounds = new long[hubCount];
     Arrays.fill(bounds, 1, hubCount, NO_BOUND);
     for (int round = 0; round < HUB_ROUND_COUNT; round++) {
@@ -102,7 +135,7 @@ final class DetourFilter {
           edges.targets().elements(),
           edges.weights().elements(),
           edges.sources().size());
-      relaxationCount += 2L * edges.sources().size();
+      relaxationCount += (directed ? 1L : 2L) * edges.sources().size();
       bounds = exchange.allReduce(bounds, Exchange.Reducer.MIN);
     }
     return bounds;
@@ -123,7 +156,7 @@ final class DetourFilter {
     }
   }
 
-  private long[] computeBounds(PackedCell cell, long[] hubBounds) {
+  private long[] computeCellBounds(PackedCell cell, long[] hubBounds, boolean reversed) {
     CellLayout layout = cell.layout();
     long[] bounds = new long[layout.getLocalCount()];
     Arrays.fill(bounds, NO_BOUND);
@@ -131,33 +164,35 @@ final class DetourFilter {
       bounds[layout.firstHub() + hub] = hubBounds[layout.hubIndexes()[hub]];
     }
     for (int start = 0; start < cell.getEdgeCount(); start += BLOCK_LENGTH) {
-      relaxEdges(bounds, sources, targets, weights, unpackBlock(cell, start));
+      int count = unpackBlock(cell, start);
+      relaxEdges(
+          bounds, reversed ? targets : sources, reversed ? sources : targets, weights, count);
     }
     return bounds;
   }
 
-  private static void relaxEdges(
-      long[] bounds, int[] sources, int[] targets, long[] weights, int count) {
+  private void relaxEdges(long[] bounds, int[] sources, int[] targets, long[] weights, int count) {
     for (int edge = 0; edge < count; edge++) {
       long weight = Math.min(weights[edge], NO_BOUND);
       long sourceBound = bounds[sources[edge]];
       long targetBound = bounds[targets[edge]];
-      if (Math.abs(sourceBound - targetBound) > weight) {
+      long gap = targetBound - sourceBound;
+      if ((directed ? gap : Math.abs(gap)) > weight) {
         bounds[sourceBound > targetBound ? sources[edge] : targets[edge]] =
             Math.min(sourceBound, targetBound) + weight;
       }
     }
   }
 
-  private SearchGraph filterCell(PackedCell cell, long[] bounds) {
+  private ArcColumns filterCell(PackedCell cell, long[] offsets, long[] potentials) {
     ArcColumns kept = new ArcColumns(cell.getEdgeCount() / 4);
     for (int start = 0; start < cell.getEdgeCount(); start += BLOCK_LENGTH) {
-      keepShortEdges(unpackBlock(cell, start), bounds, kept);
+      keepShortEdges(unpackBlock(cell, start), offsets, potentials, kept);
     }
-    return kept.buildGraph(dropUnusedCopies(cell.layout(), kept), false);
+    return kept;
   }
 
-  private void keepShortEdges(int count, long[] bounds, ArcColumns kept) {
+  private void keepShortEdges(int count, long[] offsets, long[] potentials, ArcColumns kept) {
     // Compacts the block without a branch, so that the loads of the bounds overlap.
     int keptCount = 0;
     for (int index = 0; index < count; index++) {
@@ -168,7 +203,7 @@ final class DetourFilter {
       targets[keptCount] = target;
       weights[keptCount] = weight;
       keptCount +=
-          1 - (int) ((bounds[source] + bounds[target] - Math.min(weight, NO_BOUND)) >>> 63);
+          1 - (int) ((offsets[source] + potentials[target] - Math.min(weight, NO_BOUND)) >>> 63);
     }
     kept.sources().addElements(kept.sources().size(), sources, 0, keptCount);
     kept.targets().addElements(kept.targets().size(), targets, 0, keptCount);

@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.transport.Exchange;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +62,7 @@ final class HubBroadcast {
     return readers;
   }
 
-  private static java.nio.LongBuffer viewAsWords(byte[] bytes) {
+  private static LongBuffer viewAsWords(byte[] bytes) {
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
   }
 }

@@ -1,21 +1,15 @@
 package io.deltaspan.engine.sssp;
 
-import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
-
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
-import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.PackedCell;
 import io.deltaspan.graph.SnapshotLayout;
-import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * hub. In a small-world graph most edges are longer than the detour over it and lie on no shortest
  * path, so that search makes all further ones cheaper (journal/landmark-pruning.md).
  *
- * <p>The argument regroups additions and walks edges backwards, so it is used only for undirected
- * fixed-point snapshots.
+ * <p>The argument regroups additions, so it is used only for fixed-point snapshots. A directed one
+ * needs a second search, on the reversed arcs.
  */
 final class LandmarkPruning {
   /**
@@ -43,9 +37,6 @@ final class LandmarkPruning {
 
   /** A snapshot with more than one boundary vertex in this many may be a small-world graph. */
   private static final int BOUNDARY_SHARE_DIVISOR = 8;
-
-  /** Sums of four potentials, and a lane's guard bit, fit 63 bits. */
-  private static final long MAX_POTENTIAL = 1L << 60;
 
   /**
    * Lanes pay if at least this share of the edges that pruning keeps touch a hub or leave their
@@ -92,8 +83,7 @@ final class LandmarkPruning {
   }
 
   private static boolean isApplicable(SnapshotLayout layout) {
-    return !layout.directed()
-        && !layout.weightFormat().float64()
+    return !layout.weightFormat().float64()
         && layout.hubCount() > 0
         && layout.boundaryVertexCount() > layout.vertexCount() / BOUNDARY_SHARE_DIVISOR;
   }
@@ -111,36 +101,31 @@ final class LandmarkPruning {
     }
     worker.reportProgress("filter", 0);
     DetourFilter.Result filtered = DetourFilter.filterCells(exchange, snapshot, cells);
-    List<SearchGraph> graphs = filtered.graphs();
     worker.reportProgress("landmark", 0);
-    DeltaStepping search =
-        new DeltaStepping(
-            exchange,
-            snapshot.rankOfCell(),
-            graphs,
-            snapshot.layout().weightFormat(),
-            1,
-            SearchOptions.withInitialDelta(0));
-    if (snapshot.rankOfCell()[0] == exchange.getRank()) {
-      // Hub 0 is among the largest, and is the first hub that cell 0 owns.
-      search.addSeed(0, 0, graphs.getFirst().layout.firstHub(), 0);
+    LandmarkDistances potentials = LandmarkDistances.compute(exchange, snapshot, filtered.graphs());
+    LandmarkDistances offsets = potentials;
+    WorkCounters work = filtered.work().add(potentials.work());
+    if (snapshot.layout().directed()) {
+      offsets = LandmarkDistances.compute(exchange, snapshot, filtered.reverseGraphs());
+      work = work.add(offsets.work());
+      filtered.reverseGraphs().clear();
     }
-    WorkCounters work = search.runSearch(_ -> {}).add(filtered.work());
     worker.reportProgress("prune", 0);
-    Map<Integer, long[]> distancesByCell = new HashMap<>();
     List<LaneGraph.CellInput> inputs = new ArrayList<>();
-    for (SearchGraph graph : graphs) {
-      long[] distances = search.takeDistances(graph.layout.cellIndex(), 0);
-      distancesByCell.put(graph.layout.cellIndex(), distances);
-      inputs.add(new LaneGraph.CellInput(graph, distances));
+    for (SearchGraph graph : filtered.graphs()) {
+      inputs.add(
+          new LaneGraph.CellInput(
+              graph, potentials.getDistances(graph), offsets.getDistances(graph)));
     }
-    List<CellLayout> layouts = graphs.stream().map(SearchGraph::getLayout).toList();
-    GhostValues.fetchGhostValues(exchange, snapshot.rankOfCell(), layouts, distancesByCell);
-    long detachedPotential = assignDetachedPotential(exchange, inputs);
-    boolean useLanes =
-        detachedPotential <= MAX_POTENTIAL && decideOnLanes(worker, snapshot.layout(), inputs);
+    if (!potentials.isUsable()
+        || !offsets.isUsable()
+        || !decideOnLanes(worker, snapshot.layout(), inputs)) {
+      return new Result(null, work);
+    }
     return new Result(
-        useLanes ? new LaneGraph(snapshot.layout(), inputs, detachedPotential) : null, work);
+        new LaneGraph(
+            snapshot.layout(), inputs, potentials.detachedDistance(), offsets.detachedDistance()),
+        work);
   }
 
   /** Collective: returns whether enough edges in a sample have a hub or a ghost as an end. */
@@ -158,42 +143,6 @@ final class LandmarkPruning {
     return counts[1] >= MIN_UNPRUNED_NONLOCAL_SHARE * counts[0];
   }
 
-  /**
-   * Collective: gives the vertices that the landmark does not reach one potential, above all other
-   * potentials and above half of any distance between them, and returns it.
-   */
-  private static long assignDetachedPotential(Exchange exchange, List<LaneGraph.CellInput> inputs) {
-    WeightFormat integers = WeightFormat.INTEGER;
-    long largestPotential = 0;
-    long detachedWeight = 0;
-    for (LaneGraph.CellInput input : inputs) {
-      SearchGraph graph = input.graph();
-      for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
-        if (input.potentials()[source] != UNREACHABLE) {
-          largestPotential = Math.max(largestPotential, input.potentials()[source]);
-          continue;
-        }
-        for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
-          detachedWeight = integers.add(detachedWeight, graph.getWeight(arc));
-        }
-      }
-    }
-    long[] totals =
-        exchange.allReduce(
-            new long[] {largestPotential, detachedWeight},
-            (left, right) ->
-                new long[] {Math.max(left[0], right[0]), integers.add(left[1], right[1])});
-    // Each edge is counted as two arcs. A saturated sum gives a potential above MAX_POTENTIAL.
-    long potential = 1 + Math.max(totals[0], totals[1] / 4);
-    for (LaneGraph.CellInput input : inputs) {
-      long[] potentials = input.potentials();
-      for (int index = 0; index < potentials.length; index++) {
-        potentials[index] = Math.min(potentials[index], potential);
-      }
-    }
-    return potential;
-  }
-
   /** Collective: returns whether lanes pay, and fit every worker's memory. */
   private static boolean decideOnLanes(
       Worker worker, SnapshotLayout layout, List<LaneGraph.CellInput> inputs) {
@@ -205,7 +154,8 @@ final class LandmarkPruning {
       worker.getExchange().checkAborted();
       SearchGraph graph = input.graph();
       rowCount += graph.layout.firstHub();
-      inputBytes += graph.getMemoryBytes() + graph.getBytesPerSource();
+      inputBytes +=
+          graph.getMemoryBytes() + (layout.directed() ? 2 : 1) * graph.getBytesPerSource();
       for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
         for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
           if (input.isArcKept(source, arc)) {

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.sssp;
 
+import io.deltaspan.common.ByteReader;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 
@@ -51,6 +52,12 @@ final class LaneBatch {
     if (++size == CAPACITY) {
       mergeAll();
     }
+  }
+
+  /** Adds the savings that {@code records} holds next as an update of {@code row}. */
+  void readRelaxation(int row, ByteReader records) {
+    beginUpdate().readSavings(records);
+    addRelaxation(row, 0);
   }
 
   void mergeAll() {

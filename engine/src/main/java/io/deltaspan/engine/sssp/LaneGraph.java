@@ -12,15 +12,19 @@ import java.util.List;
  * every hub of the snapshot, then one for every other vertex that the worker owns. Immutable once
  * built.
  *
- * <p>Each vertex has a <em>potential</em> D, its distance from the landmark, and each arc (u, v) of
- * weight w a <em>reduced weight</em> w + D(u) - D(v), which is never negative. An arc with w >=
- * D(u) + D(v) is no shorter than the detour over the landmark and is left out.
+ * <p>Each vertex has a <em>potential</em> D, its distance from the landmark, and an <em>offset</em>
+ * A, its distance to the landmark. Each arc (u, v) of weight w has a <em>reduced weight</em> w +
+ * D(u) - D(v), which is never negative. An arc with w >= A(u) + D(v) is no shorter than the detour
+ * over the landmark and is left out.
  */
 final class LaneGraph {
-  /** The values of a cell that its rows are built from; {@code potentials} is by local index. */
-  record CellInput(SearchGraph graph, long[] potentials) {
+  /**
+   * The values of a cell that its rows are built from, by local index. In an undirected snapshot
+   * {@code offsets} is {@code potentials}.
+   */
+  record CellInput(SearchGraph graph, long[] potentials, long[] offsets) {
     boolean isArcKept(int source, int arc) {
-      return graph.getWeight(arc) < potentials[source] + potentials[graph.getTarget(arc)];
+      return graph.getWeight(arc) < offsets[source] + potentials[graph.getTarget(arc)];
     }
   }
 
@@ -40,7 +44,7 @@ final class LaneGraph {
   private static final int REDUCED_WEIGHT = 2;
   private static final int ARC_LENGTH = 3;
 
-  static final int BYTES_PER_ROW = ROW_LENGTH * Long.BYTES;
+  static final int BYTES_PER_ROW = (ROW_LENGTH + 1) * Long.BYTES;
   static final int BYTES_PER_ARC = ARC_LENGTH * Long.BYTES;
 
   /** The limits that keep the arrays of a graph and of its search below 2^31 elements. */
@@ -54,6 +58,9 @@ final class LaneGraph {
   /** The potential of all vertices that the landmark does not reach, and of no others. */
   final long detachedPotential;
 
+  /** The offset of all vertices that do not reach the landmark, and of no others. */
+  final long detachedOffset;
+
   /** The first row of each owned cell, and -1 for the others; then 0, the first row of the hubs. */
   final int[] firstRowOfCell;
 
@@ -62,7 +69,15 @@ final class LaneGraph {
 
   private final long[] arcs;
 
-  LaneGraph(SnapshotLayout snapshot, List<CellInput> inputs, long detachedPotential) {
+  /** Per row; empty in an undirected snapshot. */
+  private final long[] offsets;
+
+  LaneGraph(
+      SnapshotLayout snapshot,
+      List<CellInput> inputs,
+      long detachedPotential,
+      long detachedOffset) {
+    this.detachedOffset = detachedOffset;
     this.detachedPotential = detachedPotential;
     hubCount = snapshot.hubCount();
     firstRowOfCell = new int[snapshot.countCells() + 1];
@@ -75,6 +90,7 @@ final class LaneGraph {
       rowCount = Math.addExact(rowCount, layout.firstHub());
     }
     rows = new long[(rowCount + 1) * ROW_LENGTH];
+    offsets = new long[snapshot.directed() ? rowCount : 0];
     inputs.forEach(this::countArcs);
     for (int row = 0; row < rowCount; row++) {
       rows[row * ROW_LENGTH + MIN_REDUCED_WEIGHT] = Long.MAX_VALUE;
@@ -98,12 +114,16 @@ final class LaneGraph {
   }
 
   long getMemoryBytes() {
-    return (long) Long.BYTES * rows.length + (long) Long.BYTES * arcs.length;
+    return Long.BYTES * ((long) rows.length + arcs.length + offsets.length);
   }
 
   /** Returns 0 for a hub that is in none of the worker's cells. */
   long getPotential(int row) {
     return rows[row * ROW_LENGTH + POTENTIAL];
+  }
+
+  long getOffset(int row) {
+    return offsets.length == 0 ? getPotential(row) : offsets[row];
   }
 
   /** Returns the saving that a lane must exceed to improve any target. */
@@ -145,6 +165,11 @@ final class LaneGraph {
         : cell.cellIndex() + (localIndex - cell.firstHub()) * getCellCount();
   }
 
+  /** Returns the index of the cell that owns a hub; the inverse of {@link #getRow}. */
+  int getCellOfHub(int hub) {
+    return hub % getCellCount();
+  }
+
   /** Returns the row of the vertex at {@code address}, or -1 if another worker owns it. */
   int findRow(long address) {
     for (OwnedCell cell : cells) {
@@ -166,6 +191,9 @@ final class LaneGraph {
       int row = getLocalRow(graph.layout, source);
       rows[row * ROW_LENGTH + FIRST_ARC] += arcCount;
       rows[row * ROW_LENGTH + POTENTIAL] = input.potentials()[source];
+      if (offsets.length > 0) {
+        offsets[row] = input.offsets()[source];
+      }
     }
   }
 

@@ -25,6 +25,15 @@ final class LaneTable {
     return getWord(row, 0) + getWord(row, wordCount / 2) + getWord(row, wordCount - 1);
   }
 
+  /** Returns the mask of the lanes in which a row has a saving. */
+  long findPositiveLanes(int row) {
+    long lanes = 0;
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      lanes |= format.toLaneMask(format.compareGreater(getWord(row, wordIndex), 0), wordIndex);
+    }
+    return lanes;
+  }
+
   /** Copies the lanes in {@code laneMask} of a row to {@code update}. */
   void copyLanes(int row, long laneMask, LaneUpdate update) {
     long wordMask = 0;

@@ -1,19 +1,20 @@
 package io.deltaspan.engine.sssp;
 
+import static io.deltaspan.engine.sssp.LaneFormat.MAX_LANE_COUNT;
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Computes and stores one wave of sources by {@link LaneSearch}. */
 final class LaneWaveRunner {
-  /** A lane costs so little that the first wave is as wide as the memory allows. */
-  private static final double ESTIMATED_NANOS_PER_SOURCE = 1;
-
+  private static final double ESTIMATED_NANOS_PER_ROW = 60;
   private static final int MIN_WIDTH = 16;
   private static final int TILE_LENGTH = 128;
   private static final double SEARCH_SHARE = 0.6;
@@ -21,26 +22,31 @@ final class LaneWaveRunner {
   /** The arrays of one cell's length that {@link #encodeCell} holds. */
   private static final int ENCODING_ARRAY_COUNT = 4;
 
-  /** Bounds {@link #describeCosts} for one source; four words are its lane, column and padding. */
+  /**
+   * Bounds {@link #describeCosts} for one source; five words are its lane, column, padding and
+   * share of a block.
+   */
   static final int MAX_ONE_SOURCE_BYTES_PER_ROW =
-      LaneQueue.BYTES_PER_ROW + (ENCODING_ARRAY_COUNT + 4) * Long.BYTES;
+      LaneQueue.BYTES_PER_ROW + (ENCODING_ARRAY_COUNT + 5) * Long.BYTES;
 
   private final LaneGraph graph;
-  private final LaneTable table;
-  private final long[] sourcePotentials;
+  private final LaneFormat format;
+  private final LaneTable[] tables;
+  private final long[] sourceOffsets;
   private final WaveTotals totals;
 
-  /** Per word of a row, its values in the cell being encoded. */
+  /** Per word of a row, its values in the cell and block being encoded. */
   private final long[][] wordColumns;
 
-  private LaneWaveRunner(LaneGraph graph, long[] sourcePotentials, WeightFormat format) {
+  private LaneWaveRunner(
+      LaneGraph graph, LaneFormat format, long[] sourceOffsets, WeightFormat weightFormat) {
     this.graph = graph;
-    this.sourcePotentials = sourcePotentials;
-    table =
-        new LaneTable(chooseFormat(sourcePotentials), sourcePotentials.length, graph.getRowCount());
-    totals = new WaveTotals(format, sourcePotentials.length);
-    wordColumns =
-        new long[table.format.countWords(sourcePotentials.length)][findLargestCell(graph)];
+    this.format = format;
+    this.sourceOffsets = sourceOffsets;
+    tables = new LaneTable[Math.ceilDiv(sourceOffsets.length, MAX_LANE_COUNT)];
+    Arrays.setAll(tables, block -> new LaneTable(format, countLanes(block), graph.getRowCount()));
+    totals = new WaveTotals(weightFormat, sourceOffsets.length);
+    wordColumns = new long[format.countWords(countLanes(0))][findLargestCell(graph)];
   }
 
   /** Collective: does what {@link WaveRunner#runWave} does, on this worker's {@code graph}. */
@@ -51,34 +57,37 @@ final class LaneWaveRunner {
       LaneGraph graph,
       WorkCounters pruningWork) {
     Exchange exchange = worker.getExchange();
-    WeightFormat format = snapshot.layout().weightFormat();
+    WeightFormat weightFormat = snapshot.layout().weightFormat();
     int[] sourceRows =
         Arrays.stream(request.sourceAddresses())
-            .limit(LaneFormat.MAX_LANE_COUNT)
+            .limit(WaveWidth.MAX_WIDTH)
             .mapToInt(graph::findRow)
             .toArray();
-    long[] potentials =
-        exchange.allReduce(
-            Arrays.stream(sourceRows)
-                .mapToLong(row -> row < 0 ? 0 : graph.getPotential(row))
-                .toArray(),
-            Exchange.Reducer.MAX);
-    int width =
-        Math.min(
-            describeCosts(graph, chooseFormat(potentials)).chooseWidth(worker, request),
-            sourceRows.length);
-    LaneWaveRunner wave = new LaneWaveRunner(graph, Arrays.copyOf(potentials, width), format);
+    // Each source's offset, then the largest saving.
+    long[] values = new long[sourceRows.length + 1];
+    for (int source = 0; source < sourceRows.length; source++) {
+      if (sourceRows[source] >= 0) {
+        values[source] = graph.getOffset(sourceRows[source]);
+        long saving = values[source] + graph.getPotential(sourceRows[source]);
+        values[sourceRows.length] = Math.max(values[sourceRows.length], saving);
+      }
+    }
+    values = exchange.allReduce(values, Exchange.Reducer.MAX);
+    LaneFormat format = new LaneFormat(values[sourceRows.length]);
+    int width = describeCosts(graph, format).chooseWidth(worker, request);
+    long[] offsets = Arrays.copyOf(values, width);
+    LaneWaveRunner wave = new LaneWaveRunner(graph, format, offsets, weightFormat);
+    long originKey = Arrays.stream(offsets).max().orElse(0);
     LaneSearch search =
-        new LaneSearch(
-            exchange, snapshot.rankOfCell(), graph, wave.table, findMaximum(wave.sourcePotentials));
-    for (int lane = 0; lane < width; lane++) {
-      if (sourceRows[lane] >= 0) {
-        search.addSource(lane, sourceRows[lane]);
+        new LaneSearch(exchange, snapshot.rankOfCell(), graph, wave.tables, originKey);
+    for (int source = 0; source < width; source++) {
+      if (sourceRows[source] >= 0) {
+        search.addSource(source, sourceRows[source]);
       }
     }
     WorkCounters work =
         search.runSearch(
-            format,
+            weightFormat,
             request.delta(),
             fraction -> worker.reportProgress("search", SEARCH_SHARE * fraction));
     worker.reportProgress("store", SEARCH_SHARE);
@@ -86,88 +95,106 @@ final class LaneWaveRunner {
       exchange.checkAborted();
       worker.writePart(cell.cellIndex(), wave.encodeCell(cell));
     }
-    long reachedArcCount =
-        exchange.allReduce(new long[] {wave.countReachedArcs()}, Exchange.Reducer.SUM)[0];
+    long reachedArcCount = Reductions.sumValue(exchange, wave.countReachedArcs());
     return new WaveOutput(
         wave.totals.collectTotals(exchange),
-        work.add(new WorkCounters(0, 0, 0, 0, 0, 0, reachedArcCount, 0))
+        work.withRelaxations(0, reachedArcCount)
             .add(pruningWork)
             .add(WorkCounters.collectTraffic(exchange)));
   }
 
-  private static long findMaximum(long[] values) {
-    return Arrays.stream(values).max().orElse(0);
+  private int countLanes(int block) {
+    return Math.min(MAX_LANE_COUNT, sourceOffsets.length - block * MAX_LANE_COUNT);
   }
 
   private static int findLargestCell(LaneGraph graph) {
     return graph.cells.stream().mapToInt(LaneGraph.OwnedCell::ownedCount).max().orElse(0);
   }
 
-  private static LaneFormat chooseFormat(long[] sourcePotentials) {
-    return new LaneFormat(2 * findMaximum(sourcePotentials));
-  }
-
   private static WaveWidth describeCosts(LaneGraph graph, LaneFormat format) {
     long rowCount = graph.getRowCount();
     int largestCell = findLargestCell(graph);
     // One more word per row covers the unused lanes of its last word.
+    long blockBytes = rowCount * (LaneQueue.BYTES_PER_ROW + Long.BYTES);
     return new WaveWidth(
         graph.getMemoryBytes()
-            + rowCount * (LaneQueue.BYTES_PER_ROW + Long.BYTES)
+            + blockBytes
             + (long) ENCODING_ARRAY_COUNT * Long.BYTES * largestCell,
-        Math.ceilDiv((rowCount + largestCell) * Long.BYTES, format.lanesPerWord),
+        Math.ceilDiv((rowCount + largestCell) * Long.BYTES, format.lanesPerWord)
+            + Math.ceilDiv(blockBytes, MAX_LANE_COUNT),
         // A saving is narrower than the 64-bit distance that the column length stands for.
         (int) Math.ceilDiv((long) largestCell * format.laneBits, Long.SIZE),
-        ESTIMATED_NANOS_PER_SOURCE,
+        ESTIMATED_NANOS_PER_ROW * (double) rowCount,
         MIN_WIDTH,
-        LaneFormat.MAX_LANE_COUNT);
+        MAX_LANE_COUNT);
   }
 
   private byte[] encodeCell(LaneGraph.OwnedCell cell) {
     int count = cell.ownedCount();
-    long[] landmarkDistances = new long[count];
+    long[] reference = new long[count];
     for (int index = 0; index < count; index++) {
       long potential = graph.getPotential(graph.getRow(cell, index));
-      landmarkDistances[index] = potential == graph.detachedPotential ? UNREACHABLE : potential;
+      reference[index] = potential == graph.detachedPotential ? UNREACHABLE : potential;
     }
+    int[] detachedIndexes =
+        IntStream.range(0, count).filter(index -> reference[index] == UNREACHABLE).toArray();
     // A reference takes as much space as one column.
-    boolean hasReference = sourcePotentials.length > 1;
-    WavePart part = new WavePart(sourcePotentials.length, hasReference ? landmarkDistances : null);
-    transposeRows(cell);
+    boolean hasReference = sourceOffsets.length > 1;
+    WavePart part = new WavePart(sourceOffsets.length, hasReference ? reference : null);
     long[] savings = new long[count];
     long[] distances = new long[count];
-    LaneFormat format = table.format;
-    for (int lane = 0; lane < sourcePotentials.length; lane++) {
-      int laneInWord = lane % format.lanesPerWord;
-      long[] words = wordColumns[lane / format.lanesPerWord];
-      for (int index = 0; index < count; index++) {
-        savings[index] = format.getLane(words[index], laneInWord);
+    for (int source = 0; source < sourceOffsets.length; source++) {
+      int lane = source % MAX_LANE_COUNT;
+      if (lane == 0) {
+        transposeRows(cell, source / MAX_LANE_COUNT);
       }
-      long potential = sourcePotentials[lane];
-      boolean isDetached = potential == graph.detachedPotential;
+      copyLane(lane, savings);
+      long offset = sourceOffsets[source];
+      boolean isDetached = offset == graph.detachedOffset;
       if (isDetached) {
-        Arrays.setAll(
-            distances, index -> savings[index] == 0 ? UNREACHABLE : 2 * potential - savings[index]);
+        convertDetachedSavings(reference, savings, distances);
       } else {
-        SavingCodec.applySavings(landmarkDistances, potential, savings, distances);
+        for (int index : detachedIndexes) {
+          long saving = savings[index];
+          savings[index] = saving == 0 ? 0 : offset + graph.detachedPotential - saving + 1;
+        }
+        SavingCodec.applySavings(reference, offset, savings, distances);
       }
       int checksum = DistanceChecksum.computeChecksum(distances, count);
       long minDistance = WavePart.findMinimum(distances, count);
       if (isDetached || !hasReference) {
         part.appendColumn(distances, count, checksum, minDistance);
       } else {
-        part.appendSavings(potential, savings, checksum, minDistance);
+        part.appendSavings(offset, savings, checksum, minDistance);
       }
-      totals.addDistances(lane, distances, count);
+      totals.addDistances(source, distances, count);
     }
     return part.toByteArray();
   }
 
-  /** Copies a cell's rows to {@link #wordColumns}, in tiles that stay in the cache. */
-  private void transposeRows(LaneGraph.OwnedCell cell) {
+  private void copyLane(int lane, long[] savings) {
+    int laneInWord = lane % format.lanesPerWord;
+    long[] words = wordColumns[lane / format.lanesPerWord];
+    for (int index = 0; index < savings.length; index++) {
+      savings[index] = format.getLane(words[index], laneInWord);
+    }
+  }
+
+  /** A source that does not reach the landmark reaches exactly the vertices with a saving. */
+  private void convertDetachedSavings(long[] reference, long[] savings, long[] distances) {
+    for (int index = 0; index < savings.length; index++) {
+      long bound = graph.detachedOffset + Math.min(reference[index], graph.detachedPotential);
+      distances[index] = savings[index] == 0 ? UNREACHABLE : bound - savings[index];
+    }
+  }
+
+  /** Copies a cell's rows in one block to {@link #wordColumns}, in tiles that stay in the cache. */
+  private void transposeRows(LaneGraph.OwnedCell cell, int block) {
+    LaneTable table = tables[block];
+    int wordCount = format.countWords(countLanes(block));
     for (int start = 0; start < cell.ownedCount(); start += TILE_LENGTH) {
       int end = Math.min(start + TILE_LENGTH, cell.ownedCount());
-      for (int wordIndex = 0; wordIndex < wordColumns.length; wordIndex++) {
+      for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
         long[] words = wordColumns[wordIndex];
         for (int index = start; index < end; index++) {
           words[index] = table.getWord(graph.getRow(cell, index), wordIndex);
@@ -178,19 +205,23 @@ final class LaneWaveRunner {
 
   /** Returns the sum over the sources of this worker's arcs that leave a reached vertex. */
   private long countReachedArcs() {
-    LaneFormat format = table.format;
-    long attachedCount =
-        Arrays.stream(sourcePotentials).filter(value -> value != graph.detachedPotential).count();
     long arcCount = 0;
-    for (int row = 0; row < graph.getRowCount(); row++) {
-      long sourceCount = attachedCount;
-      if (graph.getPotential(row) == graph.detachedPotential) {
-        sourceCount = 0;
-        for (int word = 0; word < format.countWords(sourcePotentials.length); word++) {
-          sourceCount += Long.bitCount(format.compareGreater(table.getWord(row, word), 0));
-        }
+    for (int block = 0; block < tables.length; block++) {
+      long attachedLanes = 0;
+      for (int lane = 0; lane < countLanes(block); lane++) {
+        boolean isAttached = sourceOffsets[block * MAX_LANE_COUNT + lane] != graph.detachedOffset;
+        attachedLanes |= isAttached ? 1L << lane : 0;
       }
-      arcCount += sourceCount * (graph.getFirstArc(row + 1) - graph.getFirstArc(row));
+      boolean allAttached = Long.bitCount(attachedLanes) == countLanes(block);
+      for (int row = 0; row < graph.getRowCount(); row++) {
+        long rowLength = (long) graph.getFirstArc(row + 1) - graph.getFirstArc(row);
+        boolean isDetached = graph.getPotential(row) == graph.detachedPotential;
+        long reachedLanes = isDetached ? 0 : attachedLanes;
+        if (rowLength > 0 && (isDetached || !allAttached)) {
+          reachedLanes |= tables[block].findPositiveLanes(row);
+        }
+        arcCount += Long.bitCount(reachedLanes) * rowLength;
+      }
     }
     return arcCount;
   }

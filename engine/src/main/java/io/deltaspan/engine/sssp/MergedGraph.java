@@ -47,12 +47,8 @@ public final class MergedGraph {
       appendCell(arcs, cell, hubSlots);
     }
     graph =
-        arcs.buildGraph(new CellLayout(0, 0, vertexCount, vertexCount, new int[0], new long[0]));
-  }
-
-  /** Returns the bytes of this graph; building it takes about three times as many for a moment. */
-  public long getMemoryBytes() {
-    return graph.getMemoryBytes() + 4L * owners.length;
+        arcs.buildGraph(
+            new CellLayout(0, 0, vertexCount, vertexCount, new int[0], new long[0]), true);
   }
 
   /** Returns the merged index of an owned vertex of a cell, or of the hub that a mirror copies. */

@@ -92,13 +92,14 @@ final class SavingCodec {
 
   /**
    * Sets each of {@code distances}, which may be {@code savings}, to its {@code reference} plus
-   * {@code offset} less its saving; or to UNREACHABLE where the reference is.
+   * {@code offset} less its saving. Where the reference is UNREACHABLE, the stored value is instead
+   * the distance plus 1, or 0 for UNREACHABLE.
    */
   static void applySavings(long[] reference, long offset, long[] savings, long[] distances) {
     for (int index = 0; index < reference.length; index++) {
       distances[index] =
           reference[index] == WeightFormat.UNREACHABLE
-              ? WeightFormat.UNREACHABLE
+              ? (savings[index] - 1) & WeightFormat.UNREACHABLE
               : reference[index] + offset - savings[index];
     }
   }

@@ -1,13 +1,16 @@
 package io.deltaspan.engine.sssp;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.DiscardingWorker;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.transport.Exchange;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Computes and stores one wave of sources by Δ-stepping on the whole snapshot. */
 public final class WaveRunner {
@@ -15,6 +18,7 @@ public final class WaveRunner {
   private static final int WORKERS_PER_SOURCE = 8;
 
   private static final int MAX_MIN_WIDTH = 16;
+  private static final int WARM_UP_WIDTH = 16;
   private static final double ESTIMATED_NANOS_PER_SLOT = 150;
   private static final double ESTIMATED_NANOS_PER_ARC = 5;
 
@@ -56,6 +60,33 @@ public final class WaveRunner {
     }
     List<SourceTotals> sources = totals.collectTotals(exchange);
     return new WaveOutput(sources, work.add(WorkCounters.collectTraffic(exchange)));
+  }
+
+  /**
+   * Collective: on a small-world graph, caches the pruned graph and runs a wave whose results are
+   * discarded, so that the first job neither prunes nor waits for the JIT compiler. Returns the
+   * cluster-wide counters.
+   */
+  public static WorkCounters prepareLanes(Worker worker, AssignedSnapshot snapshot) {
+    LandmarkPruning.Result pruning = LandmarkPruning.loadGraph(worker, snapshot, WARM_UP_WIDTH);
+    if (pruning.graph() == null) {
+      return pruning.work().add(WorkCounters.collectTraffic(worker.getExchange()));
+    }
+    int[] vertexCounts = snapshot.layout().cellVertexCounts();
+    long[] sourceAddresses =
+        IntStream.range(0, vertexCounts.length)
+            .filter(cell -> vertexCounts[cell] > 0)
+            .limit(WARM_UP_WIDTH)
+            .mapToLong(cell -> VertexAddress.pack(cell, 0))
+            .toArray();
+    WaveRequest request = new WaveRequest(sourceAddresses, 0, null, 0);
+    return LaneWaveRunner.runWave(
+            new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes()),
+            snapshot,
+            request,
+            pruning.graph(),
+            pruning.work())
+        .counters();
   }
 
   private static WaveWidth describeCosts(List<SearchGraph> graphs, int workerCount) {

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.sssp;
 
 import io.deltaspan.engine.WorkCounters;
+import java.util.function.DoubleConsumer;
 
 /**
  * One worker's part of a search from a wave of sources on a graph of cells. The caller adds seeds,
@@ -22,7 +23,7 @@ public interface WaveSearch {
    *
    * @param progressListener receives the share of the search that is done
    */
-  WorkCounters runSearch(java.util.function.DoubleConsumer progressListener);
+  WorkCounters runSearch(DoubleConsumer progressListener);
 
   /**
    * Returns the distances of {@code source} in a cell of this worker by local index, and releases

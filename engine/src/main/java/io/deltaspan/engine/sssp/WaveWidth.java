@@ -28,7 +28,7 @@ public record WaveWidth(
   private static final double TARGET_NANOS = 2e9;
 
   /** Bounds the barrier's operand, which has six words per source. */
-  private static final int MAX_WIDTH = 1024;
+  static final int MAX_WIDTH = 1024;
 
   /**
    * Collective: returns the width, the same on all workers.

@@ -46,7 +46,7 @@ final class WorkBudget {
   }
 
   /** Moves on after a superstep; {@code searchArcCount} is the graph's arcs times the sources. */
-  void updateLimits(StepReport report, double searchArcCount) {
+  void updateLimits(SuperstepReport report, double searchArcCount) {
     if (options.remedies().contains(Remedy.WORK_BUDGET)) {
       double total =
           Math.max(

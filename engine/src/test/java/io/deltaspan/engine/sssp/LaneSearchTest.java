@@ -25,20 +25,26 @@ class LaneSearchTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 3, 255, 100_000, 1L << 33, 1L << 55})
   void equalsDijkstraAtEveryLaneWidth(long maxWeight) {
-    TestGraph graph = createSmallWorld(maxWeight, maxWeight, false);
-    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
-    assertThat(loadGraphs(snapshot, 3, 8).getFirst().graph()).isNotNull();
-    // Two waves; the second has sources that the landmark does not reach.
-    long[] sourceIds = Arrays.stream(graph.listVertexIds()).filter(id -> id % 8 == 0).toArray();
-    TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 3, 0, maxWeight);
-    TestJobs.runAndVerifyJob(graph, snapshot, new long[] {sourceIds[5]}, 3, 0, 0);
+    for (boolean directed : new boolean[] {false, true}) {
+      // The weights between detached vertices add up, and a directed graph has more of those.
+      long weightLimit = directed ? Math.min(maxWeight, 1L << 52) : maxWeight;
+      TestGraph graph = createSmallWorld(maxWeight, weightLimit, directed);
+      TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+      assertThat(loadGraphs(snapshot, 3, 8).getFirst().graph()).isNotNull();
+      // Three blocks; the last has sources that do not reach the landmark or that it does not
+      // reach.
+      long[] sourceIds =
+          Arrays.stream(graph.listVertexIds()).filter(id -> id % 5 == 0 || id > 650).toArray();
+      TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 3, 0, maxWeight);
+      TestJobs.runAndVerifyJob(graph, snapshot, new long[] {sourceIds[5]}, 3, 0, 0);
+    }
   }
 
   @Test
   void equalsDijkstraForRandomShapesAssignmentsAndDeltas() {
-    for (long seed = 1; seed <= 25; seed++) {
+    for (long seed = 1; seed <= 40; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      TestGraph graph = createSmallWorld(seed, 1L << random.nextInt(40), false);
+      TestGraph graph = createSmallWorld(seed, 1L << random.nextInt(40), seed > 25);
       TestSnapshot snapshot =
           TestSnapshots.createSnapshot(graph, random.nextInt(2, 12), random.nextInt(25, 90), seed);
       long[] vertexIds = graph.listVertexIds();
@@ -73,7 +79,7 @@ class LaneSearchTest {
   }
 
   @Test
-  void narrowsTheWaveAndThenGivesUpLanesAsMemoryShrinks() {
+  void narrowsTheWaveAndThenDisablesLanesAsMemoryShrinks() {
     TestGraph graph = createSmallWorld(1, 1L << 40, false);
     long[] sourceIds = Arrays.copyOf(graph.listVertexIds(), 64);
     SequentialDijkstra oracle = new SequentialDijkstra(graph);
@@ -112,18 +118,55 @@ class LaneSearchTest {
   }
 
   @Test
-  void leavesDirectedGraphsAndHugeDistancesToSeparateSearches() {
-    long hugeWeight = Long.MAX_VALUE / 4;
-    for (TestGraph graph :
-        List.of(createSmallWorld(1, 255, true), createSmallWorld(1, hugeWeight, false))) {
-      TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
-      assertThat(loadGraphs(snapshot, 3, 8).getFirst().graph()).isNull();
-      TestJobs.runAndVerifyJob(graph, snapshot, new long[] {1, 2, 3, 4}, 3, 0, 1);
-    }
+  void preparationPrunesTheGraphAndStoresNoPart() {
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(createSmallWorld(1, 255, false), 7, 60, 1);
+    MemoryArtifact output = new MemoryArtifact();
+    List<WorkCounters> counters =
+        TestWorkers.runWorkers(
+            3, 1, output, worker -> WaveRunner.prepareLanes(worker, snapshot.assignCells(3)));
+    assertThat(counters.getFirst().relaxationCount()).isPositive();
+    assertThat(output.getPartCount()).isZero();
+    assertThat(loadGraphs(snapshot, 3, 1).getFirst().graph()).isNotNull();
   }
 
   @Test
-  void leavesLongPathsToSeparateSearches() {
+  void blocksOfLanesShareSupersteps() {
+    TestGraph graph = createSmallWorld(1, 255, false);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+    loadGraphs(snapshot, 3, 8);
+    long[] sourceIds = Arrays.copyOf(graph.listVertexIds(), 256);
+    WorkCounters oneBlock =
+        TestJobs.runAndVerifyJob(graph, snapshot, Arrays.copyOf(sourceIds, 64), 3, 0, 0);
+    WorkCounters fourBlocks = TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 3, 0, 0);
+    assertThat(fourBlocks.superstepCount()).isLessThan(2 * oneBlock.superstepCount());
+    assertThat(fourBlocks.frameCount()).isLessThan(2 * oneBlock.frameCount());
+  }
+
+  @Test
+  void delegatesHugeDistancesToSeparateSearches() {
+    TestGraph graph = createSmallWorld(1, Long.MAX_VALUE / 4, false);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+    assertThat(loadGraphs(snapshot, 3, 8).getFirst().graph()).isNull();
+    TestJobs.runAndVerifyJob(graph, snapshot, new long[] {1, 2, 3, 4}, 3, 0, 1);
+  }
+
+  @Test
+  void delegatesAcyclicGraphsToSeparateSearches() {
+    TestGraph graph = createSmallWorld(1, 255, true);
+    long[] sources = graph.edges().sources();
+    long[] targets = graph.edges().targets();
+    for (int edge = 0; edge < sources.length; edge++) {
+      long smallerEnd = Math.min(sources[edge], targets[edge]);
+      targets[edge] = Math.max(sources[edge], targets[edge]);
+      sources[edge] = smallerEnd;
+    }
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+    assertThat(loadGraphs(snapshot, 3, 8).getFirst().graph()).isNull();
+    TestJobs.runAndVerifyJob(graph, snapshot, new long[] {1, 2, 3, 4}, 3, 0, 1);
+  }
+
+  @Test
+  void delegatesLongPathsToSeparateSearches() {
     LongArrayList triples = new LongArrayList();
     for (int vertex = 1; vertex < 200; vertex++) {
       triples.addAll(LongArrayList.of(vertex, vertex + 1, 1, vertex, 0, vertex == 1 ? 1 : 1000));
@@ -165,8 +208,11 @@ class LaneSearchTest {
     for (int vertex = vertexCount; vertex < vertexCount + 80; vertex++) {
       boolean startsPath = vertex % 4 == 0;
       if (!startsPath || vertex < vertexCount + 60) {
-        triples.add(startsPath ? random.nextInt(vertexCount) : vertex - 1);
-        triples.add(vertex);
+        int neighbor = startsPath ? random.nextInt(vertexCount) : vertex - 1;
+        // In a directed graph every other path leads inwards.
+        boolean isInward = directed && vertex % 8 < 4;
+        triples.add(isInward ? vertex : neighbor);
+        triples.add(isInward ? neighbor : vertex);
         triples.add(random.nextLong(maxWeight + 1));
       }
     }

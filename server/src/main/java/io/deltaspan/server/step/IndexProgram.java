@@ -2,23 +2,28 @@ package io.deltaspan.server.step;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.PartSource;
-import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.index.IndexBuilder;
 import io.deltaspan.engine.index.IndexCache;
 import io.deltaspan.engine.index.IndexOutput;
 import io.deltaspan.engine.mst.WarmUpForest;
+import io.deltaspan.engine.sssp.WaveRunner;
 import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.storage.BlobId;
 
-/** Builds a snapshot's index. */
+/** Builds a snapshot's index or, where none is worth building, prepares its plain searches. */
 final class IndexProgram implements StepProgram, IndexCache {
   private final AssignedSnapshot snapshot;
+  private final AssignedSnapshot interleavedSnapshot;
   private final PartCache cache;
   private final long artifactId;
 
   IndexProgram(StepContext context) {
     snapshot = context.assignSnapshot();
+    interleavedSnapshot =
+        IndexBuilder.isWorthBuilding(snapshot.layout())
+            ? snapshot
+            : context.assignSnapshot(CellAssigner.Order.INTERLEAVED);
     cache = context.getReader().cache();
     artifactId = context.getOutputArtifactId();
   }
@@ -35,7 +40,7 @@ final class IndexProgram implements StepProgram, IndexCache {
     IndexOutput index =
         IndexBuilder.isWorthBuilding(snapshot.layout())
             ? IndexBuilder.buildIndex(worker, snapshot, this)
-            : new IndexOutput(0, 0, 0, WorkCounters.ZERO, false);
+            : new IndexOutput(0, 0, 0, WaveRunner.prepareLanes(worker, interleavedSnapshot), false);
     return new Outcome(index, index.counters(), true);
   }
 }

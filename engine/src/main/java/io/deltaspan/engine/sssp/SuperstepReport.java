@@ -12,7 +12,7 @@ import java.util.Arrays;
  * hub distances. Hubs travel on the barrier so that one superstep both reduces and broadcasts them,
  * over a tree.
  */
-final class StepReport {
+final class SuperstepReport {
   private static final int TOTAL_WORK = 0;
   private static final int BUSIEST_WORK = 1;
   private static final int HEADER_LENGTH = 2;
@@ -31,14 +31,14 @@ final class StepReport {
   private final int firstHubWord;
 
   /** Creates the report of a worker that has done nothing and has nothing pending. */
-  StepReport(int sourceCount) {
+  SuperstepReport(int sourceCount) {
     this(sourceCount, new long[getSourceOffset(sourceCount)]);
     for (int source = 0; source < sourceCount; source++) {
       words[getSourceOffset(source) + MINIMUM] = UNREACHABLE;
     }
   }
 
-  StepReport(int sourceCount, long[] words) {
+  SuperstepReport(int sourceCount, long[] words) {
     this.words = words;
     firstHubWord = getSourceOffset(sourceCount);
   }
