@@ -59,6 +59,11 @@ record LogSettings(
     return electionTimeout.multipliedBy(2L * timeoutScale.getAsInt());
   }
 
+  /** Returns how long the log may write nothing although entries wait; generous for busy disks. */
+  Duration getFlushTimeout() {
+    return getLeaderTimeout().multipliedBy(25);
+  }
+
   /** Returns the timeout of a call that may start or stop a server, or write {@code byteCount}. */
   Duration getCallTimeout(long byteCount) {
     return Duration.ofSeconds(10L * timeoutScale.getAsInt() + (byteCount >> 20));

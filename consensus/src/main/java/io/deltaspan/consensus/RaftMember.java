@@ -42,6 +42,7 @@ final class RaftMember {
   private final LogSettings settings;
   private final EndpointRpc rpc;
   private final StateAdapter adapter;
+  private final RatisWatchdog watchdog;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final LocalRaftClient client;
@@ -60,6 +61,7 @@ final class RaftMember {
     StorageSync storageSync = new StorageSync(directory);
     rpc = new EndpointRpc(endpoint, directory.lineage().computeGeneration(), settings, storageSync);
     adapter = new StateAdapter(directory, state, storageSync, listener, rpc::close);
+    watchdog = new RatisWatchdog(directory.member(), settings, rpc::close);
 
     server =
         RaftServer.newBuilder()
@@ -69,6 +71,7 @@ final class RaftMember {
             .setProperties(RatisProperties.createProperties(directory.path(), settings))
             .setParameters(EndpointRpcType.createParameters(rpc))
             .setStateMachine(adapter)
+            .setThreadGroup(watchdog.createThreadGroup())
             .build();
     client = new LocalRaftClient(server);
     try {
@@ -103,13 +106,21 @@ final class RaftMember {
   }
 
   /**
-   * Returns false after a storage error or the member's removal. Ratis itself keeps running after a
+   * Returns false after a storage or thread failure, or the member's removal. Ratis itself keeps running after a
    * failed write: a leader closes only its log, and a follower closes nothing.
    */
   boolean isAlive() {
     return !rpc.isClosed()
         && division.getInfo().isAlive()
         && ((RaftLogBase) division.getRaftLog()).isOpened();
+  }
+
+  /** Called once per poll interval; ends {@link #isAlive} if the log has stopped writing. */
+  void checkFlushProgress() {
+    TermIndex last = findLastEntry();
+    if (last != null) {
+      watchdog.checkFlushProgress(division.getRaftLog().getFlushIndex(), last.getIndex());
+    }
   }
 
   long getTerm() {

@@ -187,6 +187,7 @@ public final class RatisLog implements ReplicatedLog {
       }
       RaftMember member = host.findMember().orElse(null);
       if (member != null) {
+        member.checkFlushProgress();
         member.stepDownWithoutQuorum();
         startMaintenance(member);
       }

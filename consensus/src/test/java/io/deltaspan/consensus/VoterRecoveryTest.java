@@ -1,4 +1,5 @@
 package io.deltaspan.consensus;
+import org.junit.jupiter.api.Timeout;
 
 import static io.deltaspan.consensus.TestCluster.getAddress;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
@@ -52,6 +53,26 @@ final class VoterRecoveryTest {
           segment.resolveSibling("log_inprogress_" + start), Path.of("missing", "file"));
     }
     cluster.commitCommands(200);
+    cluster.awaitEqualStates(VOTERS);
+    assertRecovered();
+    assertThat(cluster.surveyNode(index).server().member()).isNotEqualTo(failed);
+  }
+
+  /** An interrupt ends these threads as an {@link OutOfMemoryError} does: nothing is closed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SegmentedRaftLogWorker", "LeaderStateImpl"})
+  @Timeout(180)
+  void leaderRejoinsAfterOneOfItsThreadsDied(String threadName) {
+    int index = cluster.awaitLeader().index();
+    Member failed = cluster.surveyNode(index).server().member();
+    List<Thread> threads =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().startsWith(failed.id()))
+            .filter(thread -> thread.getName().contains(threadName))
+            .toList();
+    assertThat(threads).hasSize(1);
+    threads.getFirst().interrupt();
+    cluster.commitCommands(3);
     cluster.awaitEqualStates(VOTERS);
     assertRecovered();
     assertThat(cluster.surveyNode(index).server().member()).isNotEqualTo(failed);

@@ -1,0 +1,58 @@
+package io.deltaspan.consensus;
+
+import org.apache.ratis.util.Daemon;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects a Ratis server that has stopped working without closing. Ratis does not notice that one
+ * of its threads has died, for example while a job exhausted the heap, or that the disk hangs. Its
+ * leader then keeps sending heartbeats and never commits again.
+ */
+final class RatisWatchdog {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisWatchdog.class);
+
+  private final Member member;
+  private final LogSettings settings;
+  private final Runnable failureHandler;
+  private long previousFlushIndex;
+  private long stalledPollCount;
+
+  RatisWatchdog(Member member, LogSettings settings, Runnable failureHandler) {
+    this.member = member;
+    this.settings = settings;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Returns the group for all threads of the server but the log's writer, which joins none. */
+  ThreadGroup createThreadGroup() {
+    return new ThreadGroup(member.id()) {
+      @Override
+      public void uncaughtException(Thread thread, Throwable failure) {
+        // Threads that a callback starts inherit the group, but are not part of the server.
+        if (thread instanceof Daemon) {
+          failureHandler.run();
+        }
+        LOG.error("thread {} of {} failed", thread.getName(), member, failure);
+      }
+    };
+  }
+
+  /**
+   * Watches the log's writer; one thread calls this once per poll interval. It counts calls rather
+   * than time, so that a pause of this process is not a failure.
+   */
+  void checkFlushProgress(long flushIndex, long lastIndex) {
+    boolean isStalled = flushIndex < lastIndex && flushIndex == previousFlushIndex;
+    stalledPollCount = isStalled ? stalledPollCount + 1 : 0;
+    previousFlushIndex = flushIndex;
+    if (stalledPollCount > settings.getFlushTimeout().dividedBy(settings.getPollInterval())) {
+      failureHandler.run();
+      LOG.error(
+          "{} has not written entry {} within {} s",
+          member,
+          flushIndex + 1,
+          settings.getFlushTimeout().toSeconds());
+    }
+  }
+}
