@@ -106,8 +106,8 @@ final class RaftMember {
   }
 
   /**
-   * Returns false after a storage or thread failure, or the member's removal. Ratis itself keeps running after a
-   * failed write: a leader closes only its log, and a follower closes nothing.
+   * Returns false after a storage or thread failure, or the member's removal. Ratis itself keeps
+   * running after a failed write: a leader closes only its log, and a follower closes nothing.
    */
   boolean isAlive() {
     return !rpc.isClosed()

@@ -1,5 +1,4 @@
 package io.deltaspan.consensus;
-import org.junit.jupiter.api.Timeout;
 
 import static io.deltaspan.consensus.TestCluster.getAddress;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
@@ -15,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
