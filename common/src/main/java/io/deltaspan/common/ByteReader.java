@@ -87,21 +87,10 @@ public final class ByteReader {
 
   public long[] getPackedLongs() {
     long[] values = new long[getVarInt()];
-    readPackedBlocks(values, 0, values.length);
-    return values;
-  }
-
-  /** Reads a packed column into {@code output} from {@code from}; returns the index after it. */
-  public int readPackedLongs(long[] output, int from) {
-    int to = from + getVarInt();
-    readPackedBlocks(output, from, to);
-    return to;
-  }
-
-  private void readPackedBlocks(long[] output, int from, int to) {
-    for (int start = from; start < to; start += ByteWriter.BLOCK_LENGTH) {
-      readPackedBlock(output, start, Math.min(ByteWriter.BLOCK_LENGTH, to - start));
+    for (int start = 0; start < values.length; start += ByteWriter.BLOCK_LENGTH) {
+      readPackedBlock(values, start, Math.min(ByteWriter.BLOCK_LENGTH, values.length - start));
     }
+    return values;
   }
 
   public int[] getPackedInts() {
@@ -141,14 +130,6 @@ public final class ByteReader {
     int firstByte = advance(wordCount * Long.BYTES);
     int lastByte = position - Long.BYTES;
     long mask = -1L >>> -bitWidth;
-    if (bitWidth <= Long.SIZE - 7 && position + Long.BYTES <= bytes.length) {
-      // One unaligned word holds a whole value, and no word ends beyond the array.
-      for (int index = 0, bit = 0; index < length; index++, bit += bitWidth) {
-        long word = (long) LittleEndian.LONG.get(bytes, firstByte + (bit >>> 3));
-        output[start + index] = minimum + ((word >>> (bit & 7)) & mask);
-      }
-      return;
-    }
     for (int index = 0, bit = 0; index < length; index++, bit += bitWidth) {
       int wordByte = firstByte + (bit >>> 6) * Long.BYTES;
       long low = (long) LittleEndian.LONG.get(bytes, wordByte);

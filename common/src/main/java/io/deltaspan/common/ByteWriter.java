@@ -138,20 +138,21 @@ public final class ByteWriter {
     }
     int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
     putVarLong(minimum).putByte(bitWidth);
-    int byteCount = Math.ceilDiv((to - from) * bitWidth, Long.SIZE) * Long.BYTES;
-    ensureRemaining(byteCount + Long.BYTES);
-    byte[] output = bytes;
     long word = 0;
-    // Stores the current word after every value, since a branch on its end is unpredictable.
-    for (int index = from, bit = 0; index < to; index++, bit += bitWidth) {
+    int usedBits = 0;
+    for (int index = from; index < to; index++) {
       long offset = block[index] - minimum;
-      word |= offset << bit;
-      LittleEndian.LONG.set(output, size + (bit >>> 6) * Long.BYTES, word);
-      long isFull = -(((bit & 63) + bitWidth) >>> 6);
-      word = (word & ~isFull) | (offset >>> 1 >>> ~bit);
+      word |= offset << usedBits;
+      usedBits += bitWidth;
+      if (usedBits >= Long.SIZE) {
+        putLong(word);
+        usedBits -= Long.SIZE;
+        word = usedBits == 0 ? 0 : offset >>> (bitWidth - usedBits);
+      }
     }
-    LittleEndian.LONG.set(output, size + (((to - from) * bitWidth) >>> 6) * Long.BYTES, word);
-    size += byteCount;
+    if (usedBits > 0) {
+      putLong(word);
+    }
   }
 
   private void ensureRemaining(int byteCount) {

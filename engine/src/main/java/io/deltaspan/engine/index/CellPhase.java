@@ -96,11 +96,13 @@ final class CellPhase {
   /** Returns the nanoseconds of the sweeps, without loading the program and writing the part. */
   private long sweepCell(int cell) {
     SweepProgram program = programOfCell.apply(cell);
+    int passWidth = CellSweeper.choosePassWidth(program, worker.getMemoryBudgetBytes());
     long startNanos = System.nanoTime();
     WavePart part = new WavePart(sourceAddresses.length);
-    for (int first = 0; first < sourceAddresses.length; first += GroupOwners.BLOCK_WIDTH) {
+    for (int first = 0; first < sourceAddresses.length; first += passWidth) {
       exchange.checkAborted();
-      cellRows.takeBlock(cell, first, coreRows);
+      coreRows.resize(program.inputCount(), Math.min(passWidth, sourceAddresses.length - first));
+      cellRows.takeBlocks(cell, first, coreRows);
       List<UpwardSearch> searches =
           Arrays.stream(sourceAddresses, first, first + coreRows.getWidth())
               .mapToObj(

@@ -11,15 +11,34 @@ import org.jspecify.annotations.Nullable;
  * 32-bit lanes, then 64-bit lanes, then the scalar sweep. An instance belongs to one thread.
  */
 final class CellSweeper {
-  /** Fewer sources are swept faster one by one. */
-  private static final int MIN_LANE_COUNT = 3;
-
   /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
   private static final boolean HAS_VECTOR_INTRINSICS =
       !System.getProperty("java.vm.info", "").contains("emulated-client");
 
-  private final List<LaneSweep> laneSweeps =
-      HAS_VECTOR_INTRINSICS ? List.of(new IntLaneSweep(), new LongLaneSweep()) : List.of();
+  /** Wide rows may take this fraction of a worker's memory, as no estimate includes them. */
+  private static final int WIDE_MEMORY_DIVISOR = 8;
+
+  private final List<LaneSweep> laneSweeps = createLaneSweeps();
+
+  private static List<LaneSweep> createLaneSweeps() {
+    if (!HAS_VECTOR_INTRINSICS) {
+      return List.of();
+    }
+    return WideIntLaneSweep.IS_SUPPORTED
+        ? List.of(new WideIntLaneSweep(), new IntLaneSweep(), new LongLaneSweep())
+        : List.of(new IntLaneSweep(), new LongLaneSweep());
+  }
+
+  /** Returns how many sources one call should sweep: a multiple of the block width. */
+  static int choosePassWidth(SweepProgram program, long memoryBudgetBytes) {
+    long wideBytes =
+        WideIntLaneSweep.LANE_COUNT * (4L * program.slotCount() + 8L * program.inputCount());
+    return HAS_VECTOR_INTRINSICS
+            && WideIntLaneSweep.IS_SUPPORTED
+            && WIDE_MEMORY_DIVISOR * wideBytes <= memoryBudgetBytes
+        ? WideIntLaneSweep.LANE_COUNT
+        : GroupOwners.BLOCK_WIDTH;
+  }
 
   /** Returns an upper bound on the bytes that sweeps of {@code program} allocate. */
   static long estimateBytes(SweepProgram program) {
@@ -42,7 +61,9 @@ final class CellSweeper {
         new SweepTask(program, coreRows, upwardSearches, targetPositions, targetRows, summaries);
     for (LaneSweep sweep : laneSweeps) {
       int[] pending = task.listPendingSources();
-      for (int first = 0; first + MIN_LANE_COUNT <= pending.length; first += sweep.laneCount) {
+      for (int first = 0;
+          first + sweep.getMinSourceCount() <= pending.length;
+          first += sweep.laneCount) {
         int end = Math.min(pending.length, first + sweep.laneCount);
         sweep.sweepSources(task, Arrays.copyOfRange(pending, first, end));
       }

@@ -78,7 +78,7 @@ final class CoreSearch implements LevelSearch {
 
   @Override
   public void takeBlock(int member, int firstSource, DistanceRows output) {
-    memberRows.takeBlock(member, firstSource, output);
+    memberRows.takeBlocks(member, firstSource, output);
   }
 
   MemberRows getMemberRows() {

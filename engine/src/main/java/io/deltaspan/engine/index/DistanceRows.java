@@ -1,7 +1,5 @@
 package io.deltaspan.engine.index;
 
-import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
 import io.deltaspan.graph.WeightFormat;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -12,9 +10,6 @@ import java.util.Arrays;
  * An instance is a reusable buffer.
  */
 final class DistanceRows {
-  /** The rows of one packed column, whose differences then stay in the L1 cache. */
-  private static final int ROWS_PER_CHUNK = 32;
-
   private long[] distances = new long[0];
   private int rowCount;
   private int width;
@@ -41,6 +36,10 @@ final class DistanceRows {
     rowCount = newRowCount;
     width = newWidth;
     distances = LongArrays.ensureCapacity(distances, Math.multiplyExact(rowCount, width), 0);
+  }
+
+  int getRowCount() {
+    return rowCount;
   }
 
   int getWidth() {
@@ -87,42 +86,5 @@ final class DistanceRows {
       }
     }
     return ranges;
-  }
-
-  /**
-   * Writes the selected {@code rows}, each as its difference from the one before. Consecutive
-   * vertices of a cell are close, so that difference is small for every source.
-   */
-  void writeRows(ByteWriter output, int[] rows) {
-    output.putVarLong(rows.length).putVarLong(width);
-    long[] previous = new long[width];
-    long[] differences = new long[ROWS_PER_CHUNK * width];
-    for (int first = 0; first < rows.length; first += ROWS_PER_CHUNK) {
-      int count = Math.min(ROWS_PER_CHUNK, rows.length - first);
-      for (int index = 0; index < count; index++) {
-        int start = rows[first + index] * width;
-        for (int source = 0; source < width; source++) {
-          // UNREACHABLE becomes 0, and so does not widen the packing to 64 bits.
-          long code = (distances[start + source] + 1) & Long.MAX_VALUE;
-          differences[index * width + source] = code - previous[source];
-          previous[source] = code;
-        }
-      }
-      output.putPackedLongs(differences, 0, count * width);
-    }
-  }
-
-  /** Replaces these rows by those that {@link #writeRows} wrote. */
-  void readRows(ByteReader input) {
-    resize(input.getVarInt(), input.getVarInt());
-    long[] codes = new long[width];
-    for (int start = 0; start < rowCount * width; ) {
-      for (int end = input.readPackedLongs(distances, start); start < end; start += width) {
-        for (int source = 0; source < width; source++) {
-          codes[source] += distances[start + source];
-          distances[start + source] = (codes[source] - 1) & Long.MAX_VALUE;
-        }
-      }
-    }
   }
 }

@@ -10,17 +10,17 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The sweep in 32-bit lanes, whose base is the source's smallest distance in the cell. */
-final class IntLaneSweep extends LaneSweep {
-  private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+sealed class IntLaneSweep extends LaneSweep permits WideIntLaneSweep {
+  static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
 
   /**
    * A vector that a loop carries is cast to this class before a method is called on it. Otherwise
    * the JIT compiler depends on a type profile, and boxes every vector if it finds none
    * (journal/vector-boxing.md).
    */
-  private static final Class<? extends IntVector> TYPE = IntVector.zero(SPECIES).getClass();
+  static final Class<? extends IntVector> TYPE = IntVector.zero(SPECIES).getClass();
 
-  private static final int LENGTH = SPECIES.length();
+  static final int LENGTH = SPECIES.length();
   static final int LANE_COUNT = VECTORS_PER_ROW * LENGTH;
 
   private static final int INFINITY_SHIFT = 30;
@@ -29,27 +29,39 @@ final class IntLaneSweep extends LaneSweep {
   /** The 16-bit halves of this many offsets add up without overflow. */
   private static final int FLUSH_INTERVAL = 1 << 15;
 
-  private int[] offsets = new int[0];
+  /**
+   * The index of the first row. It begins a cache line in an array that has a compact header and
+   * its own G1 region, as wide rows do on a node; in any other array it is merely slower.
+   */
+  static final int FIRST_INDEX = 13;
+
+  int[] offsets = new int[0];
   private final int[] vertexKeys = new int[SweepProgram.BLOCK_LENGTH];
-  private final int[] foldedBases = new int[LANE_COUNT];
-  private final int[] reachedCounts = new int[LANE_COUNT];
-  private final int[] minOffsets = new int[LANE_COUNT];
-  private final int[] maxOffsets = new int[LANE_COUNT];
-  private final int[] checksums = new int[LANE_COUNT];
+  private final int[] foldedBases = new int[laneCount];
+  private final int[] reachedCounts = new int[laneCount];
+  private final int[] minOffsets = new int[laneCount];
+  private final int[] maxOffsets = new int[laneCount];
+  private final int[] checksums = new int[laneCount];
 
   /** Since the last flush: the sums of the offsets modulo 2^32, and of their high 16 bits. */
-  private final int[] wrappingSums = new int[LANE_COUNT];
+  private final int[] wrappingSums = new int[laneCount];
 
-  private final int[] highSums = new int[LANE_COUNT];
-  private final long[] offsetSums = new long[LANE_COUNT];
+  private final int[] highSums = new int[laneCount];
+  private final long[] offsetSums = new long[laneCount];
 
   IntLaneSweep() {
-    super(LANE_COUNT, INFINITY);
+    this(LANE_COUNT);
+  }
+
+  IntLaneSweep(int laneCount) {
+    super(laneCount, INFINITY);
   }
 
   @Override
   void resetLanes(int slotCount, long[] bases) {
-    offsets = IntArrays.ensureCapacity(offsets, Math.multiplyExact(slotCount, LANE_COUNT), 0);
+    offsets =
+        IntArrays.ensureCapacity(
+            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, laneCount), 0);
     Arrays.setAll(foldedBases, lane -> DistanceChecksum.foldDistance(bases[lane]));
     for (int[] summary : List.of(reachedCounts, maxOffsets, checksums, wrappingSums, highSums)) {
       Arrays.fill(summary, 0);
@@ -60,12 +72,12 @@ final class IntLaneSweep extends LaneSweep {
 
   @Override
   void setOffset(int slot, int lane, long offset) {
-    offsets[slot * LANE_COUNT + lane] = (int) offset;
+    offsets[FIRST_INDEX + slot * laneCount + lane] = (int) offset;
   }
 
   @Override
   long getOffset(int slot, int lane) {
-    return offsets[slot * LANE_COUNT + lane];
+    return offsets[FIRST_INDEX + slot * laneCount + lane];
   }
 
   @Override
@@ -74,7 +86,7 @@ final class IntLaneSweep extends LaneSweep {
     int[] starts = program.inArcs().starts;
     int[] arcs = program.inArcs().arcs;
     int[] slots = program.slots();
-    int initialRow = initialSlot * LANE_COUNT;
+    int initialRow = FIRST_INDEX + initialSlot * LANE_COUNT;
     for (int position = from; position < to; position++) {
       IntVector first = IntVector.fromArray(SPECIES, rows, initialRow);
       IntVector second = IntVector.fromArray(SPECIES, rows, initialRow + LENGTH);
@@ -82,14 +94,14 @@ final class IntLaneSweep extends LaneSweep {
       IntVector fourth = IntVector.fromArray(SPECIES, rows, initialRow + 3 * LENGTH);
       int end = 2 * starts[position + 1];
       for (int index = 2 * starts[position]; index < end; index += 2) {
-        int row = arcs[index] * LANE_COUNT;
+        int row = FIRST_INDEX + arcs[index] * LANE_COUNT;
         IntVector weight = IntVector.broadcast(SPECIES, arcs[index + 1]);
         first = IntVector.fromArray(SPECIES, rows, row).add(weight).min(first);
         second = IntVector.fromArray(SPECIES, rows, row + LENGTH).add(weight).min(second);
         third = IntVector.fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight).min(third);
         fourth = IntVector.fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight).min(fourth);
       }
-      int row = slots[position] * LANE_COUNT;
+      int row = FIRST_INDEX + slots[position] * LANE_COUNT;
       TYPE.cast(first).intoArray(rows, row);
       TYPE.cast(second).intoArray(rows, row + LENGTH);
       TYPE.cast(third).intoArray(rows, row + 2 * LENGTH);
@@ -103,7 +115,7 @@ final class IntLaneSweep extends LaneSweep {
     for (int position = from; position < to; position++) {
       vertexKeys[position - from] = DistanceChecksum.getVertexKey(localIndexes[position]);
     }
-    for (int lane = 0; lane < LANE_COUNT; lane += LENGTH) {
+    for (int lane = 0; lane < laneCount; lane += LENGTH) {
       summarizeVector(program.slots(), from, to, lane);
     }
     if (to % FLUSH_INTERVAL == 0 || to == localIndexes.length) {
@@ -113,6 +125,7 @@ final class IntLaneSweep extends LaneSweep {
 
   private void summarizeVector(int[] slots, int from, int to, int lane) {
     int[] rows = offsets;
+    int firstIndex = FIRST_INDEX + lane;
     IntVector infinities = IntVector.broadcast(SPECIES, INFINITY);
     IntVector foldedBase = IntVector.fromArray(SPECIES, foldedBases, lane);
     IntVector count = IntVector.fromArray(SPECIES, reachedCounts, lane);
@@ -122,7 +135,8 @@ final class IntLaneSweep extends LaneSweep {
     IntVector wrappingSum = IntVector.fromArray(SPECIES, wrappingSums, lane);
     IntVector highSum = IntVector.fromArray(SPECIES, highSums, lane);
     for (int position = from; position < to; position++) {
-      IntVector value = IntVector.fromArray(SPECIES, rows, slots[position] * LANE_COUNT + lane);
+      IntVector value =
+          IntVector.fromArray(SPECIES, rows, slots[position] * laneCount + firstIndex);
       IntVector reachedMask = value.sub(infinities).lanewise(VectorOperators.ASHR, 31);
       IntVector offset = value.and(reachedMask);
       IntVector key = IntVector.broadcast(SPECIES, vertexKeys[position - from]);
@@ -142,7 +156,7 @@ final class IntLaneSweep extends LaneSweep {
   }
 
   private void flushSums() {
-    for (int lane = 0; lane < LANE_COUNT; lane++) {
+    for (int lane = 0; lane < laneCount; lane++) {
       int lowSum = wrappingSums[lane] - (highSums[lane] << 16);
       offsetSums[lane] += ((long) highSums[lane] << 16) + lowSum;
     }

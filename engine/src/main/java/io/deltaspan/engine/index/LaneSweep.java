@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The sweep of several sources at once, one per SIMD lane. A slot is a row of {@link
- * #VECTORS_PER_ROW} vectors, so the cost of reading an arc is shared by that many vectors.
+ * The sweep of several sources at once, one per SIMD lane. A slot is a row of several vectors, so
+ * the cost of reading an arc is shared by that many vectors.
  *
  * <p>A lane holds a distance as an offset from a base of its own, saturated at {@link #infinity}, a
  * quarter of the lane's range. Weights are clamped below infinity, so no addition wraps. Saturation
@@ -32,6 +32,11 @@ abstract sealed class LaneSweep permits IntLaneSweep, LongLaneSweep {
   LaneSweep(int laneCount, long infinity) {
     this.laneCount = laneCount;
     this.infinity = infinity;
+  }
+
+  /** Returns the number of sources below which a narrower sweep is faster. */
+  int getMinSourceCount() {
+    return 3;
   }
 
   /** Provides {@code slotCount} slots, and clears the summaries. */

@@ -12,14 +12,13 @@ final class MemberRows implements Exchange.FrameHandler {
   private record BlockKey(int member, int firstSource) {}
 
   private final Map<BlockKey, byte[]> blocks = new HashMap<>();
-  private final ByteWriter buffer = new ByteWriter();
+  private final RowCodec codec = new RowCodec();
 
   /** Writes the record for {@link #handleFrame} that gives a member the selected {@code rows}. */
   void writeBlock(
       ByteWriter output, int member, int firstSource, DistanceRows distances, int[] rows) {
-    buffer.clear();
-    distances.writeRows(buffer, rows);
-    writeRecord(output, new BlockKey(member, firstSource), buffer.getArray(), buffer.getSize());
+    int length = codec.encodeRows(distances, rows);
+    writeRecord(output, new BlockKey(member, firstSource), codec.getArray(), length);
   }
 
   /** Removes all blocks of a member, and writes them as records for {@link #handleFrame}. */
@@ -43,9 +42,13 @@ final class MemberRows implements Exchange.FrameHandler {
     }
   }
 
-  /** Removes a block, and decodes it into {@code output}. */
-  void takeBlock(int member, int firstSource, DistanceRows output) {
-    byte[] block = Objects.requireNonNull(blocks.remove(new BlockKey(member, firstSource)));
-    output.readRows(new ByteReader(block));
+  /** Removes the blocks from {@code firstSource} on that fill {@code output}, and decodes them. */
+  void takeBlocks(int member, int firstSource, DistanceRows output) {
+    for (int column = 0; column < output.getWidth(); column += GroupOwners.BLOCK_WIDTH) {
+      byte[] block =
+          Objects.requireNonNull(blocks.remove(new BlockKey(member, firstSource + column)));
+      int width = Math.min(GroupOwners.BLOCK_WIDTH, output.getWidth() - column);
+      RowCodec.decodeRows(block, output, column, width);
+    }
   }
 }

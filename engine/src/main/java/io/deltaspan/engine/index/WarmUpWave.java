@@ -7,6 +7,7 @@ import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.graph.VertexAddress;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,6 +69,22 @@ final class WarmUpWave {
       sweep.sweepSources(
           new ZeroDistances(levels.getLast()), Arrays.copyOf(sourceAddresses, width));
     }
+    programsByCell
+        .values()
+        .forEach(program -> sweepWidestPass(program, worker.getMemoryBudgetBytes()));
+  }
+
+  private static void sweepWidestPass(SweepProgram program, long memoryBudgetBytes) {
+    int width = CellSweeper.choosePassWidth(program, memoryBudgetBytes);
+    DistanceRows zeros = new DistanceRows();
+    zeros.resize(program.inputCount(), width);
+    new CellSweeper()
+        .sweepRows(
+            program,
+            zeros,
+            Collections.nCopies(width, UpwardSearch.EMPTY),
+            new int[0],
+            new DistanceRows());
   }
 
   /** Returns each worker's first cell that owns a vertex. */

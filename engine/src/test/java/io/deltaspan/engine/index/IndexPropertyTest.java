@@ -84,7 +84,8 @@ class IndexPropertyTest {
       })
   void matchesDijkstraWhereDistancesCrossLaneLimit(long limit) {
     SplittableRandom random = new SplittableRandom(limit);
-    int sourceCount = 70;
+    // One pass of the widest lanes, and one of the narrow ones.
+    int sourceCount = 300;
     TestGraph grid = scaleWeights(createGrid(14, false, random), 1, random);
     long radius =
         Arrays.stream(new SequentialDijkstra(grid).computeDistances(0)).max().orElseThrow();

@@ -42,7 +42,7 @@ class IndexedWaveRunnerTest {
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(
             graph, 1 + random.nextInt(seed % 3 == 0 ? 9 : 24), hubDegree, seed);
-    int sourceCount = new int[] {1, 3, 7, 20, 70}[random.nextInt(5)];
+    int sourceCount = new int[] {1, 3, 7, 20, 70, 200}[random.nextInt(6)];
     verifyJob(
         graph, snapshot, graph.drawVertexIds(sourceCount, random), 1 + random.nextInt(5), seed);
   }

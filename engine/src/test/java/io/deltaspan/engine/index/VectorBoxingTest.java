@@ -53,13 +53,16 @@ class VectorBoxingTest {
           () -> CellIndex.build(cell, false, ContractionOptions.DEFAULT, () -> {});
       System.out.println(measureAllocation(2, builder));
       SweepProgram program = builder.get().program();
-      List<SweepInput> inputs =
-          Collections.nCopies(
-              IntLaneSweep.LANE_COUNT,
-              new SweepInput(new long[program.inputCount()], UpwardSearch.EMPTY));
+      // One wide pass and one narrow pass.
+      int width = WideIntLaneSweep.LANE_COUNT + IntLaneSweep.LANE_COUNT;
+      DistanceRows zeros = new DistanceRows();
+      zeros.resize(program.inputCount(), width);
+      List<UpwardSearch> searches = Collections.nCopies(width, UpwardSearch.EMPTY);
       CellSweeper sweeper = new CellSweeper();
       System.out.println(
-          measureAllocation(300, () -> sweeper.sweepCell(program, inputs, new int[0])));
+          measureAllocation(
+              100,
+              () -> sweeper.sweepRows(program, zeros, searches, new int[0], new DistanceRows())));
     }
 
     private static long measureAllocation(int warmUpCount, Supplier<?> task) {

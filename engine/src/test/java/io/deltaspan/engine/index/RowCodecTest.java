@@ -2,8 +2,6 @@ package io.deltaspan.engine.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
 import io.deltaspan.graph.WeightFormat;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -11,10 +9,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DistanceRowsTest {
+class RowCodecTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 52, 64})
-  void readsTheSelectedRowsThatItWrote(int width) {
+  void decodesTheSelectedRows(int width) {
     SplittableRandom random = new SplittableRandom(width);
     long[] extremes = {0, WeightFormat.OVERFLOW, WeightFormat.UNREACHABLE};
     long[][] columns = new long[width][300];
@@ -30,15 +28,16 @@ class DistanceRowsTest {
       rows.setColumn(source, columns[source]);
     }
     int[] selected = IntStream.range(0, 250).map(index -> index + random.nextInt(50)).toArray();
-    ByteWriter output = new ByteWriter();
-    rows.writeRows(output, selected);
+    RowCodec codec = new RowCodec();
+    int length = codec.encodeRows(rows, selected);
 
     DistanceRows copy = new DistanceRows();
-    copy.readRows(new ByteReader(output.toByteArray()));
+    copy.resize(selected.length, 5 + width);
+    RowCodec.decodeRows(Arrays.copyOf(codec.getArray(), length), copy, 5, width);
 
     for (int source = 0; source < width; source++) {
       long[] column = columns[source];
-      assertThat(copy.copyColumn(source))
+      assertThat(copy.copyColumn(5 + source))
           .isEqualTo(Arrays.stream(selected).mapToLong(row -> column[row]).toArray());
     }
   }
