@@ -1,20 +1,13 @@
 package io.deltaspan.engine;
 
 import io.deltaspan.graph.SnapshotLayout;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
  * A snapshot as the workers of one step see it. The assignment is the same on all workers, may
  * change between steps, and may leave a worker without cells.
- *
- * @param holderRanksOfCell the workers of the nodes that store a cell
  */
-public record AssignedSnapshot(
-    SnapshotLayout layout,
-    PartSource parts,
-    int[] rankOfCell,
-    IntFunction<int[]> holderRanksOfCell) {
+public record AssignedSnapshot(SnapshotLayout layout, PartSource parts, int[] rankOfCell) {
   /** Returns the ascending indexes of the cells assigned to {@code rank}. */
   public int[] getCellsOfRank(int rank) {
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();

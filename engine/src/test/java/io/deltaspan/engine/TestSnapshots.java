@@ -36,8 +36,7 @@ public final class TestSnapshots {
     public AssignedSnapshot assignCells(int workerCount) {
       int[] ranks =
           IntStream.range(0, layout.countCells()).map(cell -> cell % workerCount).toArray();
-      return new AssignedSnapshot(
-          layout, parts, ranks, _ -> IntStream.range(0, workerCount).toArray());
+      return new AssignedSnapshot(layout, parts, ranks);
     }
 
     public Cell getCell(int cellIndex) {

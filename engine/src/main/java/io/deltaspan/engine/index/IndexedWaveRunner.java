@@ -90,20 +90,10 @@ public final class IndexedWaveRunner {
     int width = describeCosts(replicated).chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
     WaveSweep.Result result =
-        new WaveSweep(
-                worker,
-                snapshot,
-                snapshot.getCellsOfRank(exchange.getRank()),
-                this::loadProgram,
-                levels)
+        new WaveSweep(worker, snapshot, programsByCell, levels)
             .sweepSources(createTopSearch(replicated, width, request.delta()), sourceAddresses);
     List<SourceTotals> sources = result.totals().collectTotals(exchange);
     return new WaveOutput(sources, result.work().add(WorkCounters.collectTraffic(exchange)));
-  }
-
-  private SweepProgram loadProgram(int cell) {
-    SweepProgram program = programsByCell.get(cell);
-    return program != null ? program : CellIndex.loadPart(indexParts, cell).program();
   }
 
   /**

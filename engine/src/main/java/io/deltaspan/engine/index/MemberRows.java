@@ -18,21 +18,11 @@ final class MemberRows implements Exchange.FrameHandler {
   void writeBlock(
       ByteWriter output, int member, int firstSource, DistanceRows distances, int[] rows) {
     int length = codec.encodeRows(distances, rows);
-    writeRecord(output, new BlockKey(member, firstSource), codec.getArray(), length);
-  }
-
-  /** Removes all blocks of a member, and writes them as records for {@link #handleFrame}. */
-  void moveBlocks(ByteWriter output, int member, int sourceCount) {
-    for (int first = 0; first < sourceCount; first += GroupOwners.BLOCK_WIDTH) {
-      BlockKey key = new BlockKey(member, first);
-      byte[] block = Objects.requireNonNull(blocks.remove(key));
-      writeRecord(output, key, block, block.length);
-    }
-  }
-
-  private static void writeRecord(ByteWriter output, BlockKey key, byte[] block, int length) {
-    output.putVarLong(key.member()).putVarLong(key.firstSource());
-    output.putVarLong(length).putBytes(block, 0, length);
+    output
+        .putVarLong(member)
+        .putVarLong(firstSource)
+        .putVarLong(length)
+        .putBytes(codec.getArray(), 0, length);
   }
 
   @Override

@@ -40,7 +40,8 @@ final class RowCodec {
         usedBits |= difference ^ (difference >> 63);
       }
       int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(usedBits)) / Byte.SIZE + 1;
-      byte[] output = bytes = ByteArrays.grow(bytes, size + 1 + (width + 1) * Long.BYTES, size);
+      bytes = ByteArrays.grow(bytes, size + 1 + (width + 1) * Long.BYTES, size);
+      byte[] output = bytes;
       output[size++] = (byte) byteCount;
       for (long difference : differences) {
         WORD.set(output, size, difference);

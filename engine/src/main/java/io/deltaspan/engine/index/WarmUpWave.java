@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.DoubleConsumer;
 
 /**
@@ -56,14 +55,7 @@ final class WarmUpWave {
       sourceAddresses[source] = VertexAddress.pack(cell, vertexCounts[cell] / (2 + source));
     }
     Worker discarding = new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes());
-    int[] ownCells = programsByCell.keySet().stream().mapToInt(cell -> cell).toArray();
-    WaveSweep sweep =
-        new WaveSweep(
-            discarding,
-            snapshot,
-            ownCells,
-            cell -> Objects.requireNonNull(programsByCell.get(cell)),
-            levels);
+    WaveSweep sweep = new WaveSweep(discarding, snapshot, programsByCell, levels);
     // One source takes the scalar code.
     for (int width : new int[] {sourceAddresses.length, 1}) {
       sweep.sweepSources(

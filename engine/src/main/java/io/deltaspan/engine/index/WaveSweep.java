@@ -6,22 +6,19 @@ import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.sssp.WaveSearch;
 import io.deltaspan.engine.sssp.WaveTotals;
 import io.deltaspan.graph.VertexAddress;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Map;
 
 /**
  * One worker's part of a wave below the top graph: the upward searches, a {@link CoreSearch} per
  * level, and the {@link CellPhase}.
  *
- * @param ownCells ascending
  * @param levels the levels below the graph that the top search searches, the lowest first
  */
 record WaveSweep(
     Worker worker,
     AssignedSnapshot snapshot,
-    int[] ownCells,
-    IntFunction<SweepProgram> programOfCell,
+    Map<Integer, SweepProgram> programsByCell,
     List<AssignedLevel> levels) {
   private static final double SEARCH_PROGRESS_SHARE = 0.25;
 
@@ -47,10 +44,10 @@ record WaveSweep(
             width);
     for (int source = 0; source < width; source++) {
       int cell = VertexAddress.getCellIndex(sourceAddresses[source]);
-      if (Arrays.binarySearch(ownCells, cell) >= 0) {
+      SweepProgram program = programsByCell.get(cell);
+      if (program != null) {
         int localIndex = VertexAddress.getLocalIndex(sourceAddresses[source]);
-        UpwardSearch.runSearch(programOfCell.apply(cell), localIndex)
-            .addSeeds(search, source, cell);
+        UpwardSearch.runSearch(program, localIndex).addSeeds(search, source, cell);
       }
     }
     WorkCounters work =
@@ -58,9 +55,13 @@ record WaveSweep(
             fraction -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * fraction));
     Result cells =
         new CellPhase(
-                worker, snapshot, programOfCell, search.getMemberRows(), sweeper, sourceAddresses)
+                worker,
+                snapshot.layout().weightFormat(),
+                search.getMemberRows(),
+                sweeper,
+                sourceAddresses)
             .sweepCells(
-                ownCells,
+                programsByCell,
                 fraction ->
                     worker.reportProgress(
                         "sweep", 1 - (1 - SEARCH_PROGRESS_SHARE) * (1 - fraction)));

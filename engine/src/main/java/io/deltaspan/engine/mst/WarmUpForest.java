@@ -45,7 +45,6 @@ public final class WarmUpForest {
         });
     return ForestRunner.runForest(
         new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes()),
-        new AssignedSnapshot(
-            snapshot.layout(), snapshot.parts(), rankOfCell, snapshot.holderRanksOfCell()));
+        new AssignedSnapshot(snapshot.layout(), snapshot.parts(), rankOfCell));
   }
 }

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -92,31 +91,17 @@ final class StepContext {
     long artifactId = getSnapshot().load().artifactId();
     Map<Integer, Integer> indexOfNode = new HashMap<>();
     participants.forEach(node -> indexOfNode.put(node.id(), indexOfNode.size()));
-    IntFunction<int[]> holdersOfCell =
-        cell ->
-            Arrays.stream(getHolderIds(artifactId, cell))
-                .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
-                .filter(index -> index >= 0)
-                .toArray();
-    int[] threadCounts =
-        assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray();
-    int[] endRanks = threadCounts.clone();
-    Arrays.parallelPrefix(endRanks, Integer::sum);
     int[] rankOfCell =
         CellAssigner.assignCells(
             Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray(),
-            holdersOfCell,
-            threadCounts,
+            cell ->
+                Arrays.stream(getHolderIds(artifactId, cell))
+                    .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
+                    .filter(index -> index >= 0)
+                    .toArray(),
+            assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray(),
             order);
-    return new AssignedSnapshot(
-        layout,
-        reader.openArtifact(artifactId),
-        rankOfCell,
-        cell ->
-            Arrays.stream(holdersOfCell.apply(cell))
-                .flatMap(
-                    node -> IntStream.range(endRanks[node] - threadCounts[node], endRanks[node]))
-                .toArray());
+    return new AssignedSnapshot(layout, reader.openArtifact(artifactId), rankOfCell);
   }
 
   /** Places a part beside the same part of the snapshot or, in a load, first on its writer. */
