@@ -48,6 +48,7 @@ public final class EndpointColumns {
   private final LongArrayList targets;
   private ByteWriter names = new ByteWriter();
   private @Nullable Stored stored;
+  private boolean hasMissingValue;
 
   EndpointColumns(int capacity) {
     sourceColumn = new LongColumn(capacity);
@@ -109,12 +110,18 @@ public final class EndpointColumns {
       return integer;
     }
     validateName(bytes, start, end, role);
+    hasMissingValue = hasMissingValue || NumberParser.isMissingValue(bytes, start, end);
     return appendName(bytes, start, end);
   }
 
   /** Returns the first name that could not be a misprinted integer or a missing value. */
   public Optional<Name> findText() {
     return findName(name -> !NumberParser.isAmbiguousId(name));
+  }
+
+  /** Returns the first name that programs print for a missing value, such as NULL. */
+  public Optional<Name> findMissingValue() {
+    return hasMissingValue ? findName(NumberParser::isMissingValue) : Optional.empty();
   }
 
   public Optional<Name> findName() {

@@ -3,6 +3,7 @@ package io.deltaspan.formats.edges;
 import static io.deltaspan.formats.edges.InvalidRowException.quoteText;
 
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
@@ -31,14 +32,31 @@ public final class NumberParser {
   private static final Pattern PRINTED_DOUBLE = Pattern.compile("(0|[1-9][0-9]{0,14})\\.0");
   private static final Pattern PLAIN_INTEGER = Pattern.compile("-?[0-9]+");
 
+  /** What the values of {@link #MISSING_VALUE} start with, and the length of the longest. */
+  private static final String MISSING_VALUE_INITIALS = "nN<\\-?#";
+
+  private static final int MAX_MISSING_VALUE_BYTES = "#DIV/0!".length();
+
   private NumberParser() {}
+
+  static boolean isMissingValue(String name) {
+    return MISSING_VALUE.matcher(name).matches();
+  }
+
+  /** Runs on every text id, so it rejects most of them without decoding. The range is not empty. */
+  static boolean isMissingValue(byte[] bytes, int start, int end) {
+    return end - start <= MAX_MISSING_VALUE_BYTES
+        && MISSING_VALUE_INITIALS.indexOf(bytes[start]) >= 0
+        && !Character.isDigit(bytes[end - 1])
+        && isMissingValue(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+  }
 
   /**
    * Returns whether the vertex id {@code name} could be a missing value or a reformatted integer.
    */
   static boolean isAmbiguousId(String name) {
     return PRINTED_DOUBLE.matcher(name).matches()
-        || MISSING_VALUE.matcher(name).matches()
+        || isMissingValue(name)
         || (!PLAIN_INTEGER.matcher(name).matches()
             && (DECIMAL.matcher(name).matches() || GROUPED.matcher(name).matches()));
   }

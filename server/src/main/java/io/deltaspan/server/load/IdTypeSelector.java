@@ -27,6 +27,12 @@ record IdTypeSelector(Exchange exchange, ParsedInput input, IdType option) {
                   id
                       + " is not an integer from 0 to 2^63 - 1 in plain digits, so all vertex ids are text"));
       refuseCommentedRows();
+      locateFirst(EndpointColumns::findMissingValue)
+          .ifPresent(
+              id ->
+                  notes.add(
+                      id
+                          + " may be a missing value, but is read as one vertex that joins all rows with it"));
       return true;
     }
     input

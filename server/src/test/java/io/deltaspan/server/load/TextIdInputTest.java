@@ -27,9 +27,19 @@ class TextIdInputTest extends LoadFixture {
     Outcome outcome = load(upload("a", "7,8,1\n"), upload("b", "NA,1E2,2\n\n7,007,3\n", 9));
     assertThat(outcome.edges()).containsExactly("0:'7'>'8':1", "1:'NA'>'1E2':2", "2:'7'>'007':3");
     assertThat(outcome.notes())
+        .satisfiesExactly(
+            note -> assertThat(note).startsWith("b, line 3: target '007' is not an integer"),
+            note -> assertThat(note).startsWith("b, line 1: source 'NA' may be a missing value"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NULL", "nan", "\\N", "#N/A", "#DIV/0!", "#VALUE!", "<NA>", "-", "?"})
+  void notesMissingValueAmongTextIds(String id) {
+    assertThat(loadAs("text", "NRT,n1,1\nNice,-5,2\n").notes()).isEmpty();
+    assertThat(loadAs("text", "NRT,n1,1\nNice," + id + ",2\n").notes())
         .singleElement()
         .asString()
-        .startsWith("b, line 3: target '007' is not an integer");
+        .startsWith("a, line 2: target '" + id + "' may be a missing value");
   }
 
   @ParameterizedTest
