@@ -68,7 +68,7 @@ class _Result:
         summary = job.summary or JobSummary()
         if not summary.valid:
             violations = "; ".join(summary.violations)
-            error = VerificationError(f"the result of job {self.job_id} is wrong: {violations}")
+            error = VerificationError(f"the result of {self.job_id} is wrong: {violations}")
             error.job = job
             raise error
         return job

@@ -90,7 +90,7 @@ final class ClusterCommand extends BaseCommand {
   @Command(
       name = "wait",
       description =
-          "Wait until the cluster has all its copies and voters, and no node is draining. Exits with 1 after the timeout.",
+          "Wait until the cluster has all its copies and voters, and no node is draining. Fails after the timeout.",
       footer = {"%nExample:", "  deltaspan cluster drain 7 && deltaspan cluster wait --timeout 1h"})
   void waitForRedundancy(
       @Option(
@@ -100,9 +100,9 @@ final class ClusterCommand extends BaseCommand {
               converter = DurationConverter.class,
               description = "Such as 90s or 1h (default: 10m).")
           Duration timeout) {
+    DeltaspanClient client = new DeltaspanClient(getMain().readConfig(), Duration.ofSeconds(1));
     ClusterStatus status =
-        Redundancy.waitUntilFull(
-            createClient()::getClusterStatus, timeout, getConsole()::printNote);
+        Redundancy.waitUntilFull(client::getClusterStatus, timeout, getConsole()::printNote);
     getConsole().printResult(status, "redundancy is full");
   }
 

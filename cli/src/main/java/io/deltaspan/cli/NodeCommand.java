@@ -91,7 +91,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
       paramLabel = "F",
       description =
           "Machines that may be lost, 0 to 2 (default: 2). Fixed when the cluster first forms.")
-  int faultTolerance = 2;
+  int faultTolerance = ClusterBootstrap.MAX_FAULT_TOLERANCE;
 
   /**
    * For the local launcher, whose machine labels hide from the leader that all nodes share a host.
@@ -114,7 +114,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
     NodeResources resources = NodeResources.divideHost(1).override(heapBytes, threadCount);
     NodeConfig config = createConfig(resources);
     if (printJavaOptions) {
-      getConsole().printResult(List.of(), String.join(" ", resources.listJavaOptions()));
+      commandSpec.commandLine().getOut().println(String.join(" ", resources.listJavaOptions()));
     } else {
       NodeServer.start(config).awaitTermination();
     }
@@ -136,9 +136,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
         Files.exists(credentials),
         credentials
             + " does not exist: copy it from the node on which 'deltaspan cluster init' ran, or pass --credentials");
-    requireUsage(
-        faultTolerance >= 0 && faultTolerance <= 2,
-        "--fault-tolerance must be 0, 1 or 2, but is " + faultTolerance);
+    ClusterBootstrap.checkFaultTolerance(faultTolerance);
     requireUsage(timeoutScale >= 1, "--timeout-scale must be at least 1, but is " + timeoutScale);
     return new NodeConfig(
         dataDirectory.toAbsolutePath(),

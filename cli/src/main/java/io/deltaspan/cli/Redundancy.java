@@ -38,32 +38,45 @@ final class Redundancy {
 
   /**
    * Returns the status once it has had no deficit for {@link #STABLE_PERIOD}, and reports each new
-   * deficit. Fails on a deficit after {@code timeout}.
+   * deficit. An unreachable cluster counts as one, since its nodes may still be starting. Fails on
+   * a deficit after {@code timeout}.
    */
   static ClusterStatus waitUntilFull(
       Supplier<ClusterStatus> statusSupplier, Duration timeout, Consumer<String> listener) {
     long startNanos = System.nanoTime();
     long deficitNanos = startNanos;
     String reportedDeficit = "";
-    while (true) {
-      ClusterStatus status = statusSupplier.get();
-      String deficit = findDeficit(status).orElse(null);
-      long nowNanos = System.nanoTime();
-      if (deficit != null) {
-        if (nowNanos - startNanos >= timeout.toNanos()) {
-          throw new DeltaspanException(
-              ErrorCode.INTERNAL,
-              "redundancy is not full after %d s: %s".formatted(timeout.toSeconds(), deficit));
+    for (; ; Polling.sleepFor(POLL_INTERVAL)) {
+      String deficit;
+      try {
+        ClusterStatus status = statusSupplier.get();
+        deficit = findDeficit(status).orElse(null);
+        if (deficit == null) {
+          if (hasElapsed(deficitNanos, STABLE_PERIOD)) {
+            return status;
+          }
+          continue;
         }
-        if (!deficit.equals(reportedDeficit)) {
-          listener.accept("waiting: " + deficit);
+      } catch (DeltaspanException failure) {
+        if (failure.getCode() != ErrorCode.UNAVAILABLE || hasElapsed(startNanos, timeout)) {
+          throw failure;
         }
-        reportedDeficit = deficit;
-        deficitNanos = nowNanos;
-      } else if (nowNanos - deficitNanos >= STABLE_PERIOD.toNanos()) {
-        return status;
+        deficit = "the cluster is unreachable";
       }
-      Polling.sleepFor(POLL_INTERVAL);
+      if (hasElapsed(startNanos, timeout)) {
+        throw new DeltaspanException(
+            ErrorCode.INTERNAL,
+            "redundancy is not full after %d s: %s".formatted(timeout.toSeconds(), deficit));
+      }
+      if (!deficit.equals(reportedDeficit)) {
+        listener.accept("waiting: " + deficit);
+      }
+      reportedDeficit = deficit;
+      deficitNanos = System.nanoTime();
     }
+  }
+
+  private static boolean hasElapsed(long startNanos, Duration duration) {
+    return System.nanoTime() - startNanos >= duration.toNanos();
   }
 }

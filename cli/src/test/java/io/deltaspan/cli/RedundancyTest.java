@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,18 +44,23 @@ class RedundancyTest {
   }
 
   @Test
-  void waitsForLossThatTheLeaderNoticesLate() {
+  void waitsForStartAndForLossThatTheLeaderNoticesLate() {
     ClusterStatus full = createStatus(0, "up", "up", "up", "up", "up");
     ClusterStatus degraded = createStatus(3, "up", "up", "up", "up", "up");
-    Iterator<ClusterStatus> statuses = List.of(full, degraded, degraded).iterator();
+    AtomicInteger pollCount = new AtomicInteger();
+    Supplier<ClusterStatus> statuses =
+        () ->
+            switch (pollCount.getAndIncrement()) {
+              case 0 -> throw new DeltaspanException(ErrorCode.UNAVAILABLE, "refused");
+              case 2, 3 -> degraded;
+              default -> full;
+            };
     List<String> messages = new ArrayList<>();
-    assertThat(
-            Redundancy.waitUntilFull(
-                () -> statuses.hasNext() ? statuses.next() : full,
-                Duration.ofMinutes(5),
-                messages::add))
+    assertThat(Redundancy.waitUntilFull(statuses, Duration.ofMinutes(5), messages::add))
         .isSameAs(full);
-    assertThat(messages).containsExactly("waiting: parts are under-replicated");
+    assertThat(messages)
+        .containsExactly(
+            "waiting: the cluster is unreachable", "waiting: parts are under-replicated");
     assertThatThrownBy(() -> Redundancy.waitUntilFull(() -> degraded, Duration.ZERO, messages::add))
         .hasMessageContaining("not full after 0 s");
   }

@@ -46,7 +46,7 @@ final class FailedAttempts {
     return mayHaveExecuted;
   }
 
-  /** Returns the addresses that accepted a connection but failed since the last call. */
+  /** Returns the addresses that accepted a connection but failed since this method last ran. */
   List<String> drainListeningAddresses() {
     List<String> addresses = List.copyOf(listeningAddresses);
     listeningAddresses.clear();

@@ -1,11 +1,13 @@
 package io.deltaspan.client;
 
 import io.deltaspan.common.PartFiles;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -73,8 +75,8 @@ final class InputSource implements AutoCloseable {
 
   /** Unlike a channel's stream, a {@code FileInputStream} also reads named pipes. */
   private static InputStream openFile(Path path) throws IOException {
-    path.getFileSystem().provider().checkAccess(path, java.nio.file.AccessMode.READ);
-    return new java.io.FileInputStream(path.toFile());
+    path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
+    return new FileInputStream(path.toFile());
   }
 
   String getName() {

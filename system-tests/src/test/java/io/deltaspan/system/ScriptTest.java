@@ -165,8 +165,9 @@ class ScriptTest {
     Process firstNode = startService("root");
     Process secondNode = startService("second");
     try {
+      runScript("cluster wait --timeout 3m", "").requireSuccess();
       TestCluster.waitUntil(
-          "both nodes accept work",
+          "both nodes are up",
           () ->
               runScript("cluster status", "")
                   .output()

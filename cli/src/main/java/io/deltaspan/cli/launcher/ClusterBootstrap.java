@@ -16,7 +16,17 @@ import java.util.List;
 public final class ClusterBootstrap {
   public static final String CREDENTIALS_FILE_NAME = "credentials.json";
 
+  /** Also the default. */
+  public static final int MAX_FAULT_TOLERANCE = 2;
+
   private ClusterBootstrap() {}
+
+  public static void checkFaultTolerance(int faultTolerance) {
+    if (faultTolerance < 0 || faultTolerance > MAX_FAULT_TOLERANCE) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "--fault-tolerance must be 0, 1 or 2, but is " + faultTolerance);
+    }
+  }
 
   /** Writes new credentials and formats {@code firstNodeDirectory}; exactly once per cluster. */
   public static void formatCluster(Path credentialsFile, Path firstNodeDirectory) {

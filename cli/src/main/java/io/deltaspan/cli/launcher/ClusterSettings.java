@@ -30,15 +30,13 @@ record ClusterSettings(
   static final int FORMAT_VERSION = 1;
   private static final int DEFAULT_NODE_COUNT = 5;
   private static final int MAX_NODE_COUNT = 4096;
-  private static final int MAX_FAULT_TOLERANCE = 2;
 
   static ClusterSettings create(ClusterOptions options) {
     int nodeCount = Objects.requireNonNullElse(options.nodeCount, DEFAULT_NODE_COUNT);
     List<String> machines = assignMachines(List.of(), nodeCount, options.machineCount);
-    int faultTolerance = Objects.requireNonNullElse(options.faultTolerance, MAX_FAULT_TOLERANCE);
-    requireOption(
-        faultTolerance >= 0 && faultTolerance <= MAX_FAULT_TOLERANCE,
-        "--fault-tolerance must be 0, 1 or 2, but is " + faultTolerance);
+    int faultTolerance =
+        Objects.requireNonNullElse(options.faultTolerance, ClusterBootstrap.MAX_FAULT_TOLERANCE);
+    ClusterBootstrap.checkFaultTolerance(faultTolerance);
     int machineCount = Set.copyOf(machines).size();
     requireOption(
         machineCount > 2 * faultTolerance,
@@ -91,6 +89,10 @@ record ClusterSettings(
         options.exportDirectory == null
             ? exportDirectory
             : options.exportDirectory.toAbsolutePath().toString());
+  }
+
+  int countWorkers() {
+    return machines.size() * resources.threadCount();
   }
 
   /** Keeps the machines of existing nodes, and gives each new node the least occupied one. */

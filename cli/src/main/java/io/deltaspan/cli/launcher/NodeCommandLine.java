@@ -1,0 +1,86 @@
+package io.deltaspan.cli.launcher;
+
+import io.deltaspan.client.LocalFiles;
+import io.deltaspan.transport.ScalingRules;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The JVM options and the arguments with which a {@link LocalCluster} starts its nodes. */
+record NodeCommandLine(
+    ClusterDirectory directory, ClusterSettings settings, List<LocalNode> seeds) {
+  private static final String DIRECTIVES_FILE_NAME = "compiler-directives.json";
+
+  /**
+   * A tiny node has too little work to repay the optimizing compiler, except in the index, whose
+   * vector code is ten times slower without it (journal/thousand-nodes.md).
+   */
+  private static final List<Map<String, Object>> TINY_NODE_DIRECTIVES =
+      List.of(
+          Map.of("match", "io/deltaspan/engine/index/*.*", "c2", Map.of("Exclude", false)),
+          Map.of("match", "*.*", "c2", Map.of("Exclude", true)));
+
+  private Path getDirectivesFile() {
+    return directory.path().resolve(DIRECTIVES_FILE_NAME);
+  }
+
+  /** Writes the file that {@link #listJavaOptions} names, if it names one. */
+  void writeCompilerDirectives() {
+    if (settings.resources().isTiny()) {
+      LocalFiles.writePrivateJson(getDirectivesFile(), TINY_NODE_DIRECTIVES);
+    }
+  }
+
+  List<String> listJavaOptions() {
+    List<String> options = new ArrayList<>();
+    if (settings.resources().isTiny()) {
+      options.add("-XX:+UnlockDiagnosticVMOptions");
+      options.add("-XX:CompilerDirectivesFile=" + getDirectivesFile());
+    }
+    options.addAll(settings.resources().listJavaOptions());
+    return options;
+  }
+
+  /** Returns the options of the {@code node} command, except {@code --data-dir}. */
+  List<String> listArguments(LocalNode node, List<String> extraArguments) {
+    List<String> arguments = new ArrayList<>();
+    Collections.addAll(
+        arguments,
+        "--listen=" + node.getAddress(),
+        "--machine=" + node.getMachine(),
+        "--credentials=" + directory.getCredentialsFile(),
+        "--memory=" + settings.resources().heapBytes(),
+        "--threads=" + settings.resources().threadCount(),
+        "--fault-tolerance=" + settings.faultTolerance(),
+        "--timeout-scale=" + computeTimeoutScale(),
+        settings.tls() ? "--tls" : "--no-tls");
+    settings.importDirectories().forEach(path -> arguments.add("--import-dir=" + path));
+    arguments.add(
+        "--export-dir="
+            + directory
+                .path()
+                .resolve(Objects.requireNonNullElse(settings.exportDirectory(), "exports")));
+    if (!extraArguments.contains("--join")) {
+      seeds.stream()
+          .filter(seed -> seed.getIndex() != node.getIndex())
+          .forEach(seed -> arguments.add("--join=" + seed.getAddress()));
+    }
+    arguments.addAll(extraArguments);
+    return arguments;
+  }
+
+  /**
+   * Returns the timeout scale that nodes need before a leader sets one. Half of the rule's value
+   * suffices there, and keeps the election timeout, which is fixed at the start, short.
+   */
+  private int computeTimeoutScale() {
+    double workersPerProcessor =
+        (double) settings.countWorkers() / Runtime.getRuntime().availableProcessors();
+    return settings.machines().size() <= LocalCluster.MAX_SEED_COUNT
+        ? 1
+        : Math.min(100, Math.ceilDiv(ScalingRules.computeTimeoutScale(workersPerProcessor), 2));
+  }
+}
