@@ -50,6 +50,11 @@ public final class SpillStore implements AutoCloseable {
     this.directory = directory;
   }
 
+  /** Opens a store whose file is in the system's temporary directory. */
+  public static SpillStore openTemporary() {
+    return new SpillStore(Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
   /** Sets the limit, and writes the newest pages beyond it to the file. */
   public void setHeapLimit(long limitBytes) {
     heapLimitBytes = Math.max(0, limitBytes);

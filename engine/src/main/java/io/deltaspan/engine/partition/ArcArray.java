@@ -32,6 +32,11 @@ final class ArcArray {
     return value >>> weightBitCount << DistributedGraph.WEIGHT_BITS | (value & maxWeight);
   }
 
+  /** Returns the first word of an arc, which brings it into the cache. */
+  long loadWord(int index) {
+    return words[(int) (((long) index * bitCount) >>> 6)];
+  }
+
   void setArc(int index, long arc) {
     long value =
         arc >>> DistributedGraph.WEIGHT_BITS << weightBitCount

@@ -58,6 +58,7 @@ record DistributedGraph(int[] offsets, ArcArray arcs, BitSet longArcs) {
     long maxTarget = exchange.allReduce(lastHandle, Exchange.Reducer.MAX)[0];
     ArcArray arcs = new ArcArray(offsets[maxDegrees.length], maxTarget, weightBitCount);
     ArcBuffer buffer = new ArcBuffer();
+    long[] loadedWords = new long[ArcBuffer.CAPACITY];
     exchange.exchangeRecords(
         outbox ->
             producer.accept(
@@ -71,6 +72,10 @@ record DistributedGraph(int[] offsets, ArcArray arcs, BitSet longArcs) {
             int[] positions = buffer.vertices;
             for (int arc = 0; arc < count; arc++) {
               positions[arc] = cursors[buffer.vertices[arc]]++;
+            }
+            // A write reads its word first, so its cache miss would stall the writes after it.
+            for (int arc = 0; arc < count; arc++) {
+              loadedWords[arc] = arcs.loadWord(positions[arc]);
             }
             for (int arc = 0; arc < count; arc++) {
               arcs.setArc(positions[arc], buffer.arcs[arc]);

@@ -10,7 +10,6 @@ import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.VertexRange;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,7 +52,7 @@ public final class SnapshotBuilder {
       boolean directed,
       WeightFormat weightFormat,
       PartitionOptions options) {
-    try (SpillStore store = new SpillStore(Path.of(System.getProperty("java.io.tmpdir")))) {
+    try (SpillStore store = SpillStore.openTemporary()) {
       LoadMemory memory = LoadMemory.collectBudgets(worker, store);
       List<EdgeChunk> chunks = new ArrayList<>();
       batches.forEach(batch -> chunks.add(EdgeChunk.storeBatch(store, batch)));
