@@ -47,8 +47,25 @@ Scale 22 on two nodes of two workers, in heaps of 28 bytes per edge, the least t
 |---|---|---|---|
 | `transport` | Completes | 36 | Index, depot run, plain run and tree complete |
 | The same with text ids | Completes | 180 at first: every pass over the names stored them again. Passes that only read no longer do | The same |
-| The same with 63-bit ids | Refused, wrongly: admission took a row for 32 bytes, and these have 43. It now assumes 48 | | |
-| `kronecker` | Completes | 32 | Refused: they need a heap of 29 |
+| The same with 63-bit ids | Refused, wrongly: admission took a row for 32 bytes, and these have 43. It now assumes 48, and the load completes | 60 | Index and tree complete; the others were not run |
+| `kronecker` | Completes | 32 | Refused: they need a heap of 29. Plain run and tree complete in 30 |
 | Uniformly random | Completes | 57 | Refused: most edges are stored twice, so they need a heap of 48 |
 
 The file reuses the slots of released pages, so it is smaller than what is written to it.
+
+A thinned grid with 6.6 million vertices and 7.4 million edges also loads in its least heap, 63 bytes per edge. Its plain run
+then ran out of memory. The wave filled the budget with one array of 1.6 MB per cell and source, and G1 gives each of them
+two regions of 1 MiB. The estimate now counts such an array as the next power of two, and the run completes.
+
+## `transport-26`
+
+Eight nodes of four workers on 24 cores, from text, one run each, at load averages of 100 to 210. One depot of each run and
+the tree were checked by certificate. A node's resident memory exceeds its heap by about 280 MiB, of which an idle node has
+about 220, so the heaps are a little below 64 and 32 bytes per edge.
+
+| Heap per node | Peak resident bytes per edge beyond idle | Largest node / mean | Spilled | Load, s | Index, s | 500 depots, s | 16 plain, s | Tree, s |
+|---|---|---|---|---|---|---|---|---|
+| 1,850 MiB | 60.4 | 1.02 | Nothing | 104 | 65 | 9.4 | 35 | 3.6 |
+| 900 MiB | 30.6 | 1.06 | 10 GB written | 98 | 45 | 50 | 53 | 2.3 |
+
+In the smaller heap the depot run takes 15 waves, and the plain run one wave per source.

@@ -43,8 +43,11 @@ final class CellDistances {
     Arrays.fill(wordMinima, UNREACHABLE);
   }
 
+  /** Counts the distances as the next power of two, which bounds their share of G1's regions. */
   static long estimateBytes(int slotCount) {
-    return 128 + 8L * slotCount + 32L * Math.ceilDiv(slotCount, Long.SIZE);
+    return 128
+        + Long.highestOneBit(Math.max(1, 16L * slotCount - 1))
+        + 32L * Math.ceilDiv(slotCount, Long.SIZE);
   }
 
   void enterEpoch(int currentEpoch) {
