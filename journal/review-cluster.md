@@ -32,6 +32,29 @@ For unreadable copies, unlisting at the first I/O error was rejected: a short la
 would fail a job with `DATA_LOST`. For the ids, a cluster id in each checksum was rejected: it does not cover restored
 voters, and a node learns that id only after it has opened its store.
 
+## A fix that lost data
+
+The new rule for artifact ids changed what an existing entry does, under the same format version. A cluster of 64
+machines was restarted from the build before it to the build after it. The replay allocated other ids, refused every
+`commit_step` as a conflict, and an acknowledged snapshot and 11 jobs vanished without an error. No test restarted a
+cluster with another build, and the review had treated the format as the encoding alone.
+
+| Option | Verdict |
+|---|---|
+| The leader chooses the id, and the entry records it | Covers ids only. Job numbers, queue limits and every refusal are derived too |
+| A stored log of all command types, with each outcome and the final snapshot | Chosen (`CatalogReplayTest`). It fails in the build that makes the change, for the paths that the log takes |
+| The commit of an id that was never allocated stops the replay | Chosen. It turns this very case into an error, with the log unchanged |
+| A digest of the state in each entry | Would detect every divergence, but the leader does not know the state at an entry while earlier ones are in flight |
+
+No format had been released, so the version stays 1, and logs from before the change are refused by the third rule.
+No upgrade between two releases has been run.
+
+## Drains
+
+The rule that five machines must remain counted dead ones, so a mistyped id could drain a live node of five, and a drain
+cannot be undone. The leader now refuses that (`AdmissionTest`). The check is not in the catalog, which does not know
+liveness.
+
 ## Assumptions that held
 
 - Ratis flushes synchronously by default, and commits at most its own flush index.
@@ -64,5 +87,6 @@ voters, and a node learns that id only after it has opened its store.
 | Blobs, consensus files and `node.json` each frame their own CRC-32C | They need range reads, a binary body and readable text; the shared part is three lines |
 | `SharedContent` has its own LRU map of futures | About 15 lines; `control` does not otherwise need Caffeine |
 | A hanging blob disk gives no I/O error | Its copies stay listed. Reads fall back after the call's timeout only if they are remote |
+| A drained node stays in the status | Forgetting it needs a new command; reusing its address replaces it |
 | An earlier cluster's blobs are never collected | Only a tombstone deletes data. Empty the directory before reusing it |
 | A node whose fetch of the node list failed keeps the old list until the next change | A read that fails asks the leader anyway |

@@ -37,6 +37,10 @@ public final class Catalog implements ReplicatedState {
       JobTable.Image jobs,
       TokenTable.Image tokens) {}
 
+  /**
+   * Covers the effect of each entry as well as its encoding, since voters replay the log. {@code
+   * CatalogReplayTest} pins both.
+   */
   private static final int FORMAT_VERSION = 1;
 
   private final Runnable changeListener;
@@ -74,6 +78,8 @@ public final class Catalog implements ReplicatedState {
     Response response;
     try {
       response = new Response(Json.toTree(applyEntry(entry)), null);
+    } catch (DivergedLogException divergence) {
+      throw divergence;
     } catch (RuntimeException refusal) {
       response = new Response(null, JobRecord.Failure.fromThrowable(refusal));
     }

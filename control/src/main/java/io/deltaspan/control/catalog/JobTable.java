@@ -118,6 +118,13 @@ final class JobTable {
     JobRequest request = entry.job().request();
     CommittedStep step = command.step();
     if (entry.intentId() != step.artifactId()) {
+      // An id that was ever allocated is an open intent, an artifact or a tombstone.
+      if (artifacts.findArtifact(step.artifactId()).isEmpty()
+          && !artifacts.hasTombstone(step.artifactId())) {
+        throw new DivergedLogException(
+            "%s commits artifact %d, which was never allocated"
+                .formatted(command.jobId(), step.artifactId()));
+      }
       throw createConflict(
           "attempt %d of %s was aborted".formatted(step.artifactId(), command.jobId()));
     }

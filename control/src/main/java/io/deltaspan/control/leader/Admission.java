@@ -89,6 +89,26 @@ final class Admission {
     }
   }
 
+  /**
+   * Refuses to drain a node that is up if the voters would then need machines that have been down
+   * for the replacement delay. The catalog checks the rest, but does not know which nodes are down.
+   */
+  static void checkDrain(int nodeId, ClusterSettings settings, Collection<Member> members) {
+    List<Member> others =
+        members.stream()
+            .filter(member -> member.getId() != nodeId && member.entry().isActive())
+            .toList();
+    int machineCount =
+        Member.countMachines(others.stream().filter(member -> !member.overdue()).toList());
+    if (members.stream().anyMatch(member -> member.getId() == nodeId && member.isUp())
+        && machineCount < Math.min(settings.countVoters(), Member.countMachines(others))) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "draining node %d would leave %d machines that are up, and fault tolerance %d needs %d; restart the machines that are down, or add a machine first"
+              .formatted(nodeId, machineCount, settings.faultTolerance(), settings.countVoters()));
+    }
+  }
+
   static String formatMebibytes(long bytes) {
     return String.format(Locale.ROOT, "%,d MiB", Math.ceilDiv(bytes, 1L << 20));
   }

@@ -1,5 +1,6 @@
 package io.deltaspan.control.leader;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
@@ -100,6 +101,13 @@ final class Leader implements AutoCloseable {
     return new LeaderProtocol.Submission(
         Json.fromTree(context.commitCommand(new Command.SubmitJob(request)), JobRecord.class),
         null);
+  }
+
+  JsonNode commitCommand(Command command) {
+    if (command instanceof Command.StartDrain drain) {
+      Admission.checkDrain(drain.nodeId(), catalog.getSettings(), membership.getMembers().values());
+    }
+    return context.commitCommand(command);
   }
 
   JobRecord awaitJob(LeaderProtocol.JobQuery query) {

@@ -50,8 +50,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     log = startedLog;
     endpoint.register(LeaderProtocol.REGISTER_NODE, command -> getLeader().registerNode(command));
     endpoint.register(LeaderProtocol.SUBMIT_JOB, request -> getLeader().submitJob(request));
-    endpoint.register(
-        LeaderProtocol.COMMIT_COMMAND, command -> getLeader().getContext().commitCommand(command));
+    endpoint.register(LeaderProtocol.COMMIT_COMMAND, command -> getLeader().commitCommand(command));
     endpoint.register(LeaderProtocol.GET_JOB, query -> getLeader().awaitJob(query));
     endpoint.register(LeaderProtocol.LIST_JOBS, _ -> getLeader().listJobs());
     endpoint.register(LeaderProtocol.GET_CLUSTER_VIEW, _ -> getLeader().getClusterView());

@@ -28,7 +28,7 @@ public final class LeaderProtocol {
   public static final RpcMethod<JobRequest, Submission> SUBMIT_JOB =
       RpcMethod.forJson("control.submit_job", JobRequest.class, Submission.class);
 
-  /** Commits a command that needs no check by the leader: a cancel, a delete or a drain. */
+  /** Commits a cancel, a delete, a drain or a change of tokens. */
   public static final RpcMethod<Command, JsonNode> COMMIT_COMMAND =
       RpcMethod.forJson("control.commit_command", Command.class, JsonNode.class);
 
