@@ -57,6 +57,17 @@ A staging directory cannot be deleted when a run fails, since it is what the nex
 delete it anyway. It expires 24 hours after its last write. It is renamed before its files are deleted, so that a
 concurrent commit fails instead of publishing a directory that is losing parts.
 
+Scaling, on an idle 32-core AMD EPYC with one disk: `bin/benchmark --scale 22 --seed 304 --sources 64 --nodes N --fault-tolerance 1
+--threads-per-node 2 --memory-per-node 3g --repeats 2 --jobs export`, twice per N. The nodes were not pinned to cores.
+
+| Nodes | First export of 268 M rows, M rows/s | Second |
+|---|---|---|
+| 4 | 92, 90 | 100; the other run reached its limit of 52 s before this export was checked |
+| 8 | 132, 151 | 163, 169 |
+| 16 | 71, 230 | 254, 262 |
+
+Each doubling gains about 1.6. The rest was not profiled. CSV to one client ranged from 13 to 66 M rows/s in these runs.
+
 ## CSV to one client
 
 CSV reached 11 M rows/s at `transport-25` on an idle host, against 88 M for Parquet. A flight recording of a 1.5 GB export

@@ -36,3 +36,6 @@ expected, and it is 1.7. In a profile on a shared host (`transport-22`), the res
 68%: each cell of a group repeats it, and half of it is decoding and transposing the stored columns. Restricting it
 too would save at most its relaxations, and lose the checksum. A piece per group would remove the repetition, but the cells of a
 group are stored on different nodes. The first table gains little; it also decodes index parts on nodes that did not run them.
+
+On `transport-26` (seed 302, 8 nodes of 3 threads) the only run had a load average of 100 to 240 on 32 cores, so it shows
+correct answers and little else: the first table took 15.6 s, after a depot run of 16.2 s.
