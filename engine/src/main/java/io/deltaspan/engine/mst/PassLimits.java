@@ -76,7 +76,7 @@ final class PassLimits {
   }
 
   private static long[] selectLighterKey(long[] first, long[] second) {
-    return Arrays.compare(first, second) <= 0 ? first : second;
+    return EdgeRun.isLighter(first[0], first[1], second[0], second[1]) ? first : second;
   }
 
   /** Returns the edge index at which this pass ends in {@code cell}, and counts it as scanned. */

@@ -3,10 +3,9 @@ package io.deltaspan.engine.mst;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.DiscardingWorker;
 import io.deltaspan.engine.Worker;
-import java.util.Arrays;
 
 /**
- * Forests of one cell per worker, whose results are discarded. They make the JIT compiler compile
+ * Forests of two cells per worker, whose results are discarded. They make the JIT compiler compile
  * the forest's code with the branch profiles of the new snapshot. Without them, the first tree
  * takes three times the CPU time of a later one (journal/first-tree.md).
  */
@@ -18,7 +17,12 @@ public final class WarmUpForest {
   private static final long MIN_EDGES_PER_WORKER = 400_000;
 
   /** A method is first compiled for the loop that is running, and as a whole in a later run. */
-  private static final int RUN_COUNT = 4;
+  private static final int RUN_COUNT = 6;
+
+  /**
+   * With one cell, the loops of the rounds stay below the thresholds of the optimizing compiler.
+   */
+  private static final int CELLS_PER_WORKER = 2;
 
   private WarmUpForest() {}
 
@@ -35,14 +39,12 @@ public final class WarmUpForest {
   /** Collective. A primary cut edge to a cell outside the sample leads to hub 0 instead. */
   static ForestOutput runSample(Worker worker, AssignedSnapshot snapshot) {
     int[] rankOfCell = snapshot.rankOfCell().clone();
-    boolean[] hasCell = new boolean[worker.getExchange().getWorkerCount()];
-    Arrays.setAll(
-        rankOfCell,
-        cell -> {
-          boolean isFirstCell = !hasCell[rankOfCell[cell]];
-          hasCell[rankOfCell[cell]] = true;
-          return isFirstCell ? rankOfCell[cell] : NO_RANK;
-        });
+    int[] cellCounts = new int[worker.getExchange().getWorkerCount()];
+    for (int cell = 0; cell < rankOfCell.length; cell++) {
+      if (++cellCounts[rankOfCell[cell]] > CELLS_PER_WORKER) {
+        rankOfCell[cell] = NO_RANK;
+      }
+    }
     return ForestRunner.runForest(
         new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes()),
         new AssignedSnapshot(snapshot.layout(), snapshot.parts(), rankOfCell));

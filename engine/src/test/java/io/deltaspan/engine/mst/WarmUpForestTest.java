@@ -26,11 +26,11 @@ class WarmUpForestTest {
   }
 
   @Test
-  void scansOneCellPerWorker() {
+  void scansTwoCellsPerWorker() {
     TestGraph graph = SkewedWorkload.UNIFORM.createGraph(160, 1);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 32, Integer.MAX_VALUE, 0);
     long vertexCount = snapshot.layout().vertexCount();
-    assertThat(runSample(snapshot, 4, 0).edgeCount()).isBetween(vertexCount / 16, vertexCount / 4);
+    assertThat(runSample(snapshot, 2, 0).edgeCount()).isBetween(vertexCount / 16, vertexCount / 4);
   }
 
   private static ForestOutput runSample(TestSnapshot snapshot, int workerCount, long seed) {
