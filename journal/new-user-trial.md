@@ -25,6 +25,7 @@ average of 5 to 120, so the times are upper bounds.
 | Retention took a JSON parser and one process per job | | `prune`; `job delete` with several ids; filters for `job list` |
 | "Wait for full redundancy" had no command, and the docs drained nodes through HTTP | | `cluster wait`, and a `redundancy` line in `cluster status` |
 | A replaced machine stayed `down`, which fires the documented alert | The docs did not say to drain it | Documented |
+| With one of six machines dead, a mistyped id drained a live one and left four voters | The check counted the dead machine | Such a drain is refused |
 | The README's example needed files that a new user lacks | | It generates them |
 | The Python package's install command had a placeholder URL, and the archive lacked the package | | The archive has it |
 | Python wrote plain CSV into `rows.csv.gz` | Only the command line checked the name | Refused in both |
@@ -52,6 +53,8 @@ against mocks; neither has run against real systemd or PyPI.
 - **`cluster wait` needs 5 s without a deficit,** since the leader may take 4 s to notice a node that has just stopped.
   Its first version exited with 4 when it ran directly after the nodes' start, as the deployment page has it, because
   nothing listened yet. Running the page again found that.
+- **The launcher is four classes.** `LocalCluster` (380 lines, now 200) also held the directory's files and lock, the
+  nodes' command line and the readiness check.
 
 ## Left as it is
 
