@@ -36,6 +36,8 @@ record ScaleFailureCase(
         create("F1", "medium-hubs", NO_INDEX, Remedy.HUB_DELEGATION),
         create("F1", "one-district", DEPOTS),
         create("F1", "one-district", NO_INDEX, Remedy.WORK_BUDGET, Remedy.LOOKAHEAD),
+        create("F2", "transport", NO_INDEX, Remedy.DEFERRED_UPDATES),
+        create("F2", "kronecker", NO_INDEX),
         createWithDelta("medium-hubs", smallDelta),
         createWithDelta("medium-hubs", largeDelta),
         createWithDelta("large-hubs", largeDelta),

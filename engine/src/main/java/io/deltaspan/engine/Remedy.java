@@ -31,6 +31,9 @@ public enum Remedy {
   /** Lets Δ follow the measured re-relaxation. Without it the first Δ is used throughout. */
   ADAPTIVE_DELTA,
 
+  /** Defers updates that are far ahead of the search. Without it many are frames of their own. */
+  DEFERRED_UPDATES,
+
   /** Borůvka: one candidate per worker and component. Without it, one per edge. */
   COMBINED_CANDIDATES,
 

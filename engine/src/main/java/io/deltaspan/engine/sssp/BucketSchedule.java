@@ -26,6 +26,9 @@ final class BucketSchedule {
 
   private static final double MAX_TIGHTENING = 4;
 
+  /** How far beyond a cell's progress an update is sent at once, in buckets. */
+  private static final double DUE_BUCKET_COUNT = 0.25;
+
   /** The waste is taken relative to at least this share of the graph's arcs. */
   private static final double MIN_WASTE_BASE_SHARE = 1.0 / 8;
 
@@ -37,9 +40,12 @@ final class BucketSchedule {
   /** With too many repeated arcs, Δ is at most this multiple of the minimum's recent advance. */
   private static final double MAX_ADVANCE_MULTIPLE = 4;
 
+  private static final long FIRST_ARC_LIMIT = 128;
+
   private final WeightFormat format;
   private final BucketLimits limits;
   private final boolean adaptive;
+  private final boolean defersUpdates;
   private double delta;
   private double smoothedScannedCount;
   private double smoothedRepeatedCount;
@@ -57,8 +63,9 @@ final class BucketSchedule {
     this.limits = limits;
     this.format = format;
     adaptive = options.remedies().contains(Remedy.ADAPTIVE_DELTA);
+    defersUpdates = options.remedies().contains(Remedy.DEFERRED_UPDATES);
     delta = toNumber(options.delta());
-    arcLimit = adaptive ? limits.minArcLimit() : Long.MAX_VALUE;
+    arcLimit = adaptive ? FIRST_ARC_LIMIT : Long.MAX_VALUE;
   }
 
   boolean isFinished() {
@@ -83,6 +90,16 @@ final class BucketSchedule {
     return threshold == 0
         ? 0
         : addWidth(threshold, bucketCount * delta / (tightening * tightening));
+  }
+
+  /**
+   * Returns the distance below which a cell that has relaxed up to {@code largestDistance} must
+   * send its updates at once. It is above the minimum, so no update is deferred forever.
+   */
+  long getDueDistance(long largestDistance) {
+    return defersUpdates
+        ? addWidth(Math.max(threshold, largestDistance), DUE_BUCKET_COUNT * delta)
+        : UNREACHABLE;
   }
 
   long getArcLimit() {
@@ -152,8 +169,13 @@ final class BucketSchedule {
     double factor = Math.min(1 + 1 / tightening, 1 / StrictMath.cbrt(load));
     double smallestDelta = format.float64() ? Math.ulp(toNumber(minimum)) : 0.5;
     delta = Math.clamp(delta * factor, smallestDelta, Double.MAX_VALUE);
-    arcLimit =
-        Math.max(limits.minArcLimit(), Math.max(arcLimit / 2, 2 * report.getLargestVisit(source)));
+    long minArcLimit =
+        (long)
+            Math.clamp(
+                limits.visitShare() * (double) arcCount,
+                FIRST_ARC_LIMIT,
+                (double) limits.minArcLimit());
+    arcLimit = Math.max(minArcLimit, Math.max(arcLimit / 2, 2 * report.getLargestVisit(source)));
     largestEpochDelta = Math.max(largestEpochDelta, delta);
     if (delta < largestEpochDelta / 2) {
       epoch++;

@@ -4,6 +4,7 @@ import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The state of one source's search in one cell. The buckets are implicit: a bitmap marks the slots
@@ -31,6 +32,12 @@ final class CellDistances {
   /** The arcs scanned in the running superstep. */
   long superstepArcCount;
 
+  /** The improved ghosts that {@link GhostUpdates} has not sent yet; bit 0 is the first ghost. */
+  final BitSet unsentGhosts = new BitSet(0);
+
+  /** About the largest distance that was relaxed. */
+  long largestDistance;
+
   private int epoch;
 
   CellDistances(int slotCount) {
@@ -45,9 +52,9 @@ final class CellDistances {
 
   /** Counts the distances as the next power of two, which bounds their share of G1's regions. */
   static long estimateBytes(int slotCount) {
-    return 128
+    return 192
         + Long.highestOneBit(Math.max(1, 16L * slotCount - 1))
-        + 32L * Math.ceilDiv(slotCount, Long.SIZE);
+        + 40L * Math.ceilDiv(slotCount, Long.SIZE);
   }
 
   void enterEpoch(int currentEpoch) {

@@ -3,7 +3,7 @@ package io.deltaspan.engine.sssp;
 import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.graph.CellLayout;
 import io.deltaspan.graph.VertexAddress;
@@ -27,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * each source's bucket in each of its cells to a local fixpoint ({@link CellSearch}), as far as its
  * {@link WorkBudget} reaches, and spends any rest of that on later buckets. A ghost's slot combines
  * the updates to it by minimum and remembers the last value sent; improved ghosts go to their
- * owners after the visit. Improved hubs are reduced on the barrier ({@link SuperstepReport}), after
- * which every cell relaxes its own share of the hub's arcs. The barrier also yields each source's
- * smallest pending distance, which selects the next non-empty bucket and detects termination.
+ * owners after the visit ({@link GhostUpdates}). Improved hubs are reduced on the barrier ({@link
+ * SuperstepReport}), after which every cell relaxes its own share of the hub's arcs. The barrier
+ * also yields each source's smallest pending distance, which selects the next non-empty bucket and
+ * detects termination.
  *
  * <p>Departures from the paper: Δ adapts per source; a bucket opens before the previous ones are
  * final; and light arcs precede heavy ones in chunks of ascending weight instead of two classes, so
@@ -49,12 +50,12 @@ public final class DeltaStepping implements WaveSearch {
   private final CellSearch search;
   private final WorkBudget budget;
   private final HubSlots hubSlots;
+  private final GhostUpdates ghostUpdates;
   private final IntArrayList withheldHubs = new IntArrayList();
   private final Long2LongOpenHashMap improvedHubs = new Long2LongOpenHashMap();
 
   /**
-   * All workers pass the same {@code rankOfCell}, {@code format}, {@code sourceCount} and {@code
-   * options}.
+   * All workers pass the same {@code rankOfCell}, {@code format} and {@code sourceCount}.
    *
    * @param graphs the graphs of exactly the cells that {@code rankOfCell} assigns to this worker
    */
@@ -72,11 +73,12 @@ public final class DeltaStepping implements WaveSearch {
     for (int index = 0; index < this.graphs.length; index++) {
       graphIndexOfCell.put(this.graphs[index].layout.cellIndex(), index);
     }
+    ghostUpdates = new GhostUpdates(rankOfCell, exchange.getRank());
     hubSlots = HubSlots.build(this.graphs);
     states = new CellDistances[sourceCount][graphs.size()];
     schedules = new BucketSchedule[sourceCount];
     Arrays.setAll(schedules, _ -> new BucketSchedule(format, options, BucketLimits.SINGLE_SOURCE));
-    budget = new WorkBudget(options, exchange.getWorkerCount());
+    budget = new WorkBudget(options, exchange.getWorkerCount(), sourceCount);
     search =
         new CellSearch(format, graphs.stream().mapToInt(SearchGraph::getSlotCount).max().orElse(0));
     improvedHubs.defaultReturnValue(UNREACHABLE);
@@ -107,7 +109,7 @@ public final class DeltaStepping implements WaveSearch {
   public WorkCounters runSearch(DoubleConsumer progressListener) {
     Exchange.Reducer reducer = SuperstepReport.createReducer(schedules.length);
     long localArcCount = Arrays.stream(graphs).mapToLong(SearchGraph::getArcCount).sum();
-    long arcCount = exchange.allReduce(new long[] {localArcCount}, Exchange.Reducer.SUM)[0];
+    long arcCount = Reductions.sumValue(exchange, localArcCount);
     long busiestWork = 0;
     long totalWork = 0;
     long reachedArcCount = 0;
@@ -129,8 +131,8 @@ public final class DeltaStepping implements WaveSearch {
       totalWork += report.getTotalWork();
       progressListener.accept(reachedArcCount / Math.max(1, (double) arcCount * schedules.length));
     }
-    double meanWork = (double) totalWork / exchange.getWorkerCount();
-    return new WorkCounters(0, 0, 0, (double) busiestWork, meanWork, totalWork, reachedArcCount, 0);
+    return WorkCounters.ofWork(busiestWork, totalWork, exchange.getWorkerCount())
+        .withRelaxations(totalWork, reachedArcCount);
   }
 
   @Override
@@ -152,12 +154,17 @@ public final class DeltaStepping implements WaveSearch {
 
   private long[] visitCells(Exchange.Outbox outbox) {
     SuperstepReport report = new SuperstepReport(schedules.length);
+    ghostUpdates.beginSuperstep();
     for (int pass = 0; pass < budget.getPassCount(); pass++) {
       // Serving the first sources first staggers sources whose wavefronts would coincide.
       for (int source = 0; source < schedules.length; source++) {
         visitCellsOfSource(outbox, report, pass, source);
       }
     }
+    // A worker with nothing else to send defers nothing: a sparse search would only get longer.
+    sendUnsentGhosts(outbox, report, !ghostUpdates.hasRemoteDestination());
+    // The first call may have added a destination after it deferred other updates to it.
+    sendUnsentGhosts(outbox, report, false);
     for (int source = 0; source < schedules.length; source++) {
       for (CellDistances state : states[source]) {
         if (state != null) {
@@ -197,13 +204,14 @@ public final class DeltaStepping implements WaveSearch {
         search.visitCell(graph, state, threshold, arcLimit);
         withheldHubs.forEach((int slot) -> state.markPending(slot, state.distances[slot]));
         withheldHubs.clear();
+        state.largestDistance = Math.max(state.largestDistance, search.largestDistance);
         state.superstepArcCount += search.scannedArcCount;
         report.addVisit(source, search, state.superstepArcCount);
         exchange.recordWork(
             search.scannedArcCount, search.scannedArcCount - search.reachedArcCount);
         collectImprovedHubs(graph.layout, state.distances, source);
-        report.addPendingDistance(
-            source, sendImprovedGhosts(outbox, graph.layout, state.distances, source));
+        collectImprovedGhosts(graph.layout, state);
+        report.addPendingDistance(source, sendGhosts(outbox, graph, state, source, false));
         exchange.checkAborted();
       }
     }
@@ -227,48 +235,40 @@ public final class DeltaStepping implements WaveSearch {
     }
   }
 
-  /**
-   * Sends one record per neighboring cell: cell index, source, then pairs of a positive increment
-   * of the local index and the distance above the source's minimum, then 0; all are varints.
-   * Returns the smallest distance sent.
-   */
-  private long sendImprovedGhosts(
-      Exchange.Outbox outbox, CellLayout layout, long[] distances, int source) {
-    long[] addresses = layout.ghostAddresses();
-    int firstGhost = layout.getFirstGhost();
+  private void collectImprovedGhosts(CellLayout layout, CellDistances state) {
     int end = layout.getLocalCount();
-    long baseDistance = schedules[source].getMinimum();
-    long minimum = UNREACHABLE;
-    int slot = pollOutgoingSlot(firstGhost, end);
-    while (slot < end) {
-      int cellIndex = VertexAddress.getCellIndex(addresses[slot - firstGhost]);
-      ByteWriter output = outbox.beginRecord(rankOfCell[cellIndex]);
-      output.putVarLong(cellIndex).putVarLong(source);
-      int previousIndex = -1;
-      do {
-        int localIndex = VertexAddress.getLocalIndex(addresses[slot - firstGhost]);
-        output.putVarLong((long) localIndex - previousIndex);
-        output.putVarLong(distances[slot] - baseDistance);
-        minimum = Math.min(minimum, distances[slot]);
-        previousIndex = localIndex;
-        slot = pollOutgoingSlot(slot, end);
-      } while (slot < end && VertexAddress.getCellIndex(addresses[slot - firstGhost]) == cellIndex);
-      output.putByte(0);
+    for (int slot = layout.getFirstGhost(); (slot = pollOutgoingSlot(slot, end)) < end; ) {
+      state.unsentGhosts.set(slot - layout.getFirstGhost());
     }
-    return minimum;
+  }
+
+  private void sendUnsentGhosts(Exchange.Outbox outbox, SuperstepReport report, boolean sendAll) {
+    for (int source = 0; source < schedules.length; source++) {
+      for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
+        CellDistances state = states[source][graphIndex];
+        if (state != null && !state.unsentGhosts.isEmpty()) {
+          report.addPendingDistance(
+              source, sendGhosts(outbox, graphs[graphIndex], state, source, sendAll));
+        }
+      }
+    }
+  }
+
+  /** Returns the smallest distance that was sent or deferred. */
+  private long sendGhosts(
+      Exchange.Outbox outbox, SearchGraph graph, CellDistances state, int source, boolean sendAll) {
+    BucketSchedule schedule = schedules[source];
+    long dueDistance = sendAll ? UNREACHABLE : schedule.getDueDistance(state.largestDistance);
+    return ghostUpdates.sendUpdates(
+        outbox, graph.layout, state, source, schedule.getMinimum(), dueDistance);
   }
 
   private void receiveGhostUpdates(int senderRank, ByteReader records) {
     while (records.hasRemaining()) {
       int graphIndex = graphIndexOfCell.get(records.getVarInt());
       int source = records.getVarInt();
-      CellDistances state = getState(graphIndex, source);
-      long baseDistance = schedules[source].getMinimum();
-      int localIndex = -1;
-      for (int increment; (increment = records.getVarInt()) != 0; ) {
-        localIndex += increment;
-        state.offerDistance(localIndex, baseDistance + records.getVarLong());
-      }
+      GhostUpdates.readUpdates(
+          records, getState(graphIndex, source), schedules[source].getMinimum());
     }
   }
 

@@ -4,7 +4,8 @@ import io.deltaspan.engine.Remedy;
 import java.util.Set;
 
 /**
- * Settings of a {@link DeltaStepping} search. They change its cost, never its result.
+ * Settings of a {@link DeltaStepping} search. They change its cost, never its result, even if they
+ * differ among the workers: records depend only on the reduced minima.
  *
  * @param delta the initial bucket width as an encoded weight, or 0 to derive it from the graph
  * @param minArcBudget the smallest {@link WorkBudget} of a superstep, in arcs per worker

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /** Computes and stores one wave of sources by Δ-stepping on the whole snapshot. */
 public final class WaveRunner {
   /** A source keeps about this many workers busy, which sets the narrowest efficient wave. */
-  private static final int WORKERS_PER_SOURCE = 8;
+  private static final int WORKERS_PER_SOURCE = 4;
 
   private static final int MAX_MIN_WIDTH = 16;
   private static final int WARM_UP_WIDTH = 16;

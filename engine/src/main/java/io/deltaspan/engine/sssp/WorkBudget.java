@@ -18,12 +18,20 @@ final class WorkBudget {
   /** The limit is never below this share of a worker's part of the whole search. */
   private static final double MIN_SEARCH_SHARE = 1.0 / 128;
 
+  /**
+   * From this many sources the smallest limit is halved. A budget that binds staggers them, which
+   * gains more than the additional barriers cost.
+   */
+  private static final int MIN_STAGGERED_SOURCE_COUNT = 8;
+
+  private final long minArcLimit;
   private final SearchOptions options;
   private final int workerCount;
   private long arcLimit = Long.MAX_VALUE;
   private long lookaheadArcLimit;
 
-  WorkBudget(SearchOptions options, int workerCount) {
+  WorkBudget(SearchOptions options, int workerCount, int sourceCount) {
+    minArcLimit = options.minArcBudget() / (sourceCount < MIN_STAGGERED_SOURCE_COUNT ? 1 : 2);
     this.options = options;
     this.workerCount = workerCount;
   }
@@ -51,7 +59,7 @@ final class WorkBudget {
       double total =
           Math.max(
               MEAN_WORK_FACTOR * (double) report.getTotalWork(), MIN_SEARCH_SHARE * searchArcCount);
-      arcLimit = Math.max(options.minArcBudget(), (long) (total / workerCount));
+      arcLimit = Math.max(minArcLimit, (long) (total / workerCount));
     }
     // Looking ahead must not make a worker the one that the others wait for.
     lookaheadArcLimit = Math.min(arcLimit, report.getBusiestWork());

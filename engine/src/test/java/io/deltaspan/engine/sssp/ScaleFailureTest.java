@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,26 @@ class ScaleFailureTest {
     assertThat(withoutLookahead).isGreaterThan(1.5);
     assertThat(getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET, Remedy.LOOKAHEAD)))
         .isGreaterThan(Math.max(withoutBudget, withoutLookahead));
+  }
+
+  @Test
+  void deferringUpdatesOverLongArcsSavesFrames() {
+    TestGraph grid = SkewedWorkload.UNIFORM.createGraph(SIDE_LENGTH, 1);
+    SplittableRandom random = new SplittableRandom(1);
+    long[] triples = new long[3 * 1000];
+    Arrays.setAll(
+        triples,
+        index ->
+            index % 3 == 2
+                ? SkewedWorkload.MEAN_WEIGHT * random.nextLong(SIDE_LENGTH, 2 * SIDE_LENGTH)
+                : random.nextInt(SIDE_LENGTH * SIDE_LENGTH));
+    TestGraph graph =
+        TestGraph.concatenateBatches(
+            List.of(grid.edges(), TestGraph.fromTriples(false, triples).edges()));
+    long[] sourceIds = SkewedWorkload.UNIFORM.drawDepots(SIDE_LENGTH, SOURCE_COUNT, 1);
+    Scenario scenario = createScenario(graph, sourceIds, PartitionOptions.AUTOMATIC, 32);
+    long immediateCount = scenario.runSearch(0, Remedy.DEFERRED_UPDATES).frameCount();
+    assertThat(scenario.runSearch(0).frameCount()).isLessThan(immediateCount * 9 / 10);
   }
 
   private static double getImbalance(WorkCounters counters) {
