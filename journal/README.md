@@ -24,6 +24,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Choosing Δ](adaptive-delta.md)
 - [Balancing a plain wave](work-budget.md)
 - [Reproducing F1 and F2](scale-failures.md)
+- [Frames and supersteps of a plain run](plain-frames.md)
 - [Storing a plain wave](plain-results.md)
 - [Pruning small-world graphs](landmark-pruning.md)
 - [Sources as lanes on power-law graphs](source-lanes.md)

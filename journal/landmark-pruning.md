@@ -21,7 +21,7 @@ was not timed on an idle host. The profile is cache misses on distances: relaxin
 
 Pull steps were not built: they avoid the same heavy arcs once per source, where pruning does it once per snapshot and
 node. Lanes share the remaining misses ([source-lanes.md](source-lanes.md)), and the pruned graph now serves only them.
-Directed graphs would need a second, backward search; float64 sums cannot be regrouped.
+Directed graphs need a second, backward search, which came later; float64 sums cannot be regrouped.
 
 ## Filtering before the search
 

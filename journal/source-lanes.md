@@ -94,3 +94,26 @@ weights, and lose by a factor of 8 where paths have many hops. The rule is there
 before and after pruning, touch a hub or leave their cell. After pruning that share is 79% on `kronecker-26` and 2.5% on
 `transport-22`. A graph that fails the rule is no longer pruned at all. The share before pruning was later raised to three
 quarters, for the `medium-hubs` workload ([scale-failures.md](scale-failures.md)).
+
+## Directed graphs
+
+A second search, on reversed arcs, gives each vertex's distance A to the landmark, and the bound becomes A(s) + D(v).
+Vertices that the landmark does not reach, or that do not reach it, get a value above the sum of the weights between
+such vertices. A wave with such a source has wider lanes, which was accepted instead of a third search for a tighter bound.
+
+`kronecker-20` loaded as directed, 64 sources, 16 workers in one JVM on a shared host, with equal distance sums:
+
+| | Sent in frames | Barrier operands | Supersteps |
+|---|---|---|---|
+| Separate searches | 92 MB | 39 MB | 49 |
+| Lanes, first job | 25 MB | 2.7 MB | 147 |
+| Lanes, pruned graph cached | 3 MB | 1 MB | 50 |
+
+In a new JVM the separate searches took 35 CPU seconds and the first job in lanes 10; later jobs in lanes took 1.3 to 1.9.
+
+## The first job
+
+The first job on `kronecker-26` took 10.5 s and later ones 3.6 s. Beside the compilation of the lanes, it read every cell,
+filtered it and searched from the landmark: on `kronecker-22` that is 45 of its 121 supersteps and 55 of its 71 MB.
+The index step of such a snapshot did nothing. It now prunes the graph and runs a discarded wave of 16 sources. That moves
+work rather than saving it, and a snapshot that is only used for trees pays it for nothing.
