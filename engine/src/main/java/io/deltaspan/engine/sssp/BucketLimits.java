@@ -4,7 +4,8 @@ package io.deltaspan.engine.sssp;
  * How much repeated work a {@link BucketSchedule} risks in order to save supersteps.
  *
  * @param graphShare the share of the graph's arcs that a bucket may always hold
- * @param repeatShare the share of the graph's arcs that any superstep may repeat, until the limits tighten
+ * @param repeatShare the share of the graph's arcs that any superstep may repeat, until the limits
+ *     tighten
  * @param targetWaste the excess of all scanned arcs over the reached ones, from which the limits
  *     tighten
  * @param visitShare the share of the graph's arcs that a visit may always scan

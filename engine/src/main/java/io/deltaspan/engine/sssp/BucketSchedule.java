@@ -145,7 +145,9 @@ final class BucketSchedule {
     smoothedRepeatedCount = smoothedRepeatedCount / 2 + (double) report.getRepeatedArcCount(source);
     tightening = computeTightening(arcCount);
     double toleratedCount =
-        Math.max(TARGET_REPEAT_RATIO * smoothedScannedCount, 2 * limits.repeatShare() * arcCount / Math.sqrt(tightening));
+        Math.max(
+            TARGET_REPEAT_RATIO * smoothedScannedCount,
+            2 * limits.repeatShare() * arcCount / Math.sqrt(tightening));
     double repeatLoad = tightening * smoothedRepeatedCount / Math.max(1, toleratedCount);
     double maxBucketArcCount =
         Math.max(
