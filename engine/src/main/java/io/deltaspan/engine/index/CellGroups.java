@@ -7,39 +7,39 @@ import java.util.Arrays;
  * One level's division of its members into ranges. The members of the first level are the cells,
  * and those of any other level are the groups of the level below.
  *
- * @param firstCells the first member of each group, then the member count
+ * @param firstMembers the first member of each group, then the member count
  */
-record CellGroups(int[] firstCells) {
+record CellGroups(int[] firstMembers) {
   /**
    * Halves the range of all members as the partitioner does, so that each group is compact.
    *
    * @param groupCount a power of two, at most {@code memberCount}
    */
   static CellGroups divideMembers(int memberCount, int groupCount) {
-    IntArrayList firstCells = IntArrayList.of(0);
-    appendGroups(firstCells, memberCount, groupCount);
-    return new CellGroups(firstCells.toIntArray());
+    IntArrayList firstMembers = IntArrayList.of(0);
+    appendGroups(firstMembers, memberCount, groupCount);
+    return new CellGroups(firstMembers.toIntArray());
   }
 
-  private static void appendGroups(IntArrayList firstCells, int memberCount, int groupCount) {
+  private static void appendGroups(IntArrayList firstMembers, int memberCount, int groupCount) {
     if (groupCount == 1) {
-      firstCells.add(firstCells.topInt() + memberCount);
+      firstMembers.add(firstMembers.topInt() + memberCount);
     } else {
-      appendGroups(firstCells, Math.ceilDiv(memberCount, 2), groupCount / 2);
-      appendGroups(firstCells, memberCount / 2, groupCount / 2);
+      appendGroups(firstMembers, Math.ceilDiv(memberCount, 2), groupCount / 2);
+      appendGroups(firstMembers, memberCount / 2, groupCount / 2);
     }
   }
 
   int countGroups() {
-    return firstCells.length - 1;
+    return firstMembers.length - 1;
   }
 
   int countMembers() {
-    return firstCells[countGroups()];
+    return firstMembers[countGroups()];
   }
 
   int findGroup(int member) {
-    int index = Arrays.binarySearch(firstCells, member);
+    int index = Arrays.binarySearch(firstMembers, member);
     return index >= 0 ? index : -index - 2;
   }
 

@@ -3,6 +3,8 @@ package io.deltaspan.engine.index;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.Worker;
+import io.deltaspan.engine.sssp.SeedRouter;
+import io.deltaspan.engine.sssp.SeedRouter.Seed;
 import io.deltaspan.engine.sssp.WavePart;
 import io.deltaspan.transport.Exchange;
 import java.util.ArrayList;
@@ -21,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * to the member's worker. A level thus costs two supersteps.
  */
 final class CoreSearch implements LevelSearch {
-  private record Seed(int source, int member, int coreIndex, long distance) {}
 
   private record ColumnKey(int group, int source) {}
 
@@ -32,7 +33,7 @@ final class CoreSearch implements LevelSearch {
   private final LevelSearch upperSearch;
   private final int sourceCount;
   private final CellSweeper sweeper;
-  private final List<Seed> seeds = new ArrayList<>();
+  private final SeedRouter router = new SeedRouter();
   private final Map<ColumnKey, UpwardSearch> upwardSearches = new HashMap<>();
   private final MemberRows memberRows = new MemberRows();
 
@@ -58,7 +59,7 @@ final class CoreSearch implements LevelSearch {
 
   @Override
   public void addSeed(int source, int member, int coreIndex, long distance) {
-    seeds.add(new Seed(source, member, coreIndex, distance));
+    router.addSeed(source, member, coreIndex, distance);
   }
 
   @Override
@@ -88,30 +89,21 @@ final class CoreSearch implements LevelSearch {
   private Map<ColumnKey, List<UpwardSearch.Start>> routeSeeds() {
     CellGroups groups = level.groups();
     Map<ColumnKey, List<UpwardSearch.Start>> starts = new HashMap<>();
-    exchange.exchangeRecords(
-        outbox -> {
-          for (Seed seed : seeds) {
-            outbox
-                .beginRecord(level.owners().getRank(groups.findGroup(seed.member()), seed.source()))
-                .putVarLong(seed.source())
-                .putVarLong(seed.member())
-                .putVarLong(seed.coreIndex())
-                .putVarLong(seed.distance());
-          }
-        },
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            int source = records.getVarInt();
-            int member = records.getVarInt();
-            int group = groups.findGroup(member);
-            int[] positions =
-                level.getGroup(group).memberPositions().get(member - groups.firstCells()[group]);
-            starts
-                .computeIfAbsent(new ColumnKey(group, source), _ -> new ArrayList<>())
-                .add(new UpwardSearch.Start(positions[records.getVarInt()], records.getVarLong()));
-          }
-        });
-    seeds.clear();
+    List<Seed> seeds =
+        router.routeSeeds(
+            exchange,
+            seed -> level.owners().getRank(groups.findGroup(seed.cellIndex()), seed.source()));
+    for (Seed seed : seeds) {
+      int group = groups.findGroup(seed.cellIndex());
+      int[] positions =
+          level
+              .getGroup(group)
+              .memberPositions()
+              .get(seed.cellIndex() - groups.firstMembers()[group]);
+      starts
+          .computeIfAbsent(new ColumnKey(group, seed.source()), _ -> new ArrayList<>())
+          .add(new UpwardSearch.Start(positions[seed.localIndex()], seed.distance()));
+    }
     return starts;
   }
 
@@ -169,7 +161,7 @@ final class CoreSearch implements LevelSearch {
 
   private void sendBlock(
       Exchange.Outbox outbox, int group, int firstSource, DistanceRows groupRows) {
-    int member = level.groups().firstCells()[group];
+    int member = level.groups().firstMembers()[group];
     for (int[] positions : level.getGroup(group).memberPositions()) {
       ByteWriter output = outbox.beginRecord(rankOfMember.applyAsInt(member, firstSource));
       memberRows.writeBlock(output, member++, firstSource, groupRows, positions);

@@ -175,11 +175,11 @@ public final class IndexBuilder {
     Map<Integer, long[]> addressesByMember = new HashMap<>();
     List<GroupMerger> mergers = new ArrayList<>();
     for (int group : owners.listGroups(exchange.getRank(), 1)) {
-      int[] firstCells = groups.firstCells();
+      int[] firstMembers = groups.firstMembers();
       mergers.add(
           new GroupMerger(
               group,
-              List.copyOf(members.subMap(firstCells[group], firstCells[group + 1]).values())));
+              List.copyOf(members.subMap(firstMembers[group], firstMembers[group + 1]).values())));
       mergers.getLast().putAddresses(addressesByMember);
     }
     GhostValues.fetchGhostValues(

@@ -21,7 +21,7 @@ record IndexLevel(CellGroups groups, int firstPart, long remainingArcCount, long
   }
 
   void write(ByteWriter output) {
-    output.putPackedInts(groups.firstCells()).putInt(firstPart);
+    output.putPackedInts(groups.firstMembers()).putInt(firstPart);
     output.putLong(remainingArcCount).putLong(remainingBytes);
   }
 

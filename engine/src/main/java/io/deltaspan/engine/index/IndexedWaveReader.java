@@ -151,7 +151,7 @@ public final class IndexedWaveReader {
             .map(column -> new SweepInput(column, StoredColumn.decodeSearch(column, coreCount)))
             .toList();
     int[] positions =
-        group.memberPositions().get(cellIndex - level.groups().firstCells()[groupIndex]);
+        group.memberPositions().get(cellIndex - level.groups().firstMembers()[groupIndex]);
     return verifyResults(
         sweepTargets(sweeper, group.program(), inputs, positions), columns, cellIndex, sources);
   }

@@ -21,7 +21,6 @@ final class SweepWork {
   }
 
   static WorkCounters toCounters(long[] reduction, int workerCount) {
-    double meanWork = (double) reduction[1] / workerCount;
-    return new WorkCounters(0, 0, 0, (double) reduction[0], meanWork, 0, 0, 0);
+    return WorkCounters.ofWork(reduction[0], reduction[1], workerCount);
   }
 }

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.mst;
 
+import io.deltaspan.engine.Reductions;
 import io.deltaspan.transport.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -48,7 +49,7 @@ final class MergedLabels {
         changedCount += parents.getLong(index) == grandparent ? 0 : 1;
         parents.set(index, grandparent);
       }
-    } while (exchange.allReduce(new long[] {changedCount}, Exchange.Reducer.SUM)[0] > 0);
+    } while (Reductions.sumValue(exchange, changedCount) > 0);
   }
 
   /** Collective: returns the parent of each label, which is its root after path compression. */

@@ -3,9 +3,9 @@ package io.deltaspan.engine.sssp;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.engine.sssp.SeedRouter.Seed;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,6 @@ public final class ReplicatedSearch implements WaveSearch {
   /** A searcher takes as many sources in one superstep as have this many arcs, but at least one. */
   private static final int ARCS_PER_SUPERSTEP = 1 << 20;
 
-  private record Seed(int source, int cellIndex, int localIndex, long distance) {}
-
   private final Exchange exchange;
   private final IntBinaryOperator rankOfCell;
   private final WeightFormat format;
@@ -42,7 +41,7 @@ public final class ReplicatedSearch implements WaveSearch {
   private final int searcherIndex;
 
   private final @Nullable MergedGraph merged;
-  private final List<Seed> addedSeeds = new ArrayList<>();
+  private final SeedRouter router = new SeedRouter();
 
   /** The encoded distances of this worker's cells, by {@link #packColumnKey}. */
   private final Map<Long, byte[]> columns = new HashMap<>();
@@ -84,12 +83,14 @@ public final class ReplicatedSearch implements WaveSearch {
 
   @Override
   public void addSeed(int source, int cellIndex, int localIndex, long distance) {
-    addedSeeds.add(new Seed(source, cellIndex, localIndex, distance));
+    router.addSeed(source, cellIndex, localIndex, distance);
   }
 
   @Override
   public WorkCounters runSearch(DoubleConsumer progressListener) {
-    Map<Integer, List<Seed>> seedsBySource = routeSeeds();
+    Map<Integer, List<Seed>> seedsBySource =
+        router.routeSeeds(exchange, seed -> getSearcherRank(seed.source())).stream()
+            .collect(Collectors.groupingBy(Seed::source));
     WorkCounters counters = WorkCounters.ZERO;
     for (int firstSource = 0; firstSource < sourceCount; firstSource += sourcesPerSuperstep) {
       int ownSource = firstSource + searcherIndex;
@@ -100,9 +101,10 @@ public final class ReplicatedSearch implements WaveSearch {
               this::receiveColumns,
               (left, right) ->
                   new long[] {Math.max(left[0], right[0]), left[1] + right[1], left[2] + right[2]});
-      double meanWork = (double) work[1] / exchange.getWorkerCount();
       counters =
-          counters.add(new WorkCounters(0, 0, 0, (double) work[0], meanWork, work[1], work[2], 0));
+          counters
+              .add(WorkCounters.ofWork(work[0], work[1], exchange.getWorkerCount()))
+              .withRelaxations(work[1], work[2]);
       progressListener.accept((double) endSource / sourceCount);
     }
     return counters;
@@ -112,33 +114,6 @@ public final class ReplicatedSearch implements WaveSearch {
   public long[] takeDistances(int cellIndex, int source) {
     byte[] column = Objects.requireNonNull(columns.remove(packColumnKey(cellIndex, source)));
     return DistanceCodec.readDistances(new ByteReader(column));
-  }
-
-  private Map<Integer, List<Seed>> routeSeeds() {
-    Map<Integer, List<Seed>> seedsBySource = new HashMap<>();
-    exchange.exchangeRecords(
-        outbox -> {
-          for (Seed seed : addedSeeds) {
-            outbox
-                .beginRecord(getSearcherRank(seed.source()))
-                .putVarLong(seed.source())
-                .putVarLong(seed.cellIndex())
-                .putVarLong(seed.localIndex())
-                .putVarLong(seed.distance());
-          }
-        },
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            Seed seed =
-                new Seed(
-                    records.getVarInt(),
-                    records.getVarInt(),
-                    records.getVarInt(),
-                    records.getVarLong());
-            seedsBySource.computeIfAbsent(seed.source(), _ -> new ArrayList<>()).add(seed);
-          }
-        });
-    return seedsBySource;
   }
 
   /** Returns the scanned arcs, once for the maximum and once for the sum, and the reached arcs. */

@@ -15,7 +15,6 @@ import io.deltaspan.engine.sssp.WaveOutput;
 import io.deltaspan.engine.sssp.WaveRequest;
 import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.testing.TestGraph;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Asserts the work counters of an indexed depot run on a small transport graph. */
@@ -26,11 +25,7 @@ class IndexBalanceTest {
   @Test
   void boundsWorkImbalanceAndSupersteps() {
     GraphGenerator generator = GraphGenerator.create("transport", 17, 3);
-    TestGraph graph =
-        TestGraph.concatenateBatches(
-            IntStream.range(0, generator.getBlockCount())
-                .mapToObj(generator::generateBlock)
-                .toList());
+    TestGraph graph = TestJobs.generateGraph(generator);
     TestSnapshot snapshot =
         TestJobs.partitionGraph(graph, new PartitionOptions(PartitionOptions.AUTOMATIC, 2400));
     MemoryArtifact index = buildIndex(graph, snapshot, WORKER_COUNT, LARGE_BUDGET_BYTES).index();

@@ -20,7 +20,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -78,11 +77,7 @@ class ScaleFailureTest {
   @Test
   void budgetAndLookaheadBalanceTransportGraphOn64Workers() {
     GraphGenerator generator = GraphGenerator.create("transport", 16, 3);
-    TestGraph graph =
-        TestGraph.concatenateBatches(
-            IntStream.range(0, generator.getBlockCount())
-                .mapToObj(generator::generateBlock)
-                .toList());
+    TestGraph graph = TestJobs.generateGraph(generator);
     Scenario scenario =
         createScenario(graph, generator.drawDepots(SOURCE_COUNT), PartitionOptions.AUTOMATIC, 64);
     WorkCounters counters = scenario.runSearch(0);

@@ -9,6 +9,7 @@ import io.deltaspan.engine.TestWorkers;
 import io.deltaspan.engine.WorkCounters;
 import io.deltaspan.engine.partition.PartitionOptions;
 import io.deltaspan.engine.partition.SnapshotBuilder;
+import io.deltaspan.formats.generate.GraphGenerator;
 import io.deltaspan.graph.Cell;
 import io.deltaspan.graph.SnapshotLayout;
 import io.deltaspan.graph.VertexAddress;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Runs waves on a test snapshot and compares the stored result with sequential Dijkstra. */
 public final class TestJobs {
@@ -51,6 +53,11 @@ public final class TestJobs {
       }
     }
     return new TestSnapshot(layout, parts, addresses);
+  }
+
+  public static TestGraph generateGraph(GraphGenerator generator) {
+    return TestGraph.concatenateBatches(
+        IntStream.range(0, generator.getBlockCount()).mapToObj(generator::generateBlock).toList());
   }
 
   public static long[] findAddresses(TestSnapshot snapshot, long... sourceIds) {
