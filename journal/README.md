@@ -51,6 +51,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Inventories and repair](repair.md)
 - [Voters that restart with old or empty disks](voter-rejoin.md)
 - [A node's start and its first job](node-warm-up.md)
+- [The first tree on a cluster](first-tree.md)
 - [A thousand nodes](thousand-nodes.md)
 - [Finishing a load on 400 machines](large-cluster-timeouts.md)
 - [Runs on separate machines](separate-machines.md)

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * The downsampled time series of a job's committed steps. Work is arcs scanned, or edges and labels
- * handled; it is 0 in loads, index builds and verifications.
+ * handled; it is 0 in loads and verifications, and in an index build apart from its warm-up.
  *
  * @param intervals in order of time
  * @param workerGroups over the steps that had as many workers as the last one
