@@ -86,6 +86,9 @@ relaxations by at most 10%:
 | 500 to 1,000 | 136 to 35 |
 | All 1 | 36 to 20 |
 
+On `kronecker-26`, a wave of 64 went from 185,500 frames and 73 supersteps to 104,300 and 46, at 0.39 relaxations per arc
+in both cases, and for 50 and 47 CPU seconds.
+
 Bundling along the transport's grid at 64 nodes was not built. It starts above 64 nodes, where it reduces the writes of a
 dense superstep, but `frame_count` counts the frames inside the bundles.
 
@@ -103,5 +106,24 @@ budget staggers them, but its floor of 400,000 arcs was above the busiest worker
 | With the looser limits: 400,000 | 4.3 | 276 | 3.15 |
 | With the looser limits: 200,000 (chosen from 8 sources) | 2.8 | 357 | 2.99 |
 
-So an imbalance of 1.5 can be had only by a slower job. The chosen floor sends half as many frames again. Less lookahead
+With all chosen changes, the grid of 2^22 vertices has an imbalance of 3.8 instead of 5.3, 504 supersteps instead of 485,
+103,300 frames instead of 65,500, and a modeled 4.15 s instead of 4.60. (The 3.4 of [scale-failures.md](scale-failures.md)
+was measured with a smallest budget of 100,000.)
+
+So no setting tried reaches 1.5 within the limit on relaxations, and the better balanced ones are slower. The chosen floor sends half as many frames again. Less lookahead
 helped here (4.0 instead of 4.3), but a rule that ends it as waste grows made no difference and was dropped.
+
+## 64 nodes
+
+Real processes of one worker each on one loaded host, seed 9, which nothing was tuned to; one run each, with two sources
+checked by Dijkstra and by certificate.
+
+```sh
+bin/benchmark --model transport --scale 22 --seed 9 --nodes 64 --threads-per-node 1 --memory-per-node 256m \
+    --jobs no-index --no-index-sources 128 --repeats 1 --oracle-sources 2 --verify-sources 2
+```
+
+| Model | Imbalance | Relaxations per arc | Supersteps | Sent | Bytes per frame |
+|---|---|---|---|---|---|
+| `transport` | 1.24 | 1.08 | 141 | 69 MB | 933 |
+| `kronecker` | 1.32 | 0.40 | 44 | 37 MB | 436 |
