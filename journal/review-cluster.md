@@ -24,7 +24,7 @@ All were found by reading. Each test failed before its fix.
 One change has no test, since a test cannot make a thread fail to start: the scheduler now gives an attempt its slot
 only after its thread has started.
 
-Half of these have one cause. A node is meant to survive a job that exhausts the heap, but any thread can receive that
+Five of these have one cause. A node is meant to survive a job that exhausts the heap, but any thread can receive that
 error, and both libraries assume that the process then ends. Ending it (`-XX:+ExitOnOutOfMemoryError`) would be simpler,
 but one oversized job would then stop all nodes at once, and a local cluster has no supervisor.
 
@@ -77,6 +77,18 @@ liveness.
 - A connection that dies silently is tested through a proxy that answers the next write with a reset. The test covers
   `retireConnections`, not the step driver's call of it.
 - `BlobKeeper` is now `ReplicaHost`, beside `StepHost`; a few everyday words in names were replaced.
+
+## Fault campaigns
+
+`bin/fault-test` with 12 clients, on one shared host with a load average near 100:
+
+| Seed | Build | Faults | Violations |
+|---|---|---|---|
+| 8101 | All fixes but those for Ratis, the replay and drains | 132 | 0 |
+| 8102 | With the fixes for Ratis | 96 | 0 |
+| 8103 | All fixes | 84 | 0 |
+
+No log shows the Ratis watchdog or an unreadable copy. So neither raised a false alarm, and only their own tests cover them.
 
 ## Left alone
 
