@@ -60,6 +60,10 @@ had not taken to their thresholds. CPU seconds of the first tree, kronecker-21 o
 | 12 forests of 1 cell | 0.86 | 0.46 |
 | 6 forests of 2 cells (chosen) | 0.84 | 0.47 |
 
+The host had a load average above 200, and the rows with lower thresholds also had three to five times the system time,
+so they prove little. The chosen warm-up does three times the work of the one in the previous table; neither its cost
+nor the first tree after it has been timed on an idle host.
+
 ## Less work in a warm tree
 
 Workers as threads of one JVM, kronecker-24, 8 workers; the versions ran at the same time on the shared host. The
