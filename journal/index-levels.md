@@ -74,3 +74,23 @@ host, in two JVMs, of which the second had no bounds checks. Medians were 55 to 
 | Two arcs per iteration, padded | 49, 45 | 44, 34 |
 
 None was kept. Aligned rows of 128 lanes deserve a trial on an idle host; the kernel is 59% of a warm run.
+
+Later: with aligned rows of [256 sources](wide-rows.md), the gain is a third.
+
+## The first job on 400 machines
+
+The first depot run on `transport-31` took 25 s, and the second 12. Up to 128 nodes read the top graph from its three holders, so it was
+cut into 128 stripes on different machines (013e751). The first run then took 23.4 s and the next 11.1, so that guess explained little. Its trace shows
+3.8 s for loading the groups of the upper levels, and then 5.0 s for the top graph, whose stripes each needed a new connection, one after another.
+
+There are now at most 32 stripes, read at once, and a searcher reads them before the barrier that ends the loading of the groups. That was not
+repeated on 400 machines.
+
+| A warm run there | Seconds | Mean worker's busy time |
+|---|---|---|
+| Upward searches and the top search | 0.9 | 0.04 |
+| Five upper levels | 4.4 | 0.15 |
+| The first level: 1,024 groups on 800 workers, 17 GB sent | 2.7 | 0.49 |
+| The cells | 2.6 | 1.26 |
+
+At this size the sweeps of the cells are a quarter of the job. The rest is [passing distances down](distance-rows.md) from few workers.

@@ -32,6 +32,10 @@ public final class VertexListReader {
   private static final Pattern ID_COLUMN =
       Pattern.compile(
           "(source|src|origin|depot|target|dst|dest|destination|customer|vertex|vertice|node|id)s?(ids?)?");
+
+  /** The form of airport, state and country codes, some of which are also column names. */
+  private static final Pattern SHORT_CODE = Pattern.compile("[A-Z]{2,3}");
+
   private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9][0-9.,]*");
 
   private record Line(long number, String text) {}
@@ -91,6 +95,11 @@ public final class VertexListReader {
         break;
       }
       if (idColumns.length == 1) {
+        if (fields.size() == 1 && SHORT_CODE.matcher(fields.getFirst()).matches() && hasTextIds()) {
+          throw createError(
+              line,
+              "the line may be a header or a text id; start the list with the header 'vertex'");
+        }
         return readColumn(i + 1, separator, idColumns[0], fields.size());
       }
       if (isNumber) {

@@ -46,6 +46,15 @@ class VertexListReaderTest {
         .containsExactly("Gate A", "DST", "7");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ID", "DST", "\"SRC\""})
+  void refusesFirstLineThatMayBeAHeaderOrACode(String firstLine) throws IOException {
+    Path file = Files.writeString(directory.resolve("ids"), firstLine + "\n7\n");
+    assertThatThrownBy(() -> VertexListReader.readIds(file, () -> true))
+        .hasMessageContaining("a header or a text id");
+    assertThat(VertexListReader.readIds(file, () -> false)).containsExactly("7");
+  }
+
   @Test
   void takesNoTextIdForAHeaderOrAComment() throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), "NLRTM\n7\n");

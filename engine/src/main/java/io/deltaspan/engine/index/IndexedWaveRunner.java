@@ -108,6 +108,10 @@ public final class IndexedWaveRunner {
       fits = estimateFixedBytes() <= worker.getMemoryBudgetBytes();
     }
     fits &= MERGE_MEMORY_FACTOR * topBytes + estimateFixedBytes() <= worker.getMemoryBudgetBytes();
+    if (fits && ReplicatedSearch.findSearcherIndex(exchange, sourceCount) >= 0) {
+      // Fills the cache while other workers still load their groups.
+      summary.loadMergedGraph(indexParts);
+    }
     if (exchange.allReduce(new long[] {fits ? 1 : 0}, Exchange.Reducer.MIN)[0] == 1) {
       return true;
     }

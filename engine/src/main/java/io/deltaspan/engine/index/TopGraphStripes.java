@@ -9,7 +9,8 @@ import io.deltaspan.engine.sssp.SearchGraph;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * The stored top graph. Up to 128 nodes read all of it at once, so each group's share is cut into
@@ -21,7 +22,7 @@ record TopGraphStripes(IndexLevel top) {
   /** These two are part of the stored format. */
   private static final int MEMORY_BYTES_PER_STRIPE = 512 << 10;
 
-  private static final int MAX_STRIPE_COUNT = 128;
+  private static final int MAX_STRIPE_COUNT = 32;
 
   private int countStripesPerGroup() {
     long stripeCount = Math.min(MAX_STRIPE_COUNT, top.remainingBytes() / MEMORY_BYTES_PER_STRIPE);
@@ -41,15 +42,16 @@ record TopGraphStripes(IndexLevel top) {
     }
   }
 
-  /** Starts at a random stripe, so that concurrent readers use different machines. */
+  /** Reads all stripes at once, since each may need a new connection. */
   MergedGraph readGraph(PartSource indexParts) {
     int stripeCount = countStripesPerGroup();
-    byte[][] stripes = new byte[stripeCount * top.groups().countGroups()][];
-    int start = ThreadLocalRandom.current().nextInt(stripes.length);
-    for (int count = 0; count < stripes.length; count++) {
-      int stripe = (start + count) % stripes.length;
-      stripes[stripe] = indexParts.readPart(top.getEndPart() + stripe);
-    }
+    byte[][] stripes =
+        IntStream.range(0, stripeCount * top.groups().countGroups())
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_STRIPE_COUNT, stripe -> indexParts.readPart(top.getEndPart() + stripe)))
+            .toArray(byte[][]::new);
     List<SearchGraph> graphs = new ArrayList<>();
     for (int first = 0; first < stripes.length; first += stripeCount) {
       ByteWriter content = new ByteWriter();

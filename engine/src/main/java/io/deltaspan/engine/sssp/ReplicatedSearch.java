@@ -37,7 +37,6 @@ public final class ReplicatedSearch implements WaveSearch {
   private final int searcherCount;
   private final int sourcesPerSuperstep;
 
-  /** This worker's position among the searchers, or -1 if it has no source. */
   private final int searcherIndex;
 
   private final @Nullable MergedGraph merged;
@@ -66,9 +65,7 @@ public final class ReplicatedSearch implements WaveSearch {
     searcherCount = countSearchers(exchange.getWorkerCount());
     sourcesPerSuperstep =
         searcherCount * Math.clamp(ARCS_PER_SUPERSTEP / (arcCount + 1), 1, sourceCount);
-    int index = Math.ceilDiv(exchange.getRank() * searcherCount, exchange.getWorkerCount());
-    searcherIndex =
-        index < sourceCount && getSearcherRank(index) == exchange.getRank() ? index : -1;
+    searcherIndex = findSearcherIndex(exchange, sourceCount);
     merged = searcherIndex < 0 ? null : graphLoader.get();
   }
 
@@ -77,8 +74,18 @@ public final class ReplicatedSearch implements WaveSearch {
     return Math.min(workerCount, MAX_SEARCHER_COUNT);
   }
 
-  private int getSearcherRank(int source) {
-    return source % searcherCount * exchange.getWorkerCount() / searcherCount;
+  /** Returns this worker's position among the searchers of a wave, or -1 if it has no source. */
+  public static int findSearcherIndex(Exchange exchange, int sourceCount) {
+    int workerCount = exchange.getWorkerCount();
+    int index = Math.ceilDiv(exchange.getRank() * countSearchers(workerCount), workerCount);
+    return index < sourceCount && getSearcherRank(index, workerCount) == exchange.getRank()
+        ? index
+        : -1;
+  }
+
+  private static int getSearcherRank(int source, int workerCount) {
+    int searcherCount = countSearchers(workerCount);
+    return source % searcherCount * workerCount / searcherCount;
   }
 
   @Override
@@ -89,7 +96,9 @@ public final class ReplicatedSearch implements WaveSearch {
   @Override
   public WorkCounters runSearch(DoubleConsumer progressListener) {
     Map<Integer, List<Seed>> seedsBySource =
-        router.routeSeeds(exchange, seed -> getSearcherRank(seed.source())).stream()
+        router
+            .routeSeeds(exchange, seed -> getSearcherRank(seed.source(), exchange.getWorkerCount()))
+            .stream()
             .collect(Collectors.groupingBy(Seed::source));
     WorkCounters counters = WorkCounters.ZERO;
     for (int firstSource = 0; firstSource < sourceCount; firstSource += sourcesPerSuperstep) {
