@@ -38,6 +38,7 @@ edge when nearly every edge is cut. Such a graph is no longer refined, and ghost
 `transport-24` on 32 workers loaded in 32 bytes per edge, and its index build ran out of memory: with three cells per
 worker, one cell's contraction needs more than the budget. On 8 workers, with nine cells each, it completed. The load now
 makes cells small enough for 200 bytes of budget per edge of a cell, which changes nothing above 67 bytes per edge.
+With 256 cells instead of 96, every job on those 32 workers completes.
 
 ## Smallest heaps
 
@@ -67,5 +68,19 @@ about 220, so the heaps are a little below 64 and 32 bytes per edge.
 |---|---|---|---|---|---|---|---|---|
 | 1,850 MiB | 60.4 | 1.02 | Nothing | 104 | 65 | 9.4 | 35 | 3.6 |
 | 900 MiB | 30.6 | 1.06 | 10 GB written | 98 | 45 | 50 | 53 | 2.3 |
+| 900 MiB, again with row-major distances in the index | 30.5 | 1.02 | 10 GB written | 69 | 64 | 71 | 39 | 2.8 |
 
-In the smaller heap the depot run takes 15 waves, and the plain run one wave per source.
+In the first run with the smaller heap the depot run took 15 waves, and the plain run one wave per source.
+
+At scale 24 the nodes' fixed growth weighs more: heaps of 32 bytes per edge give 37 resident on 8 workers, and 40 on 32.
+
+## The cost with ample memory
+
+`transport-24` from text on a quiet host, 8 nodes of 4 workers, alternately: 23.8, 13.8 and 13.9 s before, and 15.2, 14.8
+and 14.0 s after. So the load is 1 to 7% slower, apart from the first pair. In a profile, packing the rows and unpacking them
+again takes about 5% of the samples, and growing the table's segments 2%. Rows are packed twice before the dictionary
+pass; handing over the parser's buffers would save one.
+
+Writing a packed arc reads its word. Loading the words of 256 arcs first took a random write from 36-49 to 25-36 ns, in a
+microbenchmark on the loaded host. In the same one, `RadixSort` ordered 920,000 edges by weight and id in 25 ns each, and
+fastutil's `radixSortIndirect` in 115, which is why the load has its own.
