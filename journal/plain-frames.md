@@ -127,3 +127,21 @@ bin/benchmark --model transport --scale 22 --seed 9 --nodes 64 --threads-per-nod
 |---|---|---|---|---|---|
 | `transport` | 1.24 | 1.08 | 141 | 69 MB | 933 |
 | `kronecker` | 1.32 | 0.40 | 44 | 37 MB | 436 |
+
+## Time on one host
+
+Scale 24, seed 9, 8 nodes of 4 workers on an otherwise idle 32-core AMD EPYC virtual machine. Commits b08ca6e (before) and
+307a667 ran alternately on three fresh clusters each, with one source of every job checked by certificate.
+
+| Seconds | Before | After |
+|---|---|---|
+| `transport`, 16 sources, first job | 3.70, 3.04, 3.12 | 3.68, 3.19, 3.24 |
+| The second job | 2.59, 2.19, 2.34 | 2.74, 2.23, 2.21 |
+| `kronecker`, index step | 2.14, 2.22, 2.11 | 6.29, 6.41, 6.38 |
+| `kronecker`, 64 sources, first job | 4.66, 4.45, 4.42 | 1.39, 1.31, 1.47 |
+| The second job | 1.31, 1.13, 1.18 | 1.19, 1.07, 1.07 |
+
+The first job on `kronecker` gains 3.1 s, and its index step costs 4.2 s more. `transport` is unchanged: barriers are cheap
+on one host, and at this size the minimum width does not bind. `transport-26` was not timed. With 32 workers in one JVM, its 16 sources went from four waves, 721
+supersteps, 184,700 frames and an imbalance of 1.31 to two waves, 333, 100,600 and 1.23, for 202 and 200 CPU seconds.
+Nothing here was timed between separate machines.
