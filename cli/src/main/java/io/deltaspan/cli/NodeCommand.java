@@ -3,6 +3,7 @@ package io.deltaspan.cli;
 import io.deltaspan.cli.launcher.ByteSizeConverter;
 import io.deltaspan.cli.launcher.ClusterBootstrap;
 import io.deltaspan.cli.launcher.NodeResources;
+import io.deltaspan.server.EssentialThreads;
 import io.deltaspan.server.NodeConfig;
 import io.deltaspan.server.NodeServer;
 import java.nio.file.Files;
@@ -116,6 +117,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
     if (printJavaOptions) {
       commandSpec.commandLine().getOut().println(String.join(" ", resources.listJavaOptions()));
     } else {
+      EssentialThreads.installHandler();
       NodeServer.start(config).awaitTermination();
     }
     return CommandLine.ExitCode.OK;

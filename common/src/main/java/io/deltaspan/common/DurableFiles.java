@@ -45,8 +45,18 @@ public final class DurableFiles {
     }
   }
 
+  /** Makes a file durable that another program wrote, with its directory entry. */
+  public static void syncFile(Path file) throws IOException {
+    forcePath(file);
+    forcePath(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
   public static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
+    forcePath(directory);
+  }
+
+  private static void forcePath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
   }

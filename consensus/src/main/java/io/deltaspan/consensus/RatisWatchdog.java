@@ -33,7 +33,7 @@ final class RatisWatchdog {
         if (thread instanceof Daemon) {
           failureHandler.run();
         }
-        LOG.error("thread {} of {} failed", thread.getName(), member, failure);
+        super.uncaughtException(thread, failure);
       }
     };
   }

@@ -95,7 +95,7 @@ public final class NodeServer implements AutoCloseable {
   private void startServices(NodeConfig config) throws IOException {
     Path directory = config.dataDirectory();
     lockDirectory(directory);
-    ClusterCredentials credentials = ClusterCredentials.read(config.credentialsFile());
+    ClusterCredentials credentials = readCredentials(config.credentialsFile());
     NettyEndpoint endpoint = startEndpoint(config, credentials);
     BlobStore store = new BlobStore(directory.resolve("blobs"));
     closeOnShutdown(new Scrubber(store, SCRUB_INTERVAL));
@@ -250,5 +250,16 @@ public final class NodeServer implements AutoCloseable {
       }
     }
     termination.countDown();
+  }
+
+  /** An operator copies this file, and after a power loss the node cannot start without it. */
+  private static ClusterCredentials readCredentials(Path file) {
+    ClusterCredentials credentials = ClusterCredentials.read(file);
+    try {
+      DurableFiles.syncFile(file);
+    } catch (IOException failure) {
+      LOG.warn("cannot sync {}; it may not survive a power loss: {}", file, failure.toString());
+    }
+    return credentials;
   }
 }

@@ -73,7 +73,7 @@ public record ClusterCredentials(
       // Parser messages quote the content, so only the type of the failure is reported.
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          "cannot read %s as cluster credentials of format version %d (%s)"
+          "cannot read %s as cluster credentials of format version %d (%s); copy it again from another node"
               .formatted(file, FORMAT_VERSION, failure.getClass().getSimpleName()));
     }
   }

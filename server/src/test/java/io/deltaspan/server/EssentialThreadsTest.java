@@ -1,0 +1,70 @@
+package io.deltaspan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EssentialThreadsTest {
+  /** Fills the heap for good, and then lets the named thread run out of memory. */
+  static final class HeapFiller {
+    private static Object[] chain = new Object[0];
+
+    private HeapFiller() {}
+
+    static void main(String[] arguments) throws InterruptedException {
+      EssentialThreads.installHandler();
+      Thread.ofPlatform().name(arguments[0]).start(HeapFiller::fillHeap).join();
+      chain = null;
+    }
+
+    private static void fillHeap() {
+      while (chain != null) {
+        chain = new Object[] {chain};
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HTTP-Dispatcher, 3", "control-scheduler, 3", "worker-0, 0"})
+  void exitsOnlyForAnEssentialThread(String threadName, int expectedExitCode) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx16m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                HeapFiller.class.getName(),
+                threadName)
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
+    assertThat(output.contains("an essential thread has failed"))
+        .as(output)
+        .isEqualTo(expectedExitCode != 0);
+  }
+
+  @Test
+  void namesTheThreadOfTheJdksHttpServer() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.start();
+    try {
+      assertThat(Thread.getAllStackTraces().keySet())
+          .extracting(Thread::getName)
+          .contains("HTTP-Dispatcher");
+    } finally {
+      server.stop(0);
+    }
+  }
+}
