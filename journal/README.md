@@ -8,6 +8,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Workers, steps and cells](architecture.md)
 - [Baseline](baseline.md)
 - [Generating the standard graphs](graph-generator.md)
+- [Oracles at scale 26](oracle-speed.md)
 
 ## Loading
 
@@ -24,10 +25,10 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Choosing Δ](adaptive-delta.md)
 - [Balancing a plain wave](work-budget.md)
 - [Reproducing F1 and F2](scale-failures.md)
-- [Frames and supersteps of a plain run](plain-frames.md)
 - [Storing a plain wave](plain-results.md)
 - [Pruning small-world graphs](landmark-pruning.md)
 - [Sources as lanes on power-law graphs](source-lanes.md)
+- [Frames and supersteps of a plain run](plain-frames.md)
 
 ## The index
 
@@ -36,10 +37,14 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Searching the index's core](core-search.md)
 - [More levels for the index](index-levels.md)
 - [One JVM in a hundred boxed its vectors](vector-boxing.md)
+- [Rows of 256 sources](wide-rows.md)
+- [Passing distances between the levels of the index](distance-rows.md)
+- [Moving cells from slow machines: tried and removed](cell-balancing.md)
 
 ## Spanning trees and verification
 
 - [Borůvka: where the edges are decided](boruvka.md)
+- [The first tree on a cluster](first-tree.md)
 - [Certificate checks](certificate-checks.md)
 
 ## Cluster
@@ -51,7 +56,6 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Inventories and repair](repair.md)
 - [Voters that restart with old or empty disks](voter-rejoin.md)
 - [A node's start and its first job](node-warm-up.md)
-- [The first tree on a cluster](first-tree.md)
 - [A thousand nodes](thousand-nodes.md)
 - [Finishing a load on 400 machines](large-cluster-timeouts.md)
 - [Runs on separate machines](separate-machines.md)
@@ -61,6 +65,13 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Fault testing on real processes](fault-testing.md)
 - [Independent check of the promises](independent-check.md)
 
+## Reviews
+
+- [A trial as a new analyst and a new operator](new-user-trial.md)
+- [Review of `graph` and `engine`](review-engine.md)
+- [Review of the cluster modules](review-cluster.md)
+- [Review of the input, HTTP and benchmark code](review-product.md)
+
 ## Interfaces
 
 - [The client: paused nodes, bulk transfers and start-up time](client.md)
@@ -69,6 +80,5 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Exports and subset queries](exports.md)
 - [Tables: sweeping only what the targets depend on](restricted-sweep.md)
 - [Resolving vertex ids](vertex-resolution.md)
-- [Oracles at scale 26](oracle-speed.md)
 - [Named tokens](tokens.md)
 - [Job traces](job-traces.md)

@@ -10,6 +10,8 @@ Machines have 2 cores and 8 GB unless noted. Times are in seconds, and every fin
 | 6bd899a | 25 of 8 cores, 1,000 nodes | `transport-26` | 139 | 24 | 18.4, 6.5, 5.3 | Losing two machines took 26.5 s and six attempts, as 80 nodes timed out one by one |
 | ac135fb | 100 machines | `transport-29` | 159 | 221 | 21.8, 13.3 | One JVM [boxed its vectors](vector-boxing.md); a one-source job started several times at once |
 | 5cb46f4 | 400 machines | `transport-31` | Never finished | | | [Links stalled](large-cluster-timeouts.md) |
+| 6e87abf or earlier | 8, 16, 32, 64 machines | `transport-25` to `-28` | 72, 81, 91, 115 | 35, 36, 37, 45 | Medians 3.6, 4.6, 4.1, 5.5 | Before the [wide rows](wide-rows.md) |
+| The same | 399 machines | `transport-31` | 211 | 79 | 25.4, 12.2 | The CLI added 8.6 s: [id resolution](vertex-resolution.md) |
 
 The index's 180 s tail on 100 machines was first blamed on its upper levels, which have few workers. The garbage
 collection logs of all nodes showed one outlier instead.
@@ -29,7 +31,8 @@ missed it too, since pairs connect directly only when they have much data.
 | 870acca | 48 | 24 | 4.2, 3.1, 3.5 | 13.7, 11.7, 13.9 | 1.9, 1.5, 1.3 | 7.7, 4.2, 3.8 |
 
 The tree did not gain here, although it takes 0.6 s when no other job precedes it. The guess, not tested, is that the
-plain search evicts its decoded cells or leaves garbage to collect.
+plain search evicts its decoded cells or leaves garbage to collect. It was wrong: the first tree waited for the
+[JIT compiler](first-tree.md), and the later ones ran on nodes that the benchmark had just killed and restarted.
 
 On `transport-22` with seed 31, alternately, a first run of 500 depots took 31.4, 25.4 and 25.0 s at `baseline` and 2.26, 2.02
 and 1.94 s at 1d659ac, the first version with the finished index.

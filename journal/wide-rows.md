@@ -60,6 +60,21 @@ Not built: 16-bit lanes, which would halve the work but fit only cells that span
 
 The job's gain is within the noise there, since the levels above the cells take as long as the cells.
 
+## Gain on one host, together with the rows
+
+`bin/benchmark --scale 26 --seed 412 --nodes 8 --jobs depots --repeats 4` on an idle 32-core host, alternately, in seconds. The commits differ in
+other modules too.
+
+| | 6e87abf | 71d16d8 |
+|---|---|---|
+| First run | 4.85, 4.14, 4.08 | 4.12, 3.93, 3.91 |
+| Fourth run | 3.22, 2.89, 2.80 | 3.07, 2.87, 2.66 |
+| Load | 51.6, 28.1, 27.3 | 31.4, 29.9, 29.4 |
+| Index | 29.0, 24.3, 24.5 | 26.4, 25.2, 25.8 |
+
+That is about 4%, where the kernel alone promised 17%. The guess, not tested, is memory bandwidth: the microbenchmark ran 8 threads, and 32 threads
+with 15 MB of rows each miss the L2 cache for about 100 GB per run. An order of vertices with fewer live rows would then be the next step.
+
 ## What remains
 
 `transport-24` on 8 cores: relaxation 41%, summaries 14%, passing distances 15%, the JIT compiler 12%, upward searches 5%. The
