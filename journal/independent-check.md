@@ -191,3 +191,79 @@ inferred from `relaxations_per_arc` below 1 and from the index's part count. Com
 | `BenchmarkCommandTest`: from at least 1,000 supersteps against fewer, to a factor of 4 | 771 and 34 | A ratio is the better check, but 4 was loose. It is now 10, and the bound of 1,000 on the adaptive run is back |
 
 No limit on a run with all remedies was loosened in `ScaleFailureTest`.
+
+# Third check: spilling loads, wide sweeps and partial sweeps
+
+Again by a checker who wrote none of the product and read none of its source, with a new client, oracles and checker that
+are not in the repository. It found **no wrong answer and no lost snapshot or job**, and two faults of availability, which
+`71d16d8` fixes.
+
+## Method
+
+The promises are those of the first check. In addition, a route must equal the oracle's edge by edge under both rules of
+`docs/results.md`, and a snapshot must refuse deletion while a result pins it. Sixteen clients with uneven rates, node choice and
+result popularity used HTTP with TLS and sometimes the CLI. Two more loaded and queried `transport-22` (16.5 million edges).
+
+The other seven graphs had 594 to 314,000 vertices: four grids with hubs and a zero-weight region (integer, large integer,
+decimal and float64 weights; one directed), a directed and an undirected power-law graph, and a random one with text ids.
+Jobs were trees, or had 1, 5, 16, 70 or 300 sources, about a fifth with `no_index`. Tables had 1 to 150 targets.
+
+**The checker can fail.** It reported each of twelve planted changes, in a rehearsal and in round 1: a distance, a route's
+edge, a table's row, a short export, export bytes, a summary, a forest's weight, a lost job, a stale state, a second job for a
+key, a lost snapshot and a deleted job that reappears.
+
+## Results
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Commit | `f94efa1` | `71d16d8` | `71d16d8` |
+| Nodes | 8 machines of 2 cores, 2 GiB heaps | The same, new | Two clusters of 8 processes on one overloaded host; 512 and 112 MiB |
+| Jobs acknowledged over HTTP | 596 | 585 | 467 |
+| Queries complete / cancelled on request / failed | 528 / 29 / 4 | 531 / 20 / 0 | 428 / 11 / 0 |
+| Loads complete / `INPUT_LOST` | 43 / 7 | 40 / 8 | 35 / 4 |
+| Exports (tables; repeated ones); million rows | 4,260 (2,073; 2,049); 228 | 2,887 (1,061; 1,696); 299 | 2,965 (1,025; 1,880); 249 |
+| Routes (with a zero weight); distances | 1,232 (1,081); 844 | 597 (527); 382 | 541 (459); 432 |
+| `BUSY` in a burst of 120 (slowest) | 56 (1.3 s) | 56 (0.2 s) | 56 in each (1.5 s) |
+| Longest interval without a completed job | 38 s, and two outages | 27 s | 62 s |
+| Three machines killed: exports correct / `UNAVAILABLE` / cut off | 98 / 8 / 16 | 84 / 12 / 25 | 195 / 16 / 29 |
+| **Wrong answers, lost snapshots, lost jobs** | **0** | **0** | **0** |
+
+| Fault under load | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Two machines lose power (round 3: SIGKILL) | 2 | 1 | 3 |
+| All machines do; of those, with two old or empty disks | 4; 1 | 2; 1 | 4; 3 |
+| Two machines return with old, empty or damaged disks | | | 2 each |
+| Leader paused (round 3: two nodes) | 1 | 1 | 3 |
+| Partition: one-way; pairwise; two machines cut off | 1; 1; 1 | 1; 1; 0 | |
+| Full disk; disk at 20 operations/s; link with 200 ms and 5% loss | 1; 1; 1 | 1; 1; 0 | |
+| Leader and another voter destroyed, then replaced | 1 | 1 | |
+
+`transport-22` was loaded twice with spilling: on one small node in round 1, followed by a power loss of all machines, and on
+seven nodes of 76 MiB at `71d16d8`, after a kill. Both snapshots gave the oracle's distances and forest.
+
+The checker's other reports were examined one by one:
+
+| Report | Cause |
+|---|---|
+| Round 1: four failed jobs | Finding 3 |
+| Round 1: two CLI loads exited with 4 | The second outage, of 132 s: the check's script had restarted only the two rolled-back voters, which rightly served nothing |
+| Round 2: 120 submissions got `NOT_FOUND` | The client named a snapshot whose load had failed. The burst was repeated on one that existed |
+| Rehearsal: three CLI loads exited with 4 | No node was running, so this is as documented. The checker now accepts it if no node answered any request meanwhile |
+
+## Findings
+
+1. **A node that ran out of heap stayed `up` without serving HTTP** (rehearsal at `1420e15`, 112 MiB). The error had ended its
+   HTTP dispatcher, and the cluster reported full redundancy. Since `71d16d8` the process exits. In a further run at 80 MiB,
+   three nodes exited with the new message and the other five kept serving; two loads that no longer fitted failed with that reason.
+2. **A power loss 2.5 minutes after the set-up stopped the whole cluster** (round 1's first outage). `credentials.json` had been
+   copied as the manual says, nothing had synced it, and it was empty on every machine. No node started until it was copied
+   again. Since `71d16d8` a node syncs it, and round 2 recovered from a power loss 25 s after the set-up.
+3. **One small node fails jobs that the others could run.** With 280 MiB for 16 threads beside seven nodes of 2 GiB, four jobs were
+   accepted and failed 8 to 26 s later with `INSUFFICIENT_CAPACITY`. The guarantees allow it, but a refusal, or steps without that
+   node, would be better. This is not fixed.
+4. **Unexplained:** at 112 MiB, a connection between two running nodes closed once without an injected fault or a logged cause.
+   A load then failed with `INPUT_LOST`, probably because its chunk's last copy was on the node that steps now left out.
+
+Not covered: Parquet, server-side exports, tokens, drains, clock skew, more than eight nodes, processors without AVX-512, a full
+disk or a power loss during a spill, and the 3-minute stall bounds. The checker accepts any `INPUT_LOST`; each followed a fault.
+That a job used wide rows, lanes or a partial sweep is inferred from the documented thresholds.
