@@ -83,7 +83,8 @@ The first depot run on `transport-31` took 25 s, and the second 12. Up to 128 no
 cut into 128 stripes on different machines (013e751). The first run then took 23.4 s and the next 11.1, so that guess explained little. Its trace shows
 3.8 s for loading the groups of the upper levels, and then 5.0 s for the top graph, whose stripes each needed a new connection, one after another.
 
-There are now at most 32 stripes, read at once, and a searcher reads them before the barrier that ends the loading of the groups. That was not
+There are now at most 32 stripes, read at once, and a searcher reads them before the barrier that ends the loading of the groups. On 64 machines,
+the two loads of a first run took 1.50 s before the stripes, 1.24 s with them, and 0.81 s now; each is one run on its own cluster. That was not
 repeated on 400 machines.
 
 | A warm run there | Seconds | Mean worker's busy time |
