@@ -1,12 +1,10 @@
 package io.deltaspan.formats;
 
+import io.deltaspan.common.LittleEndian;
 import io.deltaspan.graph.WeightFormat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -22,8 +20,6 @@ public final class CsvRowWriter implements RowWriter {
 
   private static final long EIGHT_DIGIT_LIMIT = 100_000_000L;
   private static final long ASCII_ZEROS = 0x3030303030303030L;
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final OutputStream output;
   private final WeightFormat weightFormat;
@@ -145,12 +141,13 @@ public final class CsvRowWriter implements RowWriter {
   private void appendInteger(long value) {
     if (value >= EIGHT_DIGIT_LIMIT) {
       appendInteger(value / EIGHT_DIGIT_LIMIT);
-      LONG_VIEW.set(buffer, position, splitDigits(value % EIGHT_DIGIT_LIMIT) | ASCII_ZEROS);
+      LittleEndian.LONG.set(buffer, position, splitDigits(value % EIGHT_DIGIT_LIMIT) | ASCII_ZEROS);
       position += Long.BYTES;
     } else if (value >= 0) {
       long digits = splitDigits(value);
       int leadingZeroCount = Long.numberOfTrailingZeros(digits | 1L << 56) / Byte.SIZE;
-      LONG_VIEW.set(buffer, position, (digits | ASCII_ZEROS) >>> (Byte.SIZE * leadingZeroCount));
+      LittleEndian.LONG.set(
+          buffer, position, (digits | ASCII_ZEROS) >>> (Byte.SIZE * leadingZeroCount));
       position += Long.BYTES - leadingZeroCount;
     } else {
       throw new IllegalArgumentException("value must be non-negative, but is " + value);

@@ -1,9 +1,7 @@
 package io.deltaspan.graph;
 
 import io.deltaspan.common.Hashing;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.deltaspan.common.LittleEndian;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -13,15 +11,13 @@ import java.nio.charset.StandardCharsets;
  * @param firstPart the part that holds the {@link VertexNames} of cell 0; the others follow
  */
 public record TextIds(int seed, int firstPart) {
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** Hashes the UTF-8 name in {@code bytes[start, end)}. Stored formats depend on the value. */
   public static long computeKey(int seed, byte[] bytes, int start, int end) {
     long state = Hashing.mixBits((long) seed << 32 | (end - start));
     int offset = start;
     for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
-      state = Hashing.mixBits(state ^ (long) LONG_VIEW.get(bytes, offset));
+      state = Hashing.mixBits(state ^ (long) LittleEndian.LONG.get(bytes, offset));
     }
     long tail = 0;
     for (int index = end - 1; index >= offset; index--) {

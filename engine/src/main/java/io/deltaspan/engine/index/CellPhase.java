@@ -6,10 +6,10 @@ import io.deltaspan.engine.sssp.WaveTotals;
 import io.deltaspan.graph.VertexAddress;
 import io.deltaspan.graph.WeightFormat;
 import io.deltaspan.transport.Exchange;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
 
 /** The end of a wave on one worker: the sweeps of the cells, which compute every distance. */
 final class CellPhase {
@@ -17,6 +17,10 @@ final class CellPhase {
   private final Exchange exchange;
   private final MemberRows cellRows;
   private final long[] sourceAddresses;
+
+  /** By source; set only for the sources in this worker's cells. */
+  private final UpwardSearch[] upwardSearches;
+
   private final CellSweeper sweeper;
   private final DistanceRows coreRows = new DistanceRows();
   private final WaveTotals totals;
@@ -27,7 +31,9 @@ final class CellPhase {
       WeightFormat format,
       MemberRows cellRows,
       CellSweeper sweeper,
-      long[] sourceAddresses) {
+      long[] sourceAddresses,
+      UpwardSearch[] upwardSearches) {
+    this.upwardSearches = upwardSearches;
     this.worker = worker;
     exchange = worker.getExchange();
     this.cellRows = cellRows;
@@ -57,11 +63,11 @@ final class CellPhase {
       coreRows.resize(program.inputCount(), Math.min(passWidth, sourceAddresses.length - first));
       cellRows.takeBlocks(cell, first, coreRows);
       List<UpwardSearch> searches =
-          Arrays.stream(sourceAddresses, first, first + coreRows.getWidth())
+          IntStream.range(first, first + coreRows.getWidth())
               .mapToObj(
-                  address ->
-                      VertexAddress.getCellIndex(address) == cell
-                          ? UpwardSearch.runSearch(program, VertexAddress.getLocalIndex(address))
+                  source ->
+                      VertexAddress.getCellIndex(sourceAddresses[source]) == cell
+                          ? upwardSearches[source]
                           : UpwardSearch.EMPTY)
               .toList();
       List<SweepSummary> summaries =

@@ -1,9 +1,7 @@
 package io.deltaspan.engine.index;
 
+import io.deltaspan.common.LittleEndian;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /**
  * Encodes {@link DistanceRows} for a frame. A row is its difference from the row before, which is
@@ -12,8 +10,6 @@ import java.nio.ByteOrder;
  * (journal/distance-rows.md).
  */
 final class RowCodec {
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes = new byte[0];
 
@@ -44,7 +40,7 @@ final class RowCodec {
       byte[] output = bytes;
       output[size++] = (byte) byteCount;
       for (long difference : differences) {
-        WORD.set(output, size, difference);
+        LittleEndian.LONG.set(output, size, difference);
         size += byteCount;
       }
     }
@@ -61,7 +57,7 @@ final class RowCodec {
       int shift = Long.SIZE - Byte.SIZE * byteCount;
       int start = row * output.getWidth() + firstColumn;
       for (int source = 0; source < width; source++, position += byteCount) {
-        codes[source] += ((long) WORD.get(block, position) << shift) >> shift;
+        codes[source] += ((long) LittleEndian.LONG.get(block, position) << shift) >> shift;
         distances[start + source] = (codes[source] - 1) & Long.MAX_VALUE;
       }
     }

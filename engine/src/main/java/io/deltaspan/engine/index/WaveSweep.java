@@ -42,12 +42,14 @@ record WaveSweep(
             upper,
             sweeper,
             width);
+    UpwardSearch[] upwardSearches = new UpwardSearch[width];
     for (int source = 0; source < width; source++) {
       int cell = VertexAddress.getCellIndex(sourceAddresses[source]);
       SweepProgram program = programsByCell.get(cell);
       if (program != null) {
         int localIndex = VertexAddress.getLocalIndex(sourceAddresses[source]);
-        UpwardSearch.runSearch(program, localIndex).addSeeds(search, source, cell);
+        upwardSearches[source] = UpwardSearch.runSearch(program, localIndex);
+        upwardSearches[source].addSeeds(search, source, cell);
       }
     }
     WorkCounters work =
@@ -59,7 +61,8 @@ record WaveSweep(
                 snapshot.layout().weightFormat(),
                 search.getMemberRows(),
                 sweeper,
-                sourceAddresses)
+                sourceAddresses,
+                upwardSearches)
             .sweepCells(
                 programsByCell,
                 fraction ->

@@ -2,9 +2,7 @@ package io.deltaspan.formats.edges;
 
 import static io.deltaspan.formats.edges.WeightColumn.POWERS_OF_TEN;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.deltaspan.common.LittleEndian;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -12,8 +10,6 @@ import java.nio.charset.StandardCharsets;
  * RecordParser} accepts, with the same result, and declines every other line without judging it.
  */
 final class FastRowScanner {
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONE_PER_BYTE = 0x0101010101010101L;
 
   /** Numbers of this many digits fit an unsigned long, so an overflow shows in the sign. */
@@ -312,7 +308,7 @@ final class FastRowScanner {
   /** Reads eight bytes, with zeros past the end. */
   private static long readWord(byte[] bytes, int offset) {
     if (offset <= bytes.length - Long.BYTES) {
-      return (long) LONG_VIEW.get(bytes, offset);
+      return (long) LittleEndian.LONG.get(bytes, offset);
     }
     long word = 0;
     for (int i = bytes.length - 1; i >= offset; i--) {
