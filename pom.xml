@@ -16,17 +16,19 @@
 
   <modules>
     <module>common</module>
-    <module>graph</module>
-    <module>formats</module>
+    <module>format</module>
+    <module>tables</module>
+    <module>runtime</module>
     <module>transport</module>
     <module>test-support</module>
+    <module>api</module>
+    <module>ingest</module>
     <module>engine</module>
     <module>storage</module>
     <module>consensus</module>
     <module>control</module>
-    <module>api</module>
     <module>server</module>
-    <module>client</module>
+    <module>clients/java</module>
     <module>cli</module>
     <module>benchmarks</module>
     <module>system-tests</module>

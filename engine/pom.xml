@@ -7,27 +7,27 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>deltaspan-engine</artifactId>
-  <description>Partitioning, shortest paths, spanning forests and verification.</description>
+  <description>Shortest paths, spanning forests and verification.</description>
   <dependencies>
     <dependency>
       <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-graph</artifactId>
+      <artifactId>deltaspan-format</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-transport</artifactId>
+      <artifactId>deltaspan-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-test-support</artifactId>
+      <artifactId>deltaspan-ingest</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-formats</artifactId>
+      <artifactId>deltaspan-test-support</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -44,7 +44,7 @@
     </dependency>
     <dependency>
       <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-formats</artifactId>
+      <artifactId>deltaspan-ingest</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-graph</artifactId>
+      <artifactId>deltaspan-format</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-common</artifactId>
+      <artifactId>deltaspan-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -7,7 +7,7 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SequentialKruskal;
 import io.deltaspan.testing.TestGraph;

@@ -2,7 +2,7 @@ package io.deltaspan.benchmarks;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.format.EdgeBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;

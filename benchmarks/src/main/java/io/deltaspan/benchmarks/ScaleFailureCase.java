@@ -3,7 +3,7 @@ package io.deltaspan.benchmarks;
 import static io.deltaspan.benchmarks.Scenario.DEPOTS;
 import static io.deltaspan.benchmarks.Scenario.NO_INDEX;
 
-import io.deltaspan.engine.Remedy;
+import io.deltaspan.runtime.Remedy;
 import io.deltaspan.testing.SkewedWorkload;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

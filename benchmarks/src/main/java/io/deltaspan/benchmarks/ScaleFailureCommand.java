@@ -7,7 +7,7 @@ import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.engine.Remedy;
+import io.deltaspan.runtime.Remedy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;

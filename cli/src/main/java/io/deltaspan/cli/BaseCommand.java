@@ -5,7 +5,7 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.formats.VertexListReader;
+import io.deltaspan.tables.VertexListReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LocalFiles;
-import io.deltaspan.formats.generate.GraphGenerator;
+import io.deltaspan.tables.generate.GraphGenerator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

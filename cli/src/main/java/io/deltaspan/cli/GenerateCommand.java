@@ -3,7 +3,7 @@ package io.deltaspan.cli;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LocalFiles;
-import io.deltaspan.formats.generate.GraphGenerator;
+import io.deltaspan.tables.generate.GraphGenerator;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.ShortestPath;
-import io.deltaspan.formats.CsvText;
+import io.deltaspan.tables.CsvText;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;

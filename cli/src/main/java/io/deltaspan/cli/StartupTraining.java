@@ -5,7 +5,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.deltaspan.client.ClientConfig;
-import io.deltaspan.transport.ClusterCredentials;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;

@@ -5,7 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
-import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;

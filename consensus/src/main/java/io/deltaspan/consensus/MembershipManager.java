@@ -3,7 +3,7 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
-import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;

@@ -6,7 +6,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
-import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.deltaspan.consensus.VoterMethods.JoinRequest;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
-import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

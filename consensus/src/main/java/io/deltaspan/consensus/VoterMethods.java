@@ -3,8 +3,8 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Json;
-import io.deltaspan.transport.RpcMethod;
-import io.deltaspan.transport.RpcMethod.Codec;
+import io.deltaspan.transport.rpc.RpcMethod;
+import io.deltaspan.transport.rpc.RpcMethod.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -15,7 +15,7 @@ import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobStore;
-import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;

@@ -15,7 +15,7 @@ import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.testing.MemoryNetwork;
-import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

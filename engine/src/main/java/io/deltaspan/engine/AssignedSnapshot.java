@@ -1,6 +1,7 @@
 package io.deltaspan.engine;
 
-import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import java.util.stream.IntStream;
 
 /**

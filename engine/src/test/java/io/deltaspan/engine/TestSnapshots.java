@@ -1,11 +1,13 @@
 package io.deltaspan.engine;
 
 import io.deltaspan.common.Hashing;
-import io.deltaspan.graph.Cell;
-import io.deltaspan.graph.CellLayout;
-import io.deltaspan.graph.EdgeBatch;
-import io.deltaspan.graph.SnapshotLayout;
-import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestGraph;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.transport.ClusterCredentials;
 import io.deltaspan.transport.NettyEndpoint;
 import io.deltaspan.transport.PeerUnreachableException;
-import io.deltaspan.transport.RpcMethod;
+import io.deltaspan.transport.rpc.RpcMethod;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;

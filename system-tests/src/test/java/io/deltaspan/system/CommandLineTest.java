@@ -12,7 +12,7 @@ import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
-import io.deltaspan.transport.ClusterCredentials;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -28,18 +28,20 @@ class LayeringTest {
   @ParameterizedTest
   @CsvSource({
     "common,    common",
-    "graph,     common",
-    "formats,   common graph",
-    "transport, common",
-    "engine,    common graph transport",
+    "format,    common",
+    "tables,    common format",
+    "runtime,   common",
+    "transport, common runtime",
+    "api,       common",
+    "ingest,    common format tables runtime api",
+    "engine,    common format runtime",
     "storage,   common transport",
     "consensus, common transport",
     "control,   common transport storage consensus",
-    "api,       common",
-    "server,    common graph formats transport engine storage consensus control api",
-    "client,    common formats api",
-    "cli,       common formats transport api server client",
-    "testing,   common graph transport"
+    "server,    common format tables runtime transport api ingest engine storage consensus control",
+    "client,    common tables api",
+    "cli,       common tables transport api server client",
+    "testing,   common format runtime transport"
   })
   void usesOnlyLowerModules(String module, String allowedModules) {
     noClasses()
@@ -58,8 +60,8 @@ class LayeringTest {
   @CsvSource({
     "io.netty..,               transport",
     "org.apache.ratis..,       consensus",
-    "dev.hardwood..,           formats.edges",
-    "de.siegmar.fastcsv..,     formats",
+    "dev.hardwood..,           tables.edges",
+    "de.siegmar.fastcsv..,     tables",
     "io.prometheus..,          server.metrics",
     "com.sun.net.httpserver.., server.http cli",
     "picocli..,                cli faults"
@@ -75,14 +77,13 @@ class LayeringTest {
   }
 
   @Test
-  void engineKnowsNoRemoteCallsSocketsOrFiles() {
+  void engineKnowsNoSocketsOrFiles() {
     noClasses()
         .that()
-        .resideInAnyPackage(listPackages("engine"))
+        .resideInAnyPackage(listPackages("engine ingest.partition"))
         .should()
         .dependOnClassesThat()
-        .haveNameMatching(
-            "java\\.net\\..*|java\\.nio\\.file\\..*|io\\.deltaspan\\.transport\\..*(Rpc|Netty).*")
+        .haveNameMatching("java\\.net\\..*|java\\.nio\\.file\\..*")
         .check(CLASSES);
   }
 

@@ -6,7 +6,7 @@ import io.deltaspan.api.Job;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
-import io.deltaspan.formats.TableFormat;
+import io.deltaspan.tables.TableFormat;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SequentialPaths;
 import io.deltaspan.testing.TestGraph;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.common.Json;
-import io.deltaspan.engine.mst.ForestPart;
+import io.deltaspan.format.result.ForestPart;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
 import java.nio.charset.StandardCharsets;

@@ -2,8 +2,8 @@ package io.deltaspan.testing;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.transport.RpcEndpoint;
-import io.deltaspan.transport.RpcMethod;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.deltaspan.testing;
 
-import io.deltaspan.graph.EdgeBatch;
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;

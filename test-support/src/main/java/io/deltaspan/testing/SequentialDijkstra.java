@@ -1,6 +1,6 @@
 package io.deltaspan.testing;
 
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.deltaspan.testing;
 
-import io.deltaspan.graph.EdgeBatch;
+import io.deltaspan.format.EdgeBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.math.BigDecimal;

@@ -2,7 +2,7 @@ package io.deltaspan.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.WeightFormat;
 import org.junit.jupiter.api.Test;
 
 class OracleTest {

@@ -6,10 +6,10 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 
 /** The wire form of a failure: its code, its message and, if any, the unreachable peer. */
-final class FailureCodec {
+public final class FailureCodec {
   private FailureCodec() {}
 
-  static byte[] encode(DeltaspanException failure) {
+  public static byte[] encode(DeltaspanException failure) {
     ByteWriter output =
         new ByteWriter().putString(failure.getCode().name()).putString(failure.getMessage());
     if (failure instanceof PeerUnreachableException link) {
@@ -18,7 +18,7 @@ final class FailureCodec {
     return output.toByteArray();
   }
 
-  static DeltaspanException decode(ByteReader input) {
+  public static DeltaspanException decode(ByteReader input) {
     ErrorCode code = ErrorCode.valueOf(input.getString());
     String message = input.getString();
     return input.hasRemaining()

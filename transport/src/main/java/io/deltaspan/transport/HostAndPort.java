@@ -5,8 +5,8 @@ import io.deltaspan.common.ErrorCode;
 import java.net.InetSocketAddress;
 
 /** A parsed {@code HOST:PORT}. An IPv6 host keeps its brackets. */
-record HostAndPort(String host, int port) {
-  static HostAndPort parse(String address) {
+public record HostAndPort(String host, int port) {
+  public static HostAndPort parse(String address) {
     int separator = address.lastIndexOf(':');
     String port = address.substring(separator + 1);
     if (separator < 1 || !port.matches("[0-9]{1,5}") || Integer.parseInt(port) > 65_535) {
@@ -17,7 +17,7 @@ record HostAndPort(String host, int port) {
   }
 
   /** May block on a name lookup. */
-  InetSocketAddress resolveAddress() {
+  public InetSocketAddress resolveAddress() {
     return new InetSocketAddress(host, port);
   }
 }

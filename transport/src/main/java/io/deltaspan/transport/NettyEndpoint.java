@@ -2,6 +2,17 @@ package io.deltaspan.transport;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.transport.connection.Connection;
+import io.deltaspan.transport.connection.LinkFaults;
+import io.deltaspan.transport.connection.Message;
+import io.deltaspan.transport.connection.Network;
+import io.deltaspan.transport.exchange.ExchangeRouter;
+import io.deltaspan.transport.rpc.RpcClient;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcMethod;
+import io.deltaspan.transport.rpc.RpcServer;
+import io.deltaspan.transport.rpc.TaskQueue;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -139,11 +150,11 @@ public final class NettyEndpoint implements RpcEndpoint {
     executor.shutdown();
   }
 
-  Network getNetwork() {
+  public Network getNetwork() {
     return network;
   }
 
-  ExchangeRouter getExchangeRouter() {
+  public ExchangeRouter getExchangeRouter() {
     return exchangeRouter;
   }
 

@@ -6,7 +6,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.server.NodeServer;
-import io.deltaspan.transport.ClusterCredentials;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

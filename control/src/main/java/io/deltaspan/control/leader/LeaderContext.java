@@ -11,7 +11,7 @@ import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
-import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 

@@ -9,7 +9,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
-import io.deltaspan.transport.RpcMethod;
+import io.deltaspan.transport.rpc.RpcMethod;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the leader serves. Each is safe to repeat after {@code UNAVAILABLE}. */

@@ -3,7 +3,7 @@ package io.deltaspan.control.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.testing.MemoryNetwork;
-import io.deltaspan.transport.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 

@@ -1,8 +1,8 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.ByteReader;
-import io.deltaspan.engine.Remedy;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Remedy;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** One distributed round: every component merges along its lightest edge. */

@@ -1,8 +1,8 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.graph.CellLayout;
-import io.deltaspan.graph.PackedCell;
-import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.graph.PackedCell;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.graph.PackedCell;
+import io.deltaspan.format.snapshot.PackedCell;
 
 /** The unpacked ends and edge indexes of some ascending edges of a cell. Filters compact it. */
 final class EdgeBlock {

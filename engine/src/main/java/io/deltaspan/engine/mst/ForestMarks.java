@@ -1,8 +1,9 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.Worker;
-import io.deltaspan.graph.ExactSum;
-import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.format.ExactSum;
+import io.deltaspan.format.result.ForestPart;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.Worker;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.Remedy;
+import io.deltaspan.runtime.Remedy;
 import java.util.Set;
 
 /**

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.runtime.WorkCounters;
 import java.math.BigDecimal;
 
 /** The totals of a minimum spanning forest. An isolated vertex counts as a component. */

@@ -1,12 +1,12 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.DecimalSums;
-import io.deltaspan.engine.PartSource;
-import io.deltaspan.engine.Remedy;
-import io.deltaspan.engine.Worker;
-import io.deltaspan.graph.PackedCell;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.runtime.DecimalSums;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Worker;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Arrays;

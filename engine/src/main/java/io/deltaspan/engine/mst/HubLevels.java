@@ -1,10 +1,10 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.PartSource;
-import io.deltaspan.graph.PackedCell;
-import io.deltaspan.graph.SnapshotLayout;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;

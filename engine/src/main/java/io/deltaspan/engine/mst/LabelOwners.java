@@ -1,8 +1,8 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.Hashing;
-import io.deltaspan.graph.VertexAddress;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.Exchange;
 import java.util.Arrays;
 import java.util.LongSummaryStatistics;
 

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.Reductions;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 

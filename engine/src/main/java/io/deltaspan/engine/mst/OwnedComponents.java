@@ -1,7 +1,7 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.Hashing;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.WorkCounters;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.WorkCounters;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Each round's work and received bytes on one worker, for the imbalance counters. */

@@ -1,8 +1,8 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.DiscardingWorker;
-import io.deltaspan.engine.Worker;
+import io.deltaspan.runtime.DiscardingWorker;
+import io.deltaspan.runtime.Worker;
 
 /**
  * Forests of two cells per worker, whose results are discarded. They make the JIT compiler compile

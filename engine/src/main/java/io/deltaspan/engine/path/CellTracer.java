@@ -1,11 +1,11 @@
 package io.deltaspan.engine.path;
 
-import io.deltaspan.engine.PartSource;
-import io.deltaspan.graph.Cell;
-import io.deltaspan.graph.CellLayout;
-import io.deltaspan.graph.SnapshotLayout;
-import io.deltaspan.graph.VertexAddress;
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.path;
 
-import io.deltaspan.graph.SnapshotLayout;
-import io.deltaspan.graph.VertexAddress;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
 
 /** Converts between hub indexes and addresses: a cell's last owned vertices are its hubs. */
 final class HubAddresses {

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.path;
 
-import io.deltaspan.engine.PartSource;
-import io.deltaspan.graph.Cell;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.Cell;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.verify;
 
-import io.deltaspan.graph.Cell;
+import io.deltaspan.format.snapshot.Cell;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package io.deltaspan.engine.verify;
 
-import io.deltaspan.graph.CellLayout;
-import io.deltaspan.graph.VertexAddress;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.verify;
 
-import io.deltaspan.engine.Reductions;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;

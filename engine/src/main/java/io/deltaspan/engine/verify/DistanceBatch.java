@@ -1,17 +1,17 @@
 package io.deltaspan.engine.verify;
 
-import static io.deltaspan.graph.WeightFormat.OVERFLOW;
-import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
+import static io.deltaspan.format.WeightFormat.OVERFLOW;
+import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.DecimalSums;
-import io.deltaspan.engine.PartSource;
-import io.deltaspan.engine.Reductions;
-import io.deltaspan.graph.Cell;
-import io.deltaspan.graph.CellLayout;
-import io.deltaspan.graph.ExactSum;
-import io.deltaspan.graph.VertexAddress;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.format.ExactSum;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.DecimalSums;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.deltaspan.engine.verify;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.PartSource;
-import io.deltaspan.engine.Reductions;
-import io.deltaspan.engine.Worker;
-import io.deltaspan.graph.CellLayout;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.Worker;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;

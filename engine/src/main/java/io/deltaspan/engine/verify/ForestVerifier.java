@@ -1,14 +1,14 @@
 package io.deltaspan.engine.verify;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.DecimalSums;
-import io.deltaspan.engine.PartSource;
-import io.deltaspan.engine.Worker;
-import io.deltaspan.engine.mst.ForestPart;
-import io.deltaspan.graph.Cell;
-import io.deltaspan.graph.CellLayout;
-import io.deltaspan.graph.ExactSum;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.format.ExactSum;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.result.ForestPart;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.runtime.DecimalSums;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Worker;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.deltaspan.engine.verify;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.engine.Reductions;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;

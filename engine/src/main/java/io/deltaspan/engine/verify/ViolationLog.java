@@ -1,6 +1,6 @@
 package io.deltaspan.engine.verify;
 
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

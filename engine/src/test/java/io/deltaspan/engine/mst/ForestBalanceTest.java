@@ -3,9 +3,9 @@ package io.deltaspan.engine.mst;
 import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.runtime.Remedy;
 import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
 import java.util.stream.LongStream;

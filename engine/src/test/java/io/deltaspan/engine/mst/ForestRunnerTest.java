@@ -3,13 +3,13 @@ package io.deltaspan.engine.mst;
 import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.engine.WorkCounters;
-import io.deltaspan.formats.generate.GraphGenerator;
-import io.deltaspan.graph.EdgeBatch;
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;

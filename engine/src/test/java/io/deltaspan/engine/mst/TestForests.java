@@ -3,13 +3,14 @@ package io.deltaspan.engine.mst;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.MemoryArtifact;
-import io.deltaspan.engine.Remedy;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.engine.TestWorkers;
-import io.deltaspan.graph.Cell;
+import io.deltaspan.format.result.ForestPart;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.runtime.Remedy;
+import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialKruskal;
 import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestWorkers;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;

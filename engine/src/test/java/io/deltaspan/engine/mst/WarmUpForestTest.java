@@ -3,13 +3,13 @@ package io.deltaspan.engine.mst;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.MemoryArtifact;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.engine.TestWorkers;
+import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestWorkers;
 import org.junit.jupiter.api.Test;
 
 class WarmUpForestTest {

@@ -1,20 +1,20 @@
 package io.deltaspan.engine.verify;
 
-import static io.deltaspan.graph.WeightFormat.OVERFLOW;
-import static io.deltaspan.graph.WeightFormat.UNREACHABLE;
+import static io.deltaspan.format.WeightFormat.OVERFLOW;
+import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.MemoryArtifact;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.engine.TestWorkers;
-import io.deltaspan.graph.Cell;
-import io.deltaspan.graph.EdgeBatch;
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestWorkers;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

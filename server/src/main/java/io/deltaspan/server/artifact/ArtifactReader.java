@@ -1,7 +1,7 @@
 package io.deltaspan.server.artifact;
 
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.engine.PartSource;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;

@@ -2,7 +2,7 @@ package io.deltaspan.server.artifact;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.deltaspan.engine.PartSource;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.storage.BlobId;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.TokenRecord;
-import io.deltaspan.transport.ClusterCredentials;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;

@@ -19,7 +19,7 @@ import io.deltaspan.server.job.Caller;
 import io.deltaspan.server.job.CatalogViews;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
-import io.deltaspan.server.load.UploadService;
+import io.deltaspan.server.upload.UploadService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

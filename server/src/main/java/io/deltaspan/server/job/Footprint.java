@@ -1,7 +1,7 @@
 package io.deltaspan.server.job;
 
-import io.deltaspan.engine.partition.LoadMemory;
-import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.ingest.partition.LoadMemory;
 
 /** A job's estimated minimum memory over all nodes, and the size of one replica of its output. */
 record Footprint(long memoryBytes, long diskBytes) {

@@ -1,7 +1,7 @@
 package io.deltaspan.server.metrics;
 
+import io.deltaspan.runtime.Exchange;
 import io.deltaspan.storage.BlobStore;
-import io.deltaspan.transport.Exchange;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

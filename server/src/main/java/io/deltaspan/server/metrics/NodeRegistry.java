@@ -1,7 +1,7 @@
 package io.deltaspan.server.metrics;
 
+import io.deltaspan.runtime.Exchange;
 import io.deltaspan.storage.BlobStore;
-import io.deltaspan.transport.Exchange;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;

@@ -3,8 +3,8 @@ package io.deltaspan.server.query;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.formats.TableFormat;
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.tables.TableFormat;
 import java.util.Arrays;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.deltaspan.server.query;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.WeightFormat;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;

@@ -6,7 +6,7 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.engine.index.IndexOutput;
+import io.deltaspan.engine.hierarchy.build.IndexOutput;
 
 /** Whether jobs can use a snapshot's index. */
 public enum IndexState {

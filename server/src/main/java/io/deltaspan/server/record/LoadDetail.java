@@ -1,8 +1,8 @@
 package io.deltaspan.server.record;
 
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.graph.SnapshotLayout;
-import io.deltaspan.graph.TextIds;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.TextIds;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.deltaspan.server.record;
 
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.WeightFormat;
 
 /** A spanning-forest job. */
 public record MstSpec(WeightFormat weightFormat) {}

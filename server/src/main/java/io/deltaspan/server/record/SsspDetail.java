@@ -1,8 +1,8 @@
 package io.deltaspan.server.record;
 
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.engine.sssp.SourceTotals;
-import io.deltaspan.engine.sssp.WaveOutput;
+import io.deltaspan.engine.deltastepping.SourceTotals;
+import io.deltaspan.engine.deltastepping.WaveOutput;
 import java.util.List;
 
 /**

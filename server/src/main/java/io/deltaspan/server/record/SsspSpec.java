@@ -2,7 +2,7 @@ package io.deltaspan.server.record;
 
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.graph.WeightFormat;
+import io.deltaspan.format.WeightFormat;
 import java.util.List;
 
 /**

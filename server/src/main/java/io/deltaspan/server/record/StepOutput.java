@@ -5,7 +5,7 @@ import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.engine.WorkCounters;
+import io.deltaspan.runtime.WorkCounters;
 import java.util.List;
 
 /**

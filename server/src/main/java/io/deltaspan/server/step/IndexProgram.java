@@ -1,13 +1,13 @@
 package io.deltaspan.server.step;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.PartSource;
-import io.deltaspan.engine.Worker;
-import io.deltaspan.engine.index.IndexBuilder;
-import io.deltaspan.engine.index.IndexCache;
-import io.deltaspan.engine.index.IndexOutput;
+import io.deltaspan.engine.deltastepping.WaveRunner;
+import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.mst.WarmUpForest;
-import io.deltaspan.engine.sssp.WaveRunner;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.storage.BlobId;
 

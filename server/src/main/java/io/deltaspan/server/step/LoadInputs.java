@@ -1,7 +1,7 @@
 package io.deltaspan.server.step;
 
-import io.deltaspan.server.load.ImportDirectories;
-import io.deltaspan.server.load.UploadService;
+import io.deltaspan.ingest.input.ImportDirectories;
+import io.deltaspan.server.upload.UploadService;
 import java.util.function.BiConsumer;
 
 /**

@@ -1,9 +1,9 @@
 package io.deltaspan.server.step;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.Worker;
 import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.engine.mst.ForestRunner;
+import io.deltaspan.runtime.Worker;
 
 /** Computes the minimum spanning forest. */
 final class MstProgram implements StepProgram {

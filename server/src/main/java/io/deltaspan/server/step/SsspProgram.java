@@ -2,12 +2,12 @@ package io.deltaspan.server.step;
 
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.Remedy;
-import io.deltaspan.engine.Worker;
-import io.deltaspan.engine.index.IndexedWaveRunner;
-import io.deltaspan.engine.sssp.WaveOutput;
-import io.deltaspan.engine.sssp.WaveRequest;
-import io.deltaspan.engine.sssp.WaveRunner;
+import io.deltaspan.engine.deltastepping.WaveOutput;
+import io.deltaspan.engine.deltastepping.WaveRequest;
+import io.deltaspan.engine.deltastepping.WaveRunner;
+import io.deltaspan.engine.hierarchy.query.IndexedWaveRunner;
+import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.IndexState;
 import io.deltaspan.server.record.SsspDetail;

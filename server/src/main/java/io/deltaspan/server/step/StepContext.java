@@ -6,7 +6,7 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.graph.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.server.record.LoadDetail;

@@ -1,7 +1,7 @@
 package io.deltaspan.server.step;
 
-import io.deltaspan.engine.WorkCounters;
-import io.deltaspan.engine.Worker;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.runtime.Worker;
 
 /** What every worker of a step runs. One instance serves all workers of a node. */
 interface StepProgram {

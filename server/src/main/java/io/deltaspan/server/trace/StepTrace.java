@@ -3,7 +3,7 @@ package io.deltaspan.server.trace;
 import io.deltaspan.api.JobTrace;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.deltaspan.server.trace;
 
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 

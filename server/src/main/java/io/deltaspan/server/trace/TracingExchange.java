@@ -1,6 +1,6 @@
 package io.deltaspan.server.trace;
 
-import io.deltaspan.transport.Exchange;
+import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.Function;

@@ -2,7 +2,7 @@ package io.deltaspan.server.artifact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.engine.PartSource;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;

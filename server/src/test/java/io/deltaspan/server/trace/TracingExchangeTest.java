@@ -3,8 +3,8 @@ package io.deltaspan.server.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.JobTrace;
-import io.deltaspan.transport.Exchange;
-import io.deltaspan.transport.LocalWorkers;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.testing.LocalWorkers;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,0 +1,2 @@
+/** The requests and responses of the HTTP API. */
+package io.deltaspan.api;

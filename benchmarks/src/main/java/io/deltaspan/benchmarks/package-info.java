@@ -1,0 +1,2 @@
+/** The benchmark command: workloads, peers and checked measurements. */
+package io.deltaspan.benchmarks;

@@ -1,0 +1,2 @@
+/** The commands of {@code bin/deltaspan}. */
+package io.deltaspan.cli;

@@ -1,0 +1,108 @@
+package io.deltaspan.client;
+
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.LoadBalancer;
+import io.deltaspan.common.OrderedWindow;
+import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.TableJoiner;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Fetches the pieces of an export in parallel from the nodes that store them, and joins them in
+ * order. A piece is written only once it has arrived whole, so a failed transfer is repeated on
+ * another node without affecting the output.
+ */
+final class ExportDownloader {
+  private static final int MAX_WINDOW_SIZE = 96;
+  private static final int MAX_BUSY_COUNT = 60;
+  private static final Duration BUSY_DELAY = Duration.ofMillis(500);
+
+  private final FailoverTransport transport;
+  private final String jobPath;
+  private final long memoryBytes;
+  private final PieceReader pieceReader = new PieceReader();
+  private final LoadBalancer balancer = new LoadBalancer();
+  private final AtomicLong largestPieceBytes = new AtomicLong();
+
+  /** Buffers about {@code memoryBytes} of pieces, and at least one. */
+  ExportDownloader(FailoverTransport transport, String jobPath, long memoryBytes) {
+    this.transport = transport;
+    this.jobPath = jobPath;
+    this.memoryBytes = memoryBytes;
+  }
+
+  void download(ExportRequest request, OutputStream output, ProgressListener listener)
+      throws IOException {
+    TableJoiner joiner = TableFormat.parse(request.format()).createJoiner(output);
+    ExportPlan plan =
+        transport.send(
+            createCall(
+                "/export-plan", request, HttpCall.ResponseReader.decodeJson(ExportPlan.class)));
+    Map<Integer, List<String>> addressesOfCell = new HashMap<>();
+    plan.cells().forEach(cell -> addressesOfCell.put(cell.cell(), cell.httpAddresses()));
+    largestPieceBytes.set(plan.pieceSizeBytes());
+    double pieceCount = (double) plan.countPieces();
+    AtomicLong writtenCount = new AtomicLong();
+    ExecutorService executor =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    try {
+      OrderedWindow.runTasks(
+          plan.streamPieces().iterator(),
+          () -> (int) Math.min(MAX_WINDOW_SIZE, memoryBytes / largestPieceBytes.get()),
+          piece ->
+              executor.submit(
+                  () -> fetchPiece(piece, addressesOfCell.getOrDefault(piece.cell(), List.of()))),
+          table -> {
+            joiner.appendTable(table.buffer(), table.sizeBytes());
+            pieceReader.releaseBuffer(table);
+            listener.reportProgress("export", writtenCount.incrementAndGet() / pieceCount);
+          });
+      joiner.finishFile();
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  /** An export that has begun waits for a busy node. */
+  private PieceReader.Piece fetchPiece(ExportPiece piece, List<String> holders)
+      throws InterruptedException {
+    for (int busyCount = 0; ; busyCount++) {
+      List<String> addresses = balancer.startCall(holders);
+      try {
+        PieceReader.Piece content =
+            transport.send(createCall("/export-piece", piece, pieceReader), addresses, busyCount);
+        largestPieceBytes.accumulateAndGet(content.sizeBytes(), Math::max);
+        return content;
+      } catch (DeltaspanException failure) {
+        if (failure.getCode() != ErrorCode.BUSY || busyCount == MAX_BUSY_COUNT) {
+          throw failure;
+        }
+      } finally {
+        balancer.finishCall(addresses);
+      }
+      Thread.sleep(BUSY_DELAY);
+    }
+  }
+
+  private <T> HttpCall<T> createCall(String path, Object body, HttpCall.ResponseReader<T> reader) {
+    return new HttpCall<>(
+        "POST",
+        jobPath + path,
+        HttpCall.Body.encodeJson(body),
+        null,
+        HttpCall.DATA_TIMEOUT,
+        reader);
+  }
+}

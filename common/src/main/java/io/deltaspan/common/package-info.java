@@ -1,0 +1,2 @@
+/** Error codes, JSON, binary encoding and durable file writes. */
+package io.deltaspan.common;

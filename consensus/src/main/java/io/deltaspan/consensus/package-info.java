@@ -1,0 +1,2 @@
+/** The replicated log, and the recovery of its voters after a restart. */
+package io.deltaspan.consensus;

@@ -1,0 +1,2 @@
+/** The replicated state, which is a function of the log alone. */
+package io.deltaspan.control.catalog;

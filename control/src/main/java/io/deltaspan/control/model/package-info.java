@@ -1,0 +1,2 @@
+/** The immutable values that the control plane returns. */
+package io.deltaspan.control.model;

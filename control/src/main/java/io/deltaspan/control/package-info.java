@@ -1,0 +1,2 @@
+/** The control plane as the rest of a node sees it. */
+package io.deltaspan.control;

@@ -1,0 +1,2 @@
+/** The remote calls between the leader and the nodes. */
+package io.deltaspan.control.protocol;

@@ -1,0 +1,103 @@
+package io.deltaspan.engine.deltastepping;
+
+import static io.deltaspan.format.WeightFormat.UNREACHABLE;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The state of one source's search in one cell. The buckets are implicit: a bitmap marks the slots
+ * whose arcs are still to be relaxed, and each word of the bitmap has a lower bound on their
+ * distances. The size therefore depends neither on Δ nor on the range of the weights.
+ */
+final class CellDistances {
+  /** Per slot. For a ghost or a hub, the smallest value sent or received so far. */
+  final long[] distances;
+
+  final long[] pendingBits;
+
+  /** The slots that were relaxed at least once. */
+  final long[] relaxedBits;
+
+  /** The slots that were relaxed in the current {@link BucketSchedule#getEpoch epoch}. */
+  final long[] epochBits;
+
+  /** A lower bound on the pending distances of each word of {@link #pendingBits}. */
+  final long[] wordMinima;
+
+  /** A lower bound on all pending distances. */
+  long minimum = UNREACHABLE;
+
+  /** The arcs scanned in the running superstep. */
+  long superstepArcCount;
+
+  /** The improved ghosts that {@link GhostUpdates} has not sent yet; bit 0 is the first ghost. */
+  final BitSet unsentGhosts = new BitSet(0);
+
+  /** About the largest distance that was relaxed. */
+  long largestDistance;
+
+  private int epoch;
+
+  CellDistances(int slotCount) {
+    distances = new long[slotCount];
+    pendingBits = new long[Math.ceilDiv(slotCount, Long.SIZE)];
+    relaxedBits = new long[pendingBits.length];
+    epochBits = new long[pendingBits.length];
+    wordMinima = new long[pendingBits.length];
+    Arrays.fill(distances, UNREACHABLE);
+    Arrays.fill(wordMinima, UNREACHABLE);
+  }
+
+  /** Counts the distances as the next power of two, which bounds their share of G1's regions. */
+  static long estimateBytes(int slotCount) {
+    return 192
+        + Long.highestOneBit(Math.max(1, 16L * slotCount - 1))
+        + 40L * Math.ceilDiv(slotCount, Long.SIZE);
+  }
+
+  void enterEpoch(int currentEpoch) {
+    if (epoch != currentEpoch) {
+      epoch = currentEpoch;
+      Arrays.fill(epochBits, 0);
+    }
+  }
+
+  void offerDistance(int slot, long distance) {
+    if (distance < distances[slot]) {
+      distances[slot] = distance;
+      markPending(slot, distance);
+    }
+  }
+
+  /** Moves the pending slots in {@code [from, to)} to {@code slots}. */
+  void removePending(int from, int to, IntArrayList slots) {
+    for (int slot = from; (slot = pollSlot(pendingBits, slot, to)) < to; ) {
+      slots.add(slot);
+    }
+  }
+
+  /** Clears and returns the first set bit in {@code [from, to)}, or returns {@code to}. */
+  static int pollSlot(long[] bits, int from, int to) {
+    long mask = -1L << from;
+    for (int word = from >>> 6; word << 6 < to; word++, mask = -1) {
+      if ((bits[word] & mask) != 0) {
+        int slot = word << 6 | Long.numberOfTrailingZeros(bits[word] & mask);
+        if (slot >= to) {
+          break;
+        }
+        bits[word] &= ~(1L << slot);
+        return slot;
+      }
+    }
+    return to;
+  }
+
+  void markPending(int slot, long distance) {
+    int word = slot >>> 6;
+    pendingBits[word] |= 1L << slot;
+    wordMinima[word] = Math.min(wordMinima[word], distance);
+    minimum = Math.min(minimum, distance);
+  }
+}

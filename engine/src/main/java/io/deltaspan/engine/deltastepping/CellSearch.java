@@ -1,0 +1,324 @@
+package io.deltaspan.engine.deltastepping;
+
+import static io.deltaspan.engine.deltastepping.SearchGraph.CHUNK_LENGTH;
+import static io.deltaspan.format.WeightFormat.UNREACHABLE;
+
+import io.deltaspan.format.WeightFormat;
+import java.util.Arrays;
+
+/**
+ * Relaxes one source's pending vertices of one cell to a local fixpoint below a threshold: one
+ * <em>visit</em>. A worker has one instance, so the scratch arrays stay in its cache.
+ *
+ * <p>The interval below the threshold is divided into 64 bins that are drained in ascending order,
+ * which is close to Dijkstra's order without a heap. Where a bin is too wide for the weights, the
+ * next pass uses narrower ones. A bin is drained in batches, and each batch in separate loops
+ * (select rows, relax arcs, queue the improved targets), so that the cache misses of different
+ * vertices overlap and the loop over arcs has no branch that depends on distances.
+ */
+final class CellSearch {
+  private static final int BIN_BITS = 6;
+  private static final int BIN_COUNT = 1 << BIN_BITS;
+
+  private static final int BATCH_LENGTH = 64;
+  private static final int MIN_REFILL_COUNT = 16;
+
+  /** A row of more ints than this often spans three cache lines. */
+  private static final int LONG_ROW_INTS = 20;
+
+  /** Adding a 31-bit weight to a distance below this cannot overflow. */
+  private static final long UNCHECKED_DISTANCE_LIMIT = 1L << 62;
+
+  /** The hubs and ghosts that the last visit improved. The caller sends and clears them. */
+  final long[] outgoingBits;
+
+  /** Counters of the last visit. */
+  long scannedArcCount;
+
+  long reachedArcCount;
+  long repeatedArcCount;
+  long largestDistance;
+
+  private final WeightFormat format;
+  private final int[][] bins = new int[BIN_COUNT][256];
+  private final int[] binSizes = new int[BIN_COUNT];
+  private final int[] batchSlots = new int[BATCH_LENGTH];
+  private final int[] batchVertices = new int[BATCH_LENGTH];
+  private final int[] batchStarts = new int[BATCH_LENGTH];
+  private final int[] batchEnds = new int[BATCH_LENGTH];
+  private final int[] improvedSlots = new int[BATCH_LENGTH * (CHUNK_LENGTH + 1) + 1];
+  private int improvedCount;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
+  private long occupiedBins;
+  private long firstBinDistance;
+  private int binShift;
+  private long threshold;
+
+  CellSearch(WeightFormat format, int maxSlotCount) {
+    this.format = format;
+    outgoingBits = new long[Math.ceilDiv(maxSlotCount, Long.SIZE) + 1];
+  }
+
+  /**
+   * Relaxes the pending slots below {@code bucketEnd}. Stops early, leaving the rest pending, once
+   * {@code arcLimit} arcs are scanned.
+   */
+  void visitCell(SearchGraph graph, CellDistances state, long bucketEnd, long arcLimit) {
+    scannedArcCount = 0;
+    reachedArcCount = 0;
+    repeatedArcCount = 0;
+    largestDistance = 0;
+    long span = Long.MAX_VALUE;
+    while (state.minimum < bucketEnd && scannedArcCount < arcLimit) {
+      firstBinDistance = state.minimum;
+      span = Math.min(span, bucketEnd - firstBinDistance);
+      threshold = firstBinDistance + span;
+      binShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span - 1) - BIN_BITS);
+      fillBins(state);
+      boolean drained = true;
+      while (drained && occupiedBins != 0) {
+        drained = drainBin(graph, state, Long.numberOfTrailingZeros(occupiedBins), arcLimit);
+      }
+      returnUnvisitedSlots(state);
+      span = drained ? 2 * Math.min(span, Long.MAX_VALUE / 2) : Math.max(1, span / 8);
+    }
+  }
+
+  /** Moves the pending slots below the threshold to the bins, and recomputes the lower bounds. */
+  private void fillBins(CellDistances state) {
+    long[] wordMinima = state.wordMinima;
+    long minimum = UNREACHABLE;
+    for (int word = 0; word < wordMinima.length; word++) {
+      if (wordMinima[word] < threshold) {
+        wordMinima[word] = fillBinsFromWord(state, word);
+      }
+      minimum = Math.min(minimum, wordMinima[word]);
+    }
+    state.minimum = minimum;
+  }
+
+  private long fillBinsFromWord(CellDistances state, int word) {
+    long[] distances = state.distances;
+    long minimum = UNREACHABLE;
+    long dueBits = 0;
+    for (long bits = state.pendingBits[word]; bits != 0; bits &= bits - 1) {
+      long distance = distances[word << 6 | Long.numberOfTrailingZeros(bits)];
+      long dueMask = (distance - threshold) >> 63;
+      dueBits |= Long.lowestOneBit(bits) & dueMask;
+      long difference = distance - minimum;
+      minimum += difference & difference >> 63 & ~dueMask;
+    }
+    for (; dueBits != 0; dueBits &= dueBits - 1) {
+      int slot = word << 6 | Long.numberOfTrailingZeros(dueBits);
+      appendToBin(slot, distances[slot]);
+    }
+    return minimum;
+  }
+
+  private void appendToBin(int slot, long distance) {
+    int bin = (int) (Math.max(0, distance - firstBinDistance) >>> binShift);
+    int size = binSizes[bin]++;
+    if (size == bins[bin].length) {
+      bins[bin] = Arrays.copyOf(bins[bin], 2 * size);
+    }
+    bins[bin][size] = slot;
+    occupiedBins |= 1L << bin;
+  }
+
+  /**
+   * Drains {@code bin} in FIFO order, the entries that it receives meanwhile included. Returns
+   * false if it stops at {@code arcLimit}, or because the bin keeps refilling: it is then too wide
+   * for the weights here, and FIFO order would relax arcs repeatedly.
+   */
+  private boolean drainBin(SearchGraph graph, CellDistances state, int bin, long arcLimit) {
+    int initialSize = binSizes[bin];
+    int cursor = 0;
+    while (cursor < binSizes[bin]) {
+      int refillCount = binSizes[bin] - initialSize;
+      if (scannedArcCount >= arcLimit
+          || (binShift > 0 && refillCount > MIN_REFILL_COUNT + cursor / 4)) {
+        return false;
+      }
+      int end = Math.min(binSizes[bin], cursor + BATCH_LENGTH);
+      long earlierArcCount = scannedArcCount;
+      int rowCount = selectRows(graph, state, bins[bin], cursor, end);
+      prefetchRows(graph, rowCount, scannedArcCount - earlierArcCount);
+      relaxRows(graph, state.distances, rowCount);
+      queueImprovedSlots(graph, state);
+      cursor = end;
+    }
+    binSizes[bin] = 0;
+    occupiedBins &= ~(1L << bin);
+    return true;
+  }
+
+  /** Fills the batch with the arc ranges of the entries that are still pending. */
+  private int selectRows(SearchGraph graph, CellDistances state, int[] entries, int from, int to) {
+    long[] pendingBits = state.pendingBits;
+    int rowCount = 0;
+    for (int index = from; index < to; index++) {
+      int slot = entries[index];
+      long word = pendingBits[slot >>> 6];
+      pendingBits[slot >>> 6] = word & ~(1L << slot);
+      batchSlots[rowCount] = slot;
+      rowCount += (int) (word >>> slot) & 1;
+    }
+    int firstChunkSlot = graph.layout.getLocalCount();
+    int[] rowStarts = graph.rowStarts;
+    prefetchSlots(rowStarts, state.distances, rowCount);
+    improvedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int slot = batchSlots[row];
+      int vertex = slot < firstChunkSlot ? slot : graph.chunkVertices[slot - firstChunkSlot];
+      int start =
+          slot < firstChunkSlot ? rowStarts[slot] : graph.chunkStarts[slot - firstChunkSlot];
+      int end = rowStarts[vertex + 1];
+      if (end - start > CHUNK_LENGTH) {
+        end = start + CHUNK_LENGTH;
+        scheduleNextChunk(graph, state, slot, vertex, end);
+      }
+      batchVertices[row] = vertex;
+      batchStarts[row] = start;
+      batchEnds[row] = end;
+      countRow(state, slot, end - start);
+    }
+    if (rowCount > 0) {
+      largestDistance = Math.max(largestDistance, state.distances[batchSlots[0]]);
+    }
+    return rowCount;
+  }
+
+  /**
+   * Queues the chunk that starts at {@code nextArc}, even if its key is unchanged: with rounding or
+   * saturation, a smaller distance of {@code vertex} can improve only the chunk's later arcs.
+   */
+  private void scheduleNextChunk(
+      SearchGraph graph, CellDistances state, int slot, int vertex, int nextArc) {
+    int nextSlot =
+        slot == vertex
+            ? graph.layout.getLocalCount() + Arrays.binarySearch(graph.chunkStarts, nextArc)
+            : slot + 1;
+    state.distances[nextSlot] = format.add(state.distances[vertex], graph.getWeight(nextArc));
+    improvedSlots[improvedCount++] = nextSlot;
+  }
+
+  private void countRow(CellDistances state, int slot, int arcCount) {
+    scannedArcCount += arcCount;
+    reachedArcCount += arcCount & (testAndSetBit(state.relaxedBits, slot) - 1);
+    repeatedArcCount += arcCount & -testAndSetBit(state.epochBits, slot);
+  }
+
+  private static int testAndSetBit(long[] bits, int slot) {
+    long word = bits[slot >>> 6];
+    bits[slot >>> 6] = word | 1L << slot;
+    return (int) (word >>> slot) & 1;
+  }
+
+  /** Java has no prefetch instruction, but the cache misses of a short loop of loads overlap. */
+  private void prefetchSlots(int[] rowStarts, long[] distances, int rowCount) {
+    long sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      sum +=
+          rowStarts[Math.min(batchSlots[row], rowStarts.length - 1)] + distances[batchSlots[row]];
+    }
+    prefetchSink += sum;
+  }
+
+  /**
+   * Loads both ends of each row, and the middle if the batch's {@code arcCount} implies long rows.
+   */
+  private void prefetchRows(SearchGraph graph, int rowCount, long arcCount) {
+    int[] arcs = graph.arcs;
+    int stride = graph.wide ? 3 : 2;
+    int lastOffset = arcs.length - 1;
+    long sum = 0;
+    for (int row = 0; row < rowCount && arcCount > 0; row++) {
+      sum += arcs[Math.min(stride * batchStarts[row], lastOffset)];
+      sum += arcs[Math.max(stride * batchEnds[row] - 1, 0)];
+    }
+    for (int row = 0;
+        row < rowCount && stride * arcCount > (long) LONG_ROW_INTS * rowCount;
+        row++) {
+      sum += arcs[Math.min(stride * ((batchStarts[row] + batchEnds[row]) >>> 1), lastOffset)];
+    }
+    prefetchSink += sum;
+  }
+
+  private void relaxRows(SearchGraph graph, long[] distances, int rowCount) {
+    boolean unchecked = !graph.wide && !format.float64();
+    int count = improvedCount;
+    for (int row = 0; row < rowCount; row++) {
+      long distance = distances[batchVertices[row]];
+      count =
+          unchecked && distance < UNCHECKED_DISTANCE_LIMIT
+              ? relaxNarrowArcs(graph.arcs, distances, distance, row, count)
+              : relaxCheckedArcs(graph, distances, distance, row, count);
+    }
+    improvedCount = count;
+  }
+
+  private int relaxNarrowArcs(int[] arcs, long[] distances, long distance, int row, int oldCount) {
+    int count = oldCount;
+    int end = 2 * batchEnds[row];
+    for (int offset = 2 * batchStarts[row]; offset < end; offset += 2) {
+      count = relaxArc(distances, arcs[offset], distance + arcs[offset + 1], count);
+    }
+    return count;
+  }
+
+  private int relaxCheckedArcs(
+      SearchGraph graph, long[] distances, long distance, int row, int oldCount) {
+    int count = oldCount;
+    int end = batchEnds[row];
+    for (int arc = batchStarts[row]; arc < end; arc++) {
+      long candidate = format.add(distance, graph.getWeight(arc));
+      count = relaxArc(distances, graph.getTarget(arc), candidate, count);
+    }
+    return count;
+  }
+
+  /** Lowers the distance of {@code target} and appends it to the improved slots, branch-free. */
+  private int relaxArc(long[] distances, int target, long candidate, int count) {
+    long current = distances[target];
+    long difference = candidate - current;
+    long improvedMask = difference >> 63;
+    distances[target] = current + (difference & improvedMask);
+    improvedSlots[count] = target;
+    return count - (int) improvedMask;
+  }
+
+  private void queueImprovedSlots(SearchGraph graph, CellDistances state) {
+    int firstHub = graph.layout.firstHub();
+    int firstChunkSlot = graph.layout.getLocalCount();
+    for (int index = 0; index < improvedCount; index++) {
+      int slot = improvedSlots[index];
+      long distance = state.distances[slot];
+      if (slot >= firstHub && slot < firstChunkSlot) {
+        outgoingBits[slot >>> 6] |= 1L << slot;
+      } else if (distance < threshold) {
+        state.pendingBits[slot >>> 6] |= 1L << slot;
+        appendToBin(slot, distance);
+      } else {
+        state.markPending(slot, distance);
+      }
+    }
+  }
+
+  /** Empties the bins after a pass that stopped early. */
+  private void returnUnvisitedSlots(CellDistances state) {
+    for (; occupiedBins != 0; occupiedBins &= occupiedBins - 1) {
+      int bin = Long.numberOfTrailingZeros(occupiedBins);
+      for (int index = 0; index < binSizes[bin]; index++) {
+        int slot = bins[bin][index];
+        if ((state.pendingBits[slot >>> 6] >>> slot & 1) != 0) {
+          state.markPending(slot, state.distances[slot]);
+        }
+      }
+      binSizes[bin] = 0;
+    }
+  }
+}

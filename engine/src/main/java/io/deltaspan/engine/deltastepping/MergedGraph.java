@@ -1,0 +1,89 @@
+package io.deltaspan.engine.deltastepping;
+
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * All cells of a small graph, such as an index's core, as one {@link SearchGraph}. Each cell's
+ * owned vertices and mirrors stay consecutive; arcs to ghosts and mirrors point to the owners, and
+ * a hub reaches its mirrors by arcs of weight zero. Immutable, so a node's workers can share an
+ * instance.
+ */
+public final class MergedGraph {
+  final SearchGraph graph;
+
+  /** The merged index of each cell's first vertex, then the vertex count. */
+  final int[] cellStarts;
+
+  /** Per merged index: itself, or the owned hub if it is a mirror. */
+  private final int[] owners;
+
+  /** Merges {@code cells}, which are the graphs of all cells in the order of their indexes. */
+  public MergedGraph(List<SearchGraph> cells) {
+    cellStarts = new int[cells.size() + 1];
+    for (int cell = 0; cell < cells.size(); cell++) {
+      cellStarts[cell + 1] =
+          Math.addExact(cellStarts[cell], cells.get(cell).layout.getFirstGhost());
+    }
+    int vertexCount = cellStarts[cells.size()];
+    HubSlots hubSlots = HubSlots.build(cells.toArray(SearchGraph[]::new));
+    owners = IntStream.range(0, vertexCount).toArray();
+    for (SearchGraph cell : cells) {
+      for (int slot = cell.layout.firstHub(); slot < cell.layout.ownedCount(); slot++) {
+        for (int copy : listHubCopies(hubSlots, cell.layout, slot)) {
+          owners[copy] = cellStarts[cell.layout.cellIndex()] + slot;
+        }
+      }
+    }
+    int capacity =
+        Math.toIntExact(
+            hubSlots.slots().length + cells.stream().mapToLong(SearchGraph::getArcCount).sum());
+    ArcColumns arcs = new ArcColumns(capacity);
+    for (SearchGraph cell : cells) {
+      appendCell(arcs, cell, hubSlots);
+    }
+    graph =
+        arcs.buildGraph(
+            new CellLayout(0, 0, vertexCount, vertexCount, new int[0], new long[0]), true);
+  }
+
+  /** Returns the merged index of an owned vertex of a cell, or of the hub that a mirror copies. */
+  int findOwner(int cellIndex, int localIndex) {
+    int start = cellStarts[cellIndex];
+    return owners[start + Objects.checkIndex(localIndex, cellStarts[cellIndex + 1] - start)];
+  }
+
+  private void appendCell(ArcColumns arcs, SearchGraph cell, HubSlots hubSlots) {
+    CellLayout layout = cell.layout;
+    int start = cellStarts[layout.cellIndex()];
+    int firstGhost = layout.getFirstGhost();
+    int[] targets = Arrays.copyOfRange(owners, start, start + layout.getLocalCount());
+    for (int ghost = firstGhost; ghost < targets.length; ghost++) {
+      long address = layout.ghostAddresses()[ghost - firstGhost];
+      targets[ghost] =
+          cellStarts[VertexAddress.getCellIndex(address)] + VertexAddress.getLocalIndex(address);
+    }
+    for (int source = 0; source < firstGhost; source++) {
+      if (source >= layout.firstHub() && source < layout.ownedCount()) {
+        for (int copy : listHubCopies(hubSlots, layout, source)) {
+          arcs.appendArc(start + source, copy, 0);
+        }
+      }
+      for (int arc = cell.rowStarts[source]; arc < cell.rowStarts[source + 1]; arc++) {
+        arcs.appendArc(start + source, targets[cell.getTarget(arc)], cell.getWeight(arc));
+      }
+    }
+  }
+
+  /** Returns the merged indexes of the hub in {@code slot} and of its mirrors. */
+  private int[] listHubCopies(HubSlots hubSlots, CellLayout layout, int slot) {
+    int hubIndex = layout.hubIndexes()[slot - layout.firstHub()];
+    return IntStream.range(hubSlots.getFirstEntry(hubIndex), hubSlots.getFirstEntry(hubIndex + 1))
+        .map(entry -> cellStarts[hubSlots.graphIndexes()[entry]] + hubSlots.slots()[entry])
+        .toArray();
+  }
+}

@@ -1,0 +1,189 @@
+package io.deltaspan.engine.deltastepping;
+
+import static io.deltaspan.format.WeightFormat.UNREACHABLE;
+
+import io.deltaspan.runtime.Exchange;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/**
+ * What the barrier of a superstep reduces: work counters, each source's progress, and the improved
+ * hub distances. Hubs travel on the barrier so that one superstep both reduces and broadcasts them,
+ * over a tree.
+ */
+final class SuperstepReport {
+  private static final int TOTAL_WORK = 0;
+  private static final int BUSIEST_WORK = 1;
+  private static final int HEADER_LENGTH = 2;
+
+  private static final int MINIMUM = 0;
+  private static final int LARGEST_DISTANCE = 1;
+  private static final int LARGEST_VISIT = 2;
+  private static final int SCANNED_ARCS = 3;
+  private static final int REPEATED_ARCS = 4;
+  private static final int REACHED_ARCS = 5;
+  private static final int SOURCE_LENGTH = 6;
+
+  /** The header, the fields of each source, then (hub key, distance) pairs in key order. */
+  private final long[] words;
+
+  private final int firstHubWord;
+
+  /** Creates the report of a worker that has done nothing and has nothing pending. */
+  SuperstepReport(int sourceCount) {
+    this(sourceCount, new long[getSourceOffset(sourceCount)]);
+    for (int source = 0; source < sourceCount; source++) {
+      words[getSourceOffset(source) + MINIMUM] = UNREACHABLE;
+    }
+  }
+
+  SuperstepReport(int sourceCount, long[] words) {
+    this.words = words;
+    firstHubWord = getSourceOffset(sourceCount);
+  }
+
+  static long packHubKey(int source, int hubIndex) {
+    return (long) source << 32 | hubIndex;
+  }
+
+  /** Records a distance that is pending here, or was sent to another cell. */
+  void addPendingDistance(int source, long distance) {
+    int offset = getSourceOffset(source) + MINIMUM;
+    words[offset] = Math.min(words[offset], distance);
+  }
+
+  /** {@code cellArcCount} includes the earlier visits of this cell and source in the superstep. */
+  void addVisit(int source, CellSearch visit, long cellArcCount) {
+    int offset = getSourceOffset(source) + LARGEST_VISIT;
+    words[offset] = Math.max(words[offset], cellArcCount);
+    addVisit(
+        source,
+        visit.largestDistance,
+        visit.scannedArcCount,
+        visit.repeatedArcCount,
+        visit.reachedArcCount);
+  }
+
+  void addVisit(
+      int source,
+      long largestDistance,
+      long scannedArcCount,
+      long repeatedArcCount,
+      long reachedArcCount) {
+    int offset = getSourceOffset(source);
+    words[offset + LARGEST_DISTANCE] = Math.max(words[offset + LARGEST_DISTANCE], largestDistance);
+    words[offset + LARGEST_VISIT] = Math.max(words[offset + LARGEST_VISIT], scannedArcCount);
+    words[offset + SCANNED_ARCS] += scannedArcCount;
+    words[offset + REPEATED_ARCS] += repeatedArcCount;
+    words[offset + REACHED_ARCS] += reachedArcCount;
+    words[TOTAL_WORK] += scannedArcCount;
+    words[BUSIEST_WORK] += scannedArcCount;
+  }
+
+  /** Returns the operand of the barrier, with {@code hubDistances} keyed by {@link #packHubKey}. */
+  long[] encode(Long2LongOpenHashMap hubDistances) {
+    long[] keys = hubDistances.keySet().toLongArray();
+    LongArrays.radixSort(keys);
+    long[] operand = Arrays.copyOf(words, firstHubWord + 2 * keys.length);
+    for (int index = 0; index < keys.length; index++) {
+      operand[firstHubWord + 2 * index] = keys[index];
+      operand[firstHubWord + 2 * index + 1] = hubDistances.get(keys[index]);
+    }
+    return operand;
+  }
+
+  static Exchange.Reducer createReducer(int sourceCount) {
+    int firstHubWord = getSourceOffset(sourceCount);
+    return (left, right) -> {
+      left[TOTAL_WORK] += right[TOTAL_WORK];
+      left[BUSIEST_WORK] = Math.max(left[BUSIEST_WORK], right[BUSIEST_WORK]);
+      for (int offset = HEADER_LENGTH; offset < firstHubWord; offset += SOURCE_LENGTH) {
+        left[offset + MINIMUM] = Math.min(left[offset + MINIMUM], right[offset + MINIMUM]);
+        for (int field = offset + LARGEST_DISTANCE; field <= offset + LARGEST_VISIT; field++) {
+          left[field] = Math.max(left[field], right[field]);
+        }
+        for (int field = offset + SCANNED_ARCS; field <= offset + REACHED_ARCS; field++) {
+          left[field] += right[field];
+        }
+      }
+      return right.length == firstHubWord ? left : mergeHubDistances(left, right, firstHubWord);
+    };
+  }
+
+  private static long[] mergeHubDistances(long[] left, long[] right, int firstHubWord) {
+    long[] merged = Arrays.copyOf(left, left.length + right.length - firstHubWord);
+    int length = firstHubWord;
+    int leftIndex = firstHubWord;
+    int rightIndex = firstHubWord;
+    while (leftIndex < left.length || rightIndex < right.length) {
+      long leftKey = leftIndex < left.length ? left[leftIndex] : Long.MAX_VALUE;
+      long rightKey = rightIndex < right.length ? right[rightIndex] : Long.MAX_VALUE;
+      long distance = UNREACHABLE;
+      if (leftKey <= rightKey) {
+        distance = left[leftIndex + 1];
+        leftIndex += 2;
+      }
+      if (rightKey <= leftKey) {
+        distance = Math.min(distance, right[rightIndex + 1]);
+        rightIndex += 2;
+      }
+      merged[length++] = Math.min(leftKey, rightKey);
+      merged[length++] = distance;
+    }
+    return Arrays.copyOf(merged, length);
+  }
+
+  long getTotalWork() {
+    return words[TOTAL_WORK];
+  }
+
+  long getReachedArcCount(int source) {
+    return words[getSourceOffset(source) + REACHED_ARCS];
+  }
+
+  long getBusiestWork() {
+    return words[BUSIEST_WORK];
+  }
+
+  /** Returns a lower bound on the source's pending distances; UNREACHABLE when it is finished. */
+  long getMinimum(int source) {
+    return words[getSourceOffset(source) + MINIMUM];
+  }
+
+  long getLargestDistance(int source) {
+    return words[getSourceOffset(source) + LARGEST_DISTANCE];
+  }
+
+  long getLargestVisit(int source) {
+    return words[getSourceOffset(source) + LARGEST_VISIT];
+  }
+
+  long getScannedArcCount(int source) {
+    return words[getSourceOffset(source) + SCANNED_ARCS];
+  }
+
+  long getRepeatedArcCount(int source) {
+    return words[getSourceOffset(source) + REPEATED_ARCS];
+  }
+
+  int getHubUpdateCount() {
+    return (words.length - firstHubWord) / 2;
+  }
+
+  int getHubSource(int update) {
+    return (int) (words[firstHubWord + 2 * update] >>> 32);
+  }
+
+  int getHubIndex(int update) {
+    return (int) words[firstHubWord + 2 * update];
+  }
+
+  long getHubDistance(int update) {
+    return words[firstHubWord + 2 * update + 1];
+  }
+
+  private static int getSourceOffset(int source) {
+    return HEADER_LENGTH + source * SOURCE_LENGTH;
+  }
+}

@@ -1,0 +1,17 @@
+package io.deltaspan.engine.deltastepping;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input of one wave; the same on all workers.
+ *
+ * @param sourceAddresses {@link VertexAddress} of all sources still to do; the wave takes a prefix
+ * @param delta the initial bucket width as an encoded weight, or 0 for automatic
+ * @param previousWave the output of the job's previous wave, or null for the first
+ * @param previousWaveMillis the wall time of {@code previousWave}
+ */
+public record WaveRequest(
+    long[] sourceAddresses,
+    long delta,
+    @Nullable WaveOutput previousWave,
+    long previousWaveMillis) {}

@@ -1,0 +1,34 @@
+package io.deltaspan.engine.deltastepping;
+
+import io.deltaspan.runtime.WorkCounters;
+import java.util.function.DoubleConsumer;
+
+/**
+ * One worker's part of a search from a wave of sources on a graph of cells. The caller adds seeds,
+ * runs the search once, and takes the distances of its own cells.
+ */
+public interface WaveSearch {
+  /**
+   * Starts {@code source} at a vertex with an initial {@code distance}. A source may have any
+   * number of seeds, on any workers.
+   *
+   * @param cellIndex a cell of this worker
+   * @param localIndex an owned vertex or a mirror of that cell, not a ghost
+   */
+  void addSeed(int source, int cellIndex, int localIndex, long distance);
+
+  /**
+   * Collective: runs the search. Returns cluster-wide work counters; the traffic counters are zero
+   * ({@link WorkCounters#collectTraffic} has them).
+   *
+   * @param progressListener receives the share of the search that is done
+   */
+  WorkCounters runSearch(DoubleConsumer progressListener);
+
+  /**
+   * Returns the distances of {@code source} in a cell of this worker by local index, and releases
+   * them. Entries below {@link CellLayout#getFirstGhost} are final, mirrors included; any others
+   * are meaningless.
+   */
+  long[] takeDistances(int cellIndex, int source);
+}

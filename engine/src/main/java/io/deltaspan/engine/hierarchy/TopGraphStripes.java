@@ -1,0 +1,65 @@
+package io.deltaspan.engine.hierarchy;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.deltastepping.MergedGraph;
+import io.deltaspan.engine.deltastepping.SearchGraph;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.runtime.Worker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * The stored top graph. Up to 128 nodes read all of it at once, so each group's share is cut into
+ * stripes, whose parts lie on different machines (journal/index-levels.md).
+ *
+ * @param top the last level, after whose parts the stripes follow
+ */
+public record TopGraphStripes(IndexLevel top) {
+  /** These two are part of the stored format. */
+  private static final int MEMORY_BYTES_PER_STRIPE = 512 << 10;
+
+  private static final int MAX_STRIPE_COUNT = 32;
+
+  private int countStripesPerGroup() {
+    long stripeCount = Math.min(MAX_STRIPE_COUNT, top.remainingBytes() / MEMORY_BYTES_PER_STRIPE);
+    return (int) Math.max(1, stripeCount / top.groups().countGroups());
+  }
+
+  public void writeGroup(Worker worker, CoreCell remaining, boolean directed) {
+    ByteWriter output = new ByteWriter();
+    remaining.writeGraph(output, directed);
+    int stripeCount = countStripesPerGroup();
+    int firstPart = top.getEndPart() + remaining.layout().cellIndex() * stripeCount;
+    long size = output.getSize();
+    for (int stripe = 0; stripe < stripeCount; stripe++) {
+      int from = (int) (size * stripe / stripeCount);
+      int to = (int) (size * (stripe + 1) / stripeCount);
+      worker.writePart(firstPart + stripe, Arrays.copyOfRange(output.getArray(), from, to));
+    }
+  }
+
+  /** Reads all stripes at once, since each may need a new connection. */
+  MergedGraph readGraph(PartSource indexParts) {
+    int stripeCount = countStripesPerGroup();
+    byte[][] stripes =
+        IntStream.range(0, stripeCount * top.groups().countGroups())
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_STRIPE_COUNT, stripe -> indexParts.readPart(top.getEndPart() + stripe)))
+            .toArray(byte[][]::new);
+    List<SearchGraph> graphs = new ArrayList<>();
+    for (int first = 0; first < stripes.length; first += stripeCount) {
+      ByteWriter content = new ByteWriter();
+      for (int stripe = first; stripe < first + stripeCount; stripe++) {
+        content.putBytes(stripes[stripe], 0, stripes[stripe].length);
+      }
+      graphs.add(CoreCell.readGraph(new ByteReader(content.getArray(), 0, content.getSize())));
+    }
+    return new MergedGraph(graphs);
+  }
+}

@@ -1,0 +1,98 @@
+package io.deltaspan.engine.hierarchy.build;
+
+/**
+ * One direction of a mutable graph: an unordered list of arcs per vertex, in shared arrays. A full
+ * list moves to the end of the arrays; when they are full, all lists are packed in vertex order.
+ * {@link #append} may replace {@link #neighbors} and {@link #weights}.
+ */
+final class ArcLists {
+  private static final int SPARE_CAPACITY = 2;
+
+  final int[] starts;
+  final int[] sizes;
+  int[] neighbors;
+  long[] weights;
+  private final int[] capacities;
+  private int usedLength;
+
+  /** Creates empty lists with room for {@code degrees[v]} arcs of each vertex v. */
+  ArcLists(int[] degrees) {
+    starts = new int[degrees.length];
+    sizes = new int[degrees.length];
+    capacities = new int[degrees.length];
+    int length = assignRanges(degrees);
+    neighbors = new int[length];
+    weights = new long[length];
+  }
+
+  /** Returns the array index of the arc from {@code vertex} to {@code neighbor}, or -1. */
+  int findArc(int vertex, int neighbor) {
+    for (int arc = starts[vertex], end = arc + sizes[vertex]; arc < end; arc++) {
+      if (neighbors[arc] == neighbor) {
+        return arc;
+      }
+    }
+    return -1;
+  }
+
+  /** Adds an arc, or lowers the weight of the existing one. */
+  void putMinimum(int vertex, int neighbor, long weight) {
+    int arc = findArc(vertex, neighbor);
+    if (arc < 0) {
+      append(vertex, neighbor, weight);
+    } else {
+      weights[arc] = Math.min(weights[arc], weight);
+    }
+  }
+
+  /** Removes an existing arc; the last arc of the list takes its index. */
+  void remove(int vertex, int neighbor) {
+    int arc = findArc(vertex, neighbor);
+    int last = starts[vertex] + --sizes[vertex];
+    neighbors[arc] = neighbors[last];
+    weights[arc] = weights[last];
+  }
+
+  private void append(int vertex, int neighbor, long weight) {
+    int size = sizes[vertex];
+    if (size == capacities[vertex]) {
+      int capacity = size + size / 2 + SPARE_CAPACITY;
+      if (usedLength + capacity > neighbors.length) {
+        pack(capacity);
+      }
+      System.arraycopy(neighbors, starts[vertex], neighbors, usedLength, size);
+      System.arraycopy(weights, starts[vertex], weights, usedLength, size);
+      starts[vertex] = usedLength;
+      capacities[vertex] = capacity;
+      usedLength += capacity;
+    }
+    neighbors[starts[vertex] + size] = neighbor;
+    weights[starts[vertex] + size] = weight;
+    sizes[vertex]++;
+  }
+
+  private void pack(int extraLength) {
+    int[] oldStarts = starts.clone();
+    int length = assignRanges(sizes) + extraLength;
+    int[] packedNeighbors = new int[length];
+    long[] packedWeights = new long[length];
+    for (int vertex = 0; vertex < sizes.length; vertex++) {
+      int oldStart = oldStarts[vertex];
+      System.arraycopy(neighbors, oldStart, packedNeighbors, starts[vertex], sizes[vertex]);
+      System.arraycopy(weights, oldStart, packedWeights, starts[vertex], sizes[vertex]);
+    }
+    neighbors = packedNeighbors;
+    weights = packedWeights;
+  }
+
+  /** Lays out the lists and returns an array length that leaves room for them to grow. */
+  private int assignRanges(int[] degrees) {
+    usedLength = 0;
+    for (int vertex = 0; vertex < degrees.length; vertex++) {
+      starts[vertex] = usedLength;
+      capacities[vertex] = degrees[vertex] == 0 ? 0 : degrees[vertex] + SPARE_CAPACITY;
+      usedLength += capacities[vertex];
+    }
+    return usedLength + usedLength / 4 + degrees.length;
+  }
+}

@@ -1,0 +1,221 @@
+package io.deltaspan.engine.hierarchy.build;
+
+import io.deltaspan.format.snapshot.Cell;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Contracts the interior of one cell: removes its vertices one by one, and adds a shortcut for each
+ * path through the removed vertex that has no witness, that is, no other path that is as short.
+ * Distances between the remaining vertices never change.
+ *
+ * <p>Contraction hierarchies (Geisberger et al., 2008) spend nearly all their time in one Dijkstra
+ * search per neighbor of every vertex considered. Here a pass instead covers the graph with small
+ * {@link Region}s, and computes all distances within each by SIMD Bellman-Ford. Contraction
+ * preserves distances, so that one {@link DistanceMatrix} answers every witness query of its region
+ * by lookup, and also identifies the arcs that lie on no shortest path.
+ *
+ * <p>There is no global priority queue. Each region contracts, lowest priority first, its vertices
+ * up to the pass's threshold, which is a percentile of the priorities that the previous pass left.
+ * Passes end when they no longer shrink the graph in proportion to their cost.
+ */
+public final class CellContractor {
+  /** The priority of a vertex that must stay unless its arcs change. */
+  private static final int BLOCKED = Integer.MAX_VALUE;
+
+  private static final int CONTRACTED = Integer.MIN_VALUE;
+  private static final int FIRST_THRESHOLD = 4;
+  private static final int THRESHOLD_PERCENTILE = 70;
+
+  /** The fraction by which a pass over the whole cell must shrink it; less for a cheaper pass. */
+  private static final double MIN_SHRINKAGE = 0.05;
+
+  /** The cost of a core vertex, in arcs. */
+  private static final int VERTEX_COST = 6;
+
+  private final RemainingGraph graph;
+  private final ContractionOptions options;
+  private final Runnable checkAborted;
+  private final int boundaryCount;
+  private final Region region;
+  private final DistanceMatrix matrix;
+  private final WitnessFinder finder;
+  private final IntArrayList order = new IntArrayList();
+  private final ArcRecorder inRecorder = new ArcRecorder();
+  private final ArcRecorder outRecorder = new ArcRecorder();
+  private final int[] priorities;
+
+  /** The length of the longest chain of contracted vertices below each vertex. */
+  private final int[] levels;
+
+  /** Marks the vertices that lost a neighbor after their priority was computed. */
+  private final boolean[] stale;
+
+  /** Marks the vertices that the current pass has yet to visit. */
+  private final boolean[] pending;
+
+  private CellContractor(
+      Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
+    this.options = options;
+    this.checkAborted = checkAborted;
+    boundaryCount = cell.layout().boundaryCount();
+    graph = new RemainingGraph(cell, directed);
+    region = new Region(graph);
+    matrix = new DistanceMatrix(graph, region);
+    finder = new WitnessFinder(graph, region, matrix);
+    priorities = new int[graph.vertexCount];
+    levels = new int[graph.vertexCount];
+    stale = new boolean[graph.vertexCount];
+    pending = new boolean[graph.vertexCount];
+  }
+
+  /**
+   * Contracts {@code cell}, whose weights must be fixed point. The result is deterministic.
+   *
+   * @param checkAborted called regularly; it ends the contraction by throwing
+   */
+  public static ContractedCell contractCell(
+      Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
+    CellContractor contractor = new CellContractor(cell, directed, options, checkAborted);
+    contractor.contractInterior();
+    return contractor.buildResult();
+  }
+
+  private void contractInterior() {
+    int[] remaining =
+        IntStream.range(0, graph.vertexCount).filter(vertex -> !graph.terminal[vertex]).toArray();
+    long initialCost = computeCoreCost(remaining);
+    long cost = initialCost;
+    int threshold = FIRST_THRESHOLD;
+    for (int pass = 0; ; pass++) {
+      runPass(remaining, threshold);
+      remaining =
+          Arrays.stream(remaining).filter(vertex -> priorities[vertex] != CONTRACTED).toArray();
+      int[] open =
+          Arrays.stream(remaining)
+              .map(vertex -> priorities[vertex])
+              .filter(priority -> priority != BLOCKED)
+              .sorted()
+              .toArray();
+      long previousCost = cost;
+      cost = computeCoreCost(remaining);
+      boolean thresholdWasGuess = pass == 0 && open.length > remaining.length / 10;
+      if (!thresholdWasGuess
+          && previousCost - cost <= MIN_SHRINKAGE * cost * cost / (initialCost + 1)) {
+        return;
+      }
+      if (open.length > 0) {
+        threshold = open[(int) ((long) open.length * THRESHOLD_PERCENTILE / 100)];
+      }
+    }
+  }
+
+  private long computeCoreCost(int[] remaining) {
+    return Arrays.stream(remaining)
+        .mapToLong(vertex -> VERTEX_COST + graph.countEdges(vertex))
+        .sum();
+  }
+
+  private void runPass(int[] remaining, int threshold) {
+    for (int vertex : remaining) {
+      pending[vertex] = graph.countEdges(vertex) < Region.MAX_SIZE / 2;
+      priorities[vertex] = BLOCKED;
+    }
+    for (int seed : remaining) {
+      if (pending[seed]) {
+        checkAborted.run();
+        region.growFrom(seed, pending);
+        matrix.computeBounds(options.sweepCount());
+        contractRegion(threshold);
+      }
+    }
+  }
+
+  private void contractRegion(int threshold) {
+    int[] candidates = region.innerVertices;
+    for (int index = 0; index < region.innerCount; index++) {
+      finder.pruneArcs(candidates[index]);
+    }
+    int candidateCount = 0;
+    for (int index = 0; index < region.innerCount; index++) {
+      if (updatePriority(candidates[index]) <= threshold) {
+        candidates[candidateCount++] = candidates[index];
+      }
+    }
+    while (candidateCount > 0) {
+      int best = 0;
+      for (int index = 1; index < candidateCount; index++) {
+        if (priorities[candidates[index]] < priorities[candidates[best]]) {
+          best = index;
+        }
+      }
+      int vertex = candidates[best];
+      if (!stale[vertex]) {
+        contractVertex(vertex);
+      } else if (updatePriority(vertex) <= threshold) {
+        continue;
+      }
+      candidates[best] = candidates[--candidateCount];
+    }
+  }
+
+  private int updatePriority(int vertex) {
+    stale[vertex] = false;
+    priorities[vertex] = computePriority(vertex);
+    return priorities[vertex];
+  }
+
+  private int computePriority(int vertex) {
+    int degree = Math.max(graph.inArcs.sizes[vertex], graph.outArcs.sizes[vertex]);
+    if (vertex < boundaryCount || degree > options.maxDegree() || graph.hasFullNeighbor(vertex)) {
+      return BLOCKED;
+    }
+    int removedCount = graph.countEdges(vertex);
+    long maxAddedCount = (long) removedCount + options.maxEdgeGrowth();
+    int addedCount = finder.estimateShortcuts(vertex);
+    if (addedCount > maxAddedCount) {
+      addedCount = finder.findShortcuts(vertex, maxAddedCount);
+    }
+    return addedCount > maxAddedCount ? BLOCKED : 2 * addedCount - removedCount + levels[vertex];
+  }
+
+  private void contractVertex(int vertex) {
+    finder.findShortcuts(vertex, Long.MAX_VALUE);
+    order.add(vertex);
+    priorities[vertex] = CONTRACTED;
+    detachArcs(graph.inArcs, vertex, inRecorder);
+    if (graph.directed) {
+      detachArcs(graph.outArcs, vertex, outRecorder);
+    }
+    EdgeList shortcuts = finder.shortcuts;
+    for (int index = 0; index < shortcuts.size; index++) {
+      graph.putEdge(shortcuts.sources[index], shortcuts.targets[index], shortcuts.weights[index]);
+    }
+  }
+
+  private void detachArcs(ArcLists lists, int vertex, ArcRecorder recorder) {
+    recorder.recordArcs(lists, vertex);
+    for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
+      int neighbor = lists.neighbors[arc];
+      stale[neighbor] = true;
+      levels[neighbor] = Math.max(levels[neighbor], levels[vertex] + 1);
+    }
+    graph.removeArcs(lists, vertex);
+  }
+
+  private ContractedCell buildResult() {
+    EdgeList core = graph.drainEdges();
+    int[] byWeight = IntStream.range(0, core.size).toArray();
+    LongArrays.radixSortIndirect(byWeight, core.weights, 0, core.size, true);
+    Arcs inArcs = inRecorder.toArcs();
+    return new ContractedCell(
+        order.toIntArray(),
+        inArcs,
+        graph.directed ? outRecorder.toArcs() : inArcs,
+        Arrays.stream(byWeight).map(edge -> core.sources[edge]).toArray(),
+        Arrays.stream(byWeight).map(edge -> core.targets[edge]).toArray(),
+        Arrays.stream(byWeight).mapToLong(edge -> core.weights[edge]).toArray());
+  }
+}

@@ -1,0 +1,253 @@
+package io.deltaspan.engine.hierarchy.build;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.deltastepping.GhostValues;
+import io.deltaspan.engine.deltastepping.SearchGraph;
+import io.deltaspan.engine.hierarchy.AssignedLevel;
+import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.engine.hierarchy.CoreCell;
+import io.deltaspan.engine.hierarchy.GroupIndex;
+import io.deltaspan.engine.hierarchy.GroupOwners;
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.TopGraphStripes;
+import io.deltaspan.format.index.CellGroups;
+import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.runtime.Worker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Builds a snapshot's index in levels. Each cell is contracted alone, which leaves the <em>core
+ * graph</em>. The cores of each group of neighboring cells are then merged and contracted again, as
+ * are those of groups of groups, while that shrinks the graph. The last level leaves the <em>top
+ * graph</em>.
+ */
+public final class IndexBuilder {
+  /** An index is useful if the snapshot has at least this many times the arcs of the top graph. */
+  private static final int MIN_ARC_REDUCTION = 2;
+
+  private static final double CELL_PROGRESS_SHARE = 0.9;
+
+  /** A level above the first is discarded if it keeps a larger share of the arcs. */
+  private static final double MAX_KEPT_ARC_SHARE = 0.9;
+
+  /** This worker's groups of one level, and the totals of all workers. */
+  private record BuiltLevel(
+      IndexLevel level,
+      AssignedLevel assigned,
+      List<CoreCell> cores,
+      long remainingVertexCount,
+      long sweepArcCount) {}
+
+  private final Worker worker;
+  private final Exchange exchange;
+  private final AssignedSnapshot snapshot;
+  private final boolean directed;
+  private final IndexCache cache;
+  private final Map<Integer, SweepProgram> warmUpPrograms = new TreeMap<>();
+  private final List<AssignedLevel> assignedLevels = new ArrayList<>();
+  private long sweepArcCount;
+
+  private IndexBuilder(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
+    this.cache = cache;
+    this.worker = worker;
+    this.snapshot = snapshot;
+    exchange = worker.getExchange();
+    directed = snapshot.layout().directed();
+  }
+
+  /**
+   * Returns false if an index cannot pay off: the weights are doubles, whose additions a shortcut
+   * must not regroup, or most edges are cut or lead to hubs and therefore stay in the core.
+   */
+  public static boolean isWorthBuilding(SnapshotLayout layout) {
+    return !layout.weightFormat().float64()
+        && MIN_ARC_REDUCTION * layout.cutEdgeCount() <= layout.edgeCount()
+        // A power-law graph cuts few edges, as hub edges are not cut, but it does not contract.
+        && (layout.hubCount() == 0 || layout.boundaryVertexCount() <= layout.vertexCount() / 4);
+  }
+
+  /**
+   * Collective: writes a part for each cell, with the cell's index, then the {@link IndexSummary},
+   * a part for each group of each level, and the {@link TopGraphStripes}.
+   *
+   * @throws IllegalArgumentException if the snapshot has float64 weights
+   */
+  public static IndexOutput buildIndex(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
+    if (snapshot.layout().weightFormat().float64()) {
+      throw new IllegalArgumentException("a snapshot with float64 weights cannot be indexed");
+    }
+    IndexBuilder builder = new IndexBuilder(worker, snapshot, cache);
+    IndexOutput output = builder.contractLevels(builder.contractCells());
+    if (output.useful()) {
+      WarmUpWave.runWave(worker, snapshot, builder.warmUpPrograms, builder.assignedLevels);
+    }
+    return output;
+  }
+
+  private List<CoreCell> contractCells() {
+    int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
+    List<CoreCell> cores = new ArrayList<>();
+    for (int cellIndex : cellIndexes) {
+      // Bypasses the cache: indexed jobs do not read the cell again.
+      Cell cell = Cell.decode(snapshot.parts().readPart(cellIndex));
+      CellIndex index =
+          CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
+      int cellCount = snapshot.layout().countCells();
+      worker.writePart(cellIndex, index.encodePart(cellCount));
+      cache.putDecoded(
+          cellIndex, CellIndex.DECODER, new CellIndex.Part(cellCount, index.program()));
+      if (warmUpPrograms.size() < WarmUpWave.CELL_COUNT) {
+        warmUpPrograms.put(cellIndex, index.program());
+      }
+      cores.add(index.core());
+      sweepArcCount += index.program().inArcs().getArcCount();
+      worker.reportProgress("contract", CELL_PROGRESS_SHARE * cores.size() / cellIndexes.length);
+    }
+    return cores;
+  }
+
+  private IndexOutput contractLevels(List<CoreCell> cores) {
+    int cellCount = snapshot.layout().countCells();
+    int arcsPerEdge = directed ? 1 : 2;
+    long coreEdgeCount = cores.stream().mapToLong(core -> core.sources().length).sum();
+    long coreArcCount = Reductions.sumValue(exchange, arcsPerEdge * coreEdgeCount);
+    long totalSweepArcCount = Reductions.sumValue(exchange, sweepArcCount);
+    LevelPlanner planner =
+        new LevelPlanner(
+            exchange.getWorkerCount(),
+            Reductions.minValue(exchange, worker.getMemoryBudgetBytes()));
+    List<IndexLevel> levels = new ArrayList<>();
+    BuiltLevel top =
+        contractLevel(cores, planner.planFirstLevel(cellCount, coreArcCount), 0, cellCount + 1);
+    while (true) {
+      IndexLevel level = top.level();
+      levels.add(level);
+      totalSweepArcCount += top.sweepArcCount();
+      writeLevel(top);
+      List<CoreCell> members = top.cores();
+      long arcCount = level.remainingArcCount();
+      Optional<BuiltLevel> next =
+          planner
+              .planUpperLevel(level.groups().countGroups(), arcCount)
+              .map(groups -> contractLevel(members, groups, levels.size(), level.getEndPart()))
+              .filter(built -> built.level().remainingArcCount() <= MAX_KEPT_ARC_SHARE * arcCount);
+      if (next.isEmpty()) {
+        break;
+      }
+      top = next.get();
+    }
+    for (CoreCell core : top.cores()) {
+      new TopGraphStripes(top.level()).writeGroup(worker, core, directed);
+    }
+    if (exchange.getRank() == 0) {
+      worker.writePart(cellCount, IndexSummary.encode(levels));
+    }
+    long topArcCount = top.level().remainingArcCount();
+    return new IndexOutput(
+        top.remainingVertexCount(),
+        topArcCount,
+        totalSweepArcCount,
+        WorkCounters.collectTraffic(exchange),
+        MIN_ARC_REDUCTION * topArcCount <= arcsPerEdge * snapshot.layout().edgeCount());
+  }
+
+  private void writeLevel(BuiltLevel built) {
+    for (CoreCell core : built.cores()) {
+      GroupIndex group = built.assigned().getGroup(core.layout().cellIndex());
+      int partIndex = built.level().firstPart() + core.layout().cellIndex();
+      worker.writePart(partIndex, group.encodePart(core));
+      cache.putDecoded(partIndex, GroupIndex.DECODER, group);
+    }
+    assignedLevels.add(built.assigned());
+  }
+
+  /** Collective: merges and contracts each of {@code groups}; {@code cores} are of any members. */
+  private BuiltLevel contractLevel(
+      List<CoreCell> cores, CellGroups groups, int level, int firstPart) {
+    GroupOwners owners = new GroupOwners(level, groups.countGroups(), exchange.getWorkerCount());
+    int[] rankOfMember = new int[groups.countMembers()];
+    Arrays.setAll(rankOfMember, member -> owners.getRank(groups.findGroup(member), 0));
+    SortedMap<Integer, CoreCell> members = sendCores(cores, rankOfMember);
+    Map<Integer, long[]> addressesByMember = new HashMap<>();
+    List<GroupMerger> mergers = new ArrayList<>();
+    for (int group : owners.listGroups(exchange.getRank(), 1)) {
+      int[] firstMembers = groups.firstMembers();
+      mergers.add(
+          new GroupMerger(
+              group,
+              List.copyOf(members.subMap(firstMembers[group], firstMembers[group + 1]).values())));
+      mergers.getLast().putAddresses(addressesByMember);
+    }
+    GhostValues.fetchGhostValues(
+        exchange,
+        rankOfMember,
+        members.values().stream().map(CoreCell::layout).toList(),
+        addressesByMember);
+    AssignedLevel assigned = new AssignedLevel(groups, owners, new TreeMap<>());
+    List<CoreCell> remainingCores = new ArrayList<>();
+    for (GroupMerger merger : mergers) {
+      Cell cell = merger.mergeCells(addressesByMember, directed);
+      CellIndex index =
+          CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
+      assigned
+          .ownGroups()
+          .put(
+              cell.layout().cellIndex(),
+              GroupIndex.create(index.program(), merger.listMemberIndexes()));
+      remainingCores.add(index.core());
+    }
+    return summarizeLevel(assigned, remainingCores, firstPart);
+  }
+
+  /** Collective: adds up the sizes of all workers' groups and of the graph that they leave. */
+  private BuiltLevel summarizeLevel(AssignedLevel assigned, List<CoreCell> cores, int firstPart) {
+    long arcCount = 0;
+    long memoryBytes = 0;
+    long vertexCount = 0;
+    long groupSweepArcCount = 0;
+    for (CoreCell core : cores) {
+      SearchGraph remaining = core.buildGraph(directed);
+      arcCount += remaining.getArcCount();
+      memoryBytes += remaining.getMemoryBytes();
+      vertexCount += core.layout().ownedCount();
+      groupSweepArcCount +=
+          assigned.getGroup(core.layout().cellIndex()).program().inArcs().getArcCount();
+    }
+    long[] totals =
+        exchange.allReduce(
+            new long[] {arcCount, memoryBytes, vertexCount, groupSweepArcCount},
+            Exchange.Reducer.SUM);
+    IndexLevel level = new IndexLevel(assigned.groups(), firstPart, totals[0], totals[1]);
+    return new BuiltLevel(level, assigned, cores, totals[2], totals[3]);
+  }
+
+  /** Collective: sends each core to the worker of its group. Returns those received, by cell. */
+  private SortedMap<Integer, CoreCell> sendCores(List<CoreCell> cores, int[] rankOfCell) {
+    SortedMap<Integer, CoreCell> members = new TreeMap<>();
+    exchange.exchangeRecords(
+        outbox ->
+            cores.forEach(
+                core -> core.write(outbox.beginRecord(rankOfCell[core.layout().cellIndex()]))),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            CoreCell core = CoreCell.read(records);
+            members.put(core.layout().cellIndex(), core);
+          }
+        });
+    return members;
+  }
+}

@@ -1,0 +1,18 @@
+package io.deltaspan.engine.hierarchy.build;
+
+import io.deltaspan.runtime.WorkCounters;
+
+/**
+ * The outcome of an index build; the same on all workers.
+ *
+ * @param coreVertexCount vertices that were not contracted
+ * @param coreArcCount arcs of the core graph, shortcuts included
+ * @param sweepArcCount arcs that the sweeps of all cells relax for one source
+ * @param useful false if an indexed run would not be faster than a plain one
+ */
+public record IndexOutput(
+    long coreVertexCount,
+    long coreArcCount,
+    long sweepArcCount,
+    WorkCounters counters,
+    boolean useful) {}

@@ -1,0 +1,159 @@
+package io.deltaspan.engine.hierarchy.build;
+
+import io.deltaspan.format.snapshot.Cell;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
+/**
+ * The uncontracted vertices of a cell with their edges and shortcuts, without loops or parallel
+ * edges.
+ *
+ * <p>Hubs and other vertices of a very high degree are <em>terminals</em>: they are never
+ * contracted and have no arc lists, so that no search crosses them and no update scans their arcs.
+ * An arc of a terminal is listed only at its other end. Edges between two terminals, and cut edges,
+ * are <em>fixed</em>: they go to the core without being pruned or serving as witnesses, so the two
+ * cells of a cut edge always agree on it.
+ */
+final class RemainingGraph {
+  /** Bounds the cost of one list scan. */
+  static final int MAX_LIST_SIZE = 256;
+
+  final boolean directed;
+  final int vertexCount;
+  final boolean[] terminal;
+  final ArcLists outArcs;
+
+  /** The same object as {@link #outArcs} if the graph is undirected. */
+  final ArcLists inArcs;
+
+  /** The distinct ones of {@link #outArcs} and {@link #inArcs}. */
+  final ArcLists[] directions;
+
+  private final EdgeList fixedEdges = new EdgeList();
+  private final Long2IntOpenHashMap fixedIndexes = new Long2IntOpenHashMap();
+
+  RemainingGraph(Cell cell, boolean directed) {
+    this.directed = directed;
+    vertexCount = cell.layout().getFirstGhost();
+    int[] sources = cell.edgeSources();
+    int[] targets = cell.edgeTargets();
+    int[] outDegrees = new int[vertexCount];
+    int[] inDegrees = directed ? new int[vertexCount] : outDegrees;
+    for (int edge = 0; edge < sources.length; edge++) {
+      if (Math.max(sources[edge], targets[edge]) < vertexCount) {
+        outDegrees[sources[edge]]++;
+        inDegrees[targets[edge]]++;
+      }
+    }
+    terminal = new boolean[vertexCount];
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      if (vertex >= cell.layout().firstHub()
+          || Math.max(outDegrees[vertex], inDegrees[vertex]) > MAX_LIST_SIZE) {
+        terminal[vertex] = true;
+        outDegrees[vertex] = 0;
+        inDegrees[vertex] = 0;
+      }
+    }
+    outArcs = new ArcLists(outDegrees);
+    inArcs = directed ? new ArcLists(inDegrees) : outArcs;
+    directions = directed ? new ArcLists[] {outArcs, inArcs} : new ArcLists[] {outArcs};
+    fixedIndexes.defaultReturnValue(-1);
+    for (int edge = 0; edge < sources.length; edge++) {
+      if (Math.max(sources[edge], targets[edge]) >= vertexCount) {
+        putFixedEdge(sources[edge], targets[edge], cell.weights()[edge]);
+      } else if (sources[edge] != targets[edge]) {
+        putEdge(sources[edge], targets[edge], cell.weights()[edge]);
+      }
+    }
+  }
+
+  /** Returns the number of edges at {@code vertex}, which is not a terminal. */
+  int countEdges(int vertex) {
+    return outArcs.sizes[vertex] + (directed ? inArcs.sizes[vertex] : 0);
+  }
+
+  /** Tests whether a shortcut around {@code vertex} could extend a list that is too long. */
+  boolean hasFullNeighbor(int vertex) {
+    for (ArcLists lists : directions) {
+      int[] reverseSizes = getReverse(lists).sizes;
+      for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
+        if (reverseSizes[lists.neighbors[arc]] > MAX_LIST_SIZE) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  boolean hasFixedEdge(int source, int target) {
+    return fixedIndexes.containsKey(packEnds(source, target));
+  }
+
+  /** Adds an edge, or lowers the weight of the existing one. */
+  void putEdge(int source, int target, long weight) {
+    if (terminal[source] && terminal[target]) {
+      putFixedEdge(source, target, weight);
+    }
+    if (!terminal[source]) {
+      outArcs.putMinimum(source, target, weight);
+    }
+    if (!terminal[target]) {
+      inArcs.putMinimum(target, source, weight);
+    }
+  }
+
+  /** Removes the arc to {@code neighbor} in {@code lists}, and its reverse. */
+  void removeArc(ArcLists lists, int vertex, int neighbor) {
+    lists.remove(vertex, neighbor);
+    if (!terminal[neighbor]) {
+      getReverse(lists).remove(neighbor, vertex);
+    }
+  }
+
+  /** Removes all arcs of {@code vertex} in {@code lists}, and their reverses. */
+  void removeArcs(ArcLists lists, int vertex) {
+    ArcLists reverse = getReverse(lists);
+    for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
+      if (!terminal[lists.neighbors[arc]]) {
+        reverse.remove(lists.neighbors[arc], vertex);
+      }
+    }
+    lists.sizes[vertex] = 0;
+  }
+
+  private ArcLists getReverse(ArcLists lists) {
+    return lists == outArcs ? inArcs : outArcs;
+  }
+
+  /** Returns every edge once. The graph must not be used afterwards. */
+  EdgeList drainEdges() {
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      for (int arc = outArcs.starts[vertex], end = arc + outArcs.sizes[vertex]; arc < end; arc++) {
+        int target = outArcs.neighbors[arc];
+        if (directed || vertex < target || terminal[target]) {
+          fixedEdges.add(vertex, target, outArcs.weights[arc]);
+        }
+      }
+      for (int arc = inArcs.starts[vertex], end = arc + inArcs.sizes[vertex]; arc < end; arc++) {
+        if (directed && terminal[inArcs.neighbors[arc]]) {
+          fixedEdges.add(inArcs.neighbors[arc], vertex, inArcs.weights[arc]);
+        }
+      }
+    }
+    return fixedEdges;
+  }
+
+  private void putFixedEdge(int source, int target, long weight) {
+    int index = fixedIndexes.putIfAbsent(packEnds(source, target), fixedEdges.size);
+    if (index < 0) {
+      fixedEdges.add(source, target, weight);
+    } else {
+      fixedEdges.weights[index] = Math.min(fixedEdges.weights[index], weight);
+    }
+  }
+
+  private long packEnds(int source, int target) {
+    return directed || source < target
+        ? (long) source << 32 | target
+        : (long) target << 32 | source;
+  }
+}

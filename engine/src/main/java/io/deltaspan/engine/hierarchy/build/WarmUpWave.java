@@ -1,0 +1,100 @@
+package io.deltaspan.engine.hierarchy.build;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.deltastepping.WaveSearch;
+import io.deltaspan.engine.hierarchy.AssignedLevel;
+import io.deltaspan.engine.hierarchy.GroupOwners;
+import io.deltaspan.engine.hierarchy.query.CellSweeper;
+import io.deltaspan.engine.hierarchy.query.DistanceRows;
+import io.deltaspan.engine.hierarchy.query.UpwardSearch;
+import io.deltaspan.engine.hierarchy.query.WaveSweep;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.DiscardingWorker;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.runtime.Worker;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleConsumer;
+
+/**
+ * A small wave at the end of an index build, whose results are discarded. It makes the JIT compiler
+ * compile the searches and sweeps, which otherwise doubles the time of the first job
+ * (journal/index-levels.md).
+ */
+final class WarmUpWave {
+  /** The cells that each worker sweeps. */
+  static final int CELL_COUNT = 2;
+
+  /**
+   * Replaces the search of the top graph, whose parts other nodes cannot read before the commit.
+   */
+  private record ZeroDistances(AssignedLevel top) implements WaveSearch {
+    @Override
+    public void addSeed(int source, int cellIndex, int localIndex, long distance) {}
+
+    @Override
+    public WorkCounters runSearch(DoubleConsumer progressListener) {
+      return WorkCounters.ZERO;
+    }
+
+    @Override
+    public long[] takeDistances(int cellIndex, int source) {
+      return new long[top.getGroup(cellIndex).program().inputCount()];
+    }
+  }
+
+  private WarmUpWave() {}
+
+  /** Collective: runs one block of sources, for which a group's builder is also its owner. */
+  static void runWave(
+      Worker worker,
+      AssignedSnapshot snapshot,
+      Map<Integer, SweepProgram> programsByCell,
+      List<AssignedLevel> levels) {
+    int[] vertexCounts = snapshot.layout().cellVertexCounts();
+    int[] cells = listSourceCells(snapshot, worker.getExchange().getWorkerCount());
+    long[] sourceAddresses = new long[GroupOwners.BLOCK_WIDTH];
+    for (int source = 0; source < sourceAddresses.length; source++) {
+      int cell = cells[source * cells.length / sourceAddresses.length];
+      sourceAddresses[source] = VertexAddress.pack(cell, vertexCounts[cell] / (2 + source));
+    }
+    Worker discarding = new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes());
+    WaveSweep sweep = new WaveSweep(discarding, snapshot, programsByCell, levels);
+    // One source takes the scalar code.
+    for (int width : new int[] {sourceAddresses.length, 1}) {
+      sweep.sweepSources(
+          new ZeroDistances(levels.getLast()), Arrays.copyOf(sourceAddresses, width));
+    }
+    programsByCell
+        .values()
+        .forEach(program -> sweepWidestPass(program, worker.getMemoryBudgetBytes()));
+  }
+
+  private static void sweepWidestPass(SweepProgram program, long memoryBudgetBytes) {
+    int width = CellSweeper.choosePassWidth(program, memoryBudgetBytes);
+    DistanceRows zeros = new DistanceRows();
+    zeros.resize(program.inputCount(), width);
+    new CellSweeper()
+        .sweepRows(
+            program,
+            zeros,
+            Collections.nCopies(width, UpwardSearch.EMPTY),
+            new int[0],
+            new DistanceRows());
+  }
+
+  /** Returns each worker's first cell that owns a vertex. */
+  private static int[] listSourceCells(AssignedSnapshot snapshot, int workerCount) {
+    int[] cellOfRank = new int[workerCount];
+    Arrays.fill(cellOfRank, -1);
+    for (int cell = snapshot.layout().countCells() - 1; cell >= 0; cell--) {
+      if (snapshot.layout().cellVertexCounts()[cell] > 0) {
+        cellOfRank[snapshot.rankOfCell()[cell]] = cell;
+      }
+    }
+    return Arrays.stream(cellOfRank).filter(cell -> cell >= 0).toArray();
+  }
+}

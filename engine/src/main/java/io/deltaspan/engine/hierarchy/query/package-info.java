@@ -1,0 +1,2 @@
+/** Computes distances with the hierarchy: upward searches, then PHAST sweeps. */
+package io.deltaspan.engine.hierarchy.query;

@@ -1,0 +1,2 @@
+/** PHAST sweeps that hold one source in each vector lane. */
+package io.deltaspan.engine.hierarchy.simd;

@@ -1,8 +1,0 @@
-package io.deltaspan.engine.index;
-
-import io.deltaspan.engine.PartSource;
-
-/** Receives the parts that an index build writes, so that the first job need not decode them. */
-public interface IndexCache {
-  <T> void putDecoded(int partIndex, PartSource.Decoder<T> decoder, T value);
-}

@@ -1,0 +1,2 @@
+/** Minimum spanning forests by Borůvka's algorithm. */
+package io.deltaspan.engine.mst;

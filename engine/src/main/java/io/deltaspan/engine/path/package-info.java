@@ -1,0 +1,2 @@
+/** Reconstructs routes from stored distances. */
+package io.deltaspan.engine.path;

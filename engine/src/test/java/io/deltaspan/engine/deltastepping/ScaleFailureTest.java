@@ -1,0 +1,197 @@
+package io.deltaspan.engine.deltastepping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.ingest.partition.PartitionOptions;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.tables.generate.GraphGenerator;
+import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SkewedWorkload;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestWorkers;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Asserts the work counters on small versions of the workloads that provoke work imbalance and
+ * re-relaxation, and that each failure appears when its remedy is switched off.
+ */
+class ScaleFailureTest {
+  private static final int SIDE_LENGTH = 160;
+  private static final int WORKER_COUNT = 8;
+  private static final int CELLS_PER_WORKER = 4;
+  private static final int SOURCE_COUNT = 16;
+  private static final long LARGE_DELTA = 1000 * SkewedWorkload.MEAN_WEIGHT;
+  private static final long SMALL_DELTA = SkewedWorkload.MEAN_WEIGHT / 1000;
+
+  /** Scaled down with the graphs, so that the work budget binds as it does at full size. */
+  private static final long MIN_ARC_BUDGET = 500;
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*GIANT_COMPONENT")
+  void boundsRelaxationsForAutomaticAndBadDelta(SkewedWorkload workload) {
+    Scenario scenario = createScenario(workload, PartitionOptions.AUTOMATIC);
+    for (long delta : new long[] {0, SMALL_DELTA, LARGE_DELTA, 1_000_000_000_000_000L}) {
+      WorkCounters counters = scenario.runSearch(delta);
+      assertThat(getRelaxationsPerArc(counters)).isLessThan(delta == 0 ? 1.3 : 2);
+      assertThat(counters.superstepCount()).isLessThan(2000);
+    }
+  }
+
+  @Test
+  void fixedLargeDeltaRelaxesArcsRepeatedly() {
+    Scenario scenario = createScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC);
+    assertThat(getRelaxationsPerArc(scenario.runSearch(LARGE_DELTA, Remedy.values())))
+        .isGreaterThan(2);
+  }
+
+  @Test
+  void fixedSmallDeltaMultipliesSuperstepsAndFrames() {
+    Scenario scenario = createScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC);
+    WorkCounters adaptive = scenario.runSearch(SMALL_DELTA);
+    WorkCounters fixed = scenario.runSearch(SMALL_DELTA, Remedy.values());
+    assertThat(fixed.superstepCount()).isGreaterThan(10 * adaptive.superstepCount());
+    assertThat(fixed.frameCount()).isGreaterThan(10 * adaptive.frameCount());
+  }
+
+  @Test
+  void delegationBalancesLargeHubs() {
+    Scenario delegated = createScenario(SkewedWorkload.LARGE_HUBS, PartitionOptions.AUTOMATIC);
+    Scenario undelegated = createScenario(SkewedWorkload.LARGE_HUBS, PartitionOptions.NO_HUBS);
+    assertThat(getImbalance(delegated.runSearch(0))).isLessThan(1.5);
+    assertThat(getImbalance(undelegated.runSearch(0))).isGreaterThan(1.5);
+  }
+
+  @Test
+  void budgetAndLookaheadBalanceTransportGraphOn64Workers() {
+    GraphGenerator generator = GraphGenerator.create("transport", 16, 3);
+    TestGraph graph = TestJobs.generateGraph(generator);
+    Scenario scenario =
+        createScenario(graph, generator.drawDepots(SOURCE_COUNT), PartitionOptions.AUTOMATIC, 64);
+    WorkCounters counters = scenario.runSearch(0);
+    assertThat(getImbalance(counters)).isLessThan(1.5);
+    assertThat(getRelaxationsPerArc(counters)).isLessThan(1.3);
+    double withoutBudget = getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET));
+    double withoutLookahead = getImbalance(scenario.runSearch(0, Remedy.LOOKAHEAD));
+    assertThat(withoutBudget).isGreaterThan(getImbalance(counters));
+    assertThat(withoutLookahead).isGreaterThan(1.5);
+    assertThat(getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET, Remedy.LOOKAHEAD)))
+        .isGreaterThan(Math.max(withoutBudget, withoutLookahead));
+  }
+
+  @Test
+  void deferringUpdatesOverLongArcsSavesFrames() {
+    TestGraph grid = SkewedWorkload.UNIFORM.createGraph(SIDE_LENGTH, 1);
+    SplittableRandom random = new SplittableRandom(1);
+    long[] triples = new long[3 * 1000];
+    Arrays.setAll(
+        triples,
+        index ->
+            index % 3 == 2
+                ? SkewedWorkload.MEAN_WEIGHT * random.nextLong(SIDE_LENGTH, 2 * SIDE_LENGTH)
+                : random.nextInt(SIDE_LENGTH * SIDE_LENGTH));
+    TestGraph graph =
+        TestGraph.concatenateBatches(
+            List.of(grid.edges(), TestGraph.fromTriples(false, triples).edges()));
+    long[] sourceIds = SkewedWorkload.UNIFORM.drawDepots(SIDE_LENGTH, SOURCE_COUNT, 1);
+    Scenario scenario = createScenario(graph, sourceIds, PartitionOptions.AUTOMATIC, 32);
+    long immediateCount = scenario.runSearch(0, Remedy.DEFERRED_UPDATES).frameCount();
+    assertThat(scenario.runSearch(0).frameCount()).isLessThan(immediateCount * 9 / 10);
+  }
+
+  private static double getImbalance(WorkCounters counters) {
+    return counters.busiestWork() / counters.meanWork();
+  }
+
+  private static double getRelaxationsPerArc(WorkCounters counters) {
+    return (double) counters.relaxationCount() / (double) counters.reachedArcCount();
+  }
+
+  private static Scenario createScenario(SkewedWorkload workload, long hubThreshold) {
+    return createScenario(
+        workload.createGraph(SIDE_LENGTH, 1),
+        workload.drawDepots(SIDE_LENGTH, SOURCE_COUNT, 1),
+        hubThreshold,
+        WORKER_COUNT);
+  }
+
+  private static Scenario createScenario(
+      TestGraph graph, long[] sourceIds, long hubThreshold, int workerCount) {
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    int cellSize = oracle.getVertexIds().length / (workerCount * CELLS_PER_WORKER);
+    return new Scenario(
+        TestJobs.partitionGraph(graph, new PartitionOptions(hubThreshold, cellSize)),
+        workerCount,
+        sourceIds,
+        oracle.getVertexIds(),
+        Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toList());
+  }
+
+  private record Scenario(
+      TestSnapshot snapshot,
+      int workerCount,
+      long[] sourceIds,
+      long[] vertexIds,
+      List<long[]> expectedDistances) {
+
+    /** Runs the kernel, checks all distances, and prints and returns the counters. */
+    WorkCounters runSearch(long delta, Remedy... disabledRemedies) {
+      Set<Remedy> remedies = EnumSet.allOf(Remedy.class);
+      List.of(disabledRemedies).forEach(remedies::remove);
+      SearchOptions options = new SearchOptions(delta, remedies, MIN_ARC_BUDGET);
+      long[][][] distances = new long[sourceIds.length][snapshot.layout().countCells()][];
+      WorkCounters counters =
+          TestWorkers.runWorkers(
+                  workerCount,
+                  0,
+                  new MemoryArtifact(),
+                  worker -> runWorker(worker.getExchange(), options, distances))
+              .getFirst();
+      for (int source = 0; source < sourceIds.length; source++) {
+        assertThat(TestJobs.selectDistances(snapshot, distances[source], vertexIds))
+            .isEqualTo(expectedDistances.get(source));
+      }
+      System.out.printf(
+          "%d edges, delta %d, without %s: %d supersteps, %.2f relaxations per arc, imbalance %.2f%n",
+          snapshot.layout().edgeCount(),
+          delta,
+          List.of(disabledRemedies),
+          counters.superstepCount(),
+          getRelaxationsPerArc(counters),
+          getImbalance(counters));
+      return counters;
+    }
+
+    private WorkCounters runWorker(Exchange exchange, SearchOptions options, long[][][] output) {
+      AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+      DeltaStepping search =
+          new DeltaStepping(
+              exchange,
+              assigned.rankOfCell(),
+              SearchGraph.loadOwned(exchange, assigned),
+              WeightFormat.INTEGER,
+              sourceIds.length,
+              options);
+      search.addSources(TestJobs.findAddresses(snapshot, sourceIds));
+      WorkCounters counters = search.runSearch(_ -> {});
+      for (int cellIndex : assigned.getCellsOfRank(exchange.getRank())) {
+        for (int source = 0; source < sourceIds.length; source++) {
+          output[source][cellIndex] = search.takeDistances(cellIndex, source);
+        }
+      }
+      return counters.add(WorkCounters.collectTraffic(exchange));
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.deltaspan.engine.deltastepping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.ingest.partition.PartitionOptions;
+import io.deltaspan.ingest.partition.SnapshotBuilder;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.tables.generate.GraphGenerator;
+import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestWorkers;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Runs waves on a test snapshot and compares the stored result with sequential Dijkstra. */
+public final class TestJobs {
+  private TestJobs() {}
+
+  /** Builds a snapshot with the production partitioner. */
+  public static TestSnapshot partitionGraph(TestGraph graph, PartitionOptions options) {
+    MemoryArtifact parts = new MemoryArtifact();
+    SnapshotLayout layout =
+        TestWorkers.runWorkers(
+                2,
+                0,
+                parts,
+                worker ->
+                    SnapshotBuilder.buildSnapshot(
+                        worker,
+                        new ArrayList<>(
+                            List.of(graph.selectShare(worker.getExchange().getRank(), 2))),
+                        graph.directed(),
+                        graph.weightFormat(),
+                        options))
+            .getFirst();
+    Map<Long, Long> addresses = new HashMap<>();
+    for (int cellIndex = 0; cellIndex < layout.countCells(); cellIndex++) {
+      long[] ownedIds = Cell.decodeOwnedIds(parts.readPart(cellIndex));
+      for (int localIndex = 0; localIndex < ownedIds.length; localIndex++) {
+        addresses.put(ownedIds[localIndex], VertexAddress.pack(cellIndex, localIndex));
+      }
+    }
+    return new TestSnapshot(layout, parts, addresses);
+  }
+
+  public static TestGraph generateGraph(GraphGenerator generator) {
+    return TestGraph.concatenateBatches(
+        IntStream.range(0, generator.getBlockCount()).mapToObj(generator::generateBlock).toList());
+  }
+
+  public static long[] findAddresses(TestSnapshot snapshot, long... sourceIds) {
+    return Arrays.stream(sourceIds).map(id -> snapshot.addresses().get(id)).toArray();
+  }
+
+  /** Runs all waves of a job, checks every distance and total, and returns the summed counters. */
+  static WorkCounters runAndVerifyJob(
+      TestGraph graph,
+      TestSnapshot snapshot,
+      long[] sourceIds,
+      int workerCount,
+      long delta,
+      long orderSeed) {
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    long[] addresses = findAddresses(snapshot, sourceIds);
+    WorkCounters counters = WorkCounters.ZERO;
+    WaveOutput output = null;
+    for (int first = 0; first < sourceIds.length; first += output.sources().size()) {
+      // A slow previous wave makes the later waves as narrow as they can be, unless many remain.
+      long previousWaveMillis = sourceIds.length - first > 32 ? 1 : 3_600_000;
+      WaveRequest request =
+          new WaveRequest(
+              Arrays.copyOfRange(addresses, first, addresses.length),
+              delta,
+              output,
+              previousWaveMillis);
+      MemoryArtifact wave = new MemoryArtifact();
+      output =
+          TestWorkers.runWorkers(
+                  workerCount,
+                  orderSeed,
+                  wave,
+                  worker -> WaveRunner.runWave(worker, assigned, request))
+              .getFirst();
+      assertThat(wave.getPartCount()).isEqualTo(snapshot.layout().countCells());
+      assertThat(output.sources()).isNotEmpty();
+      for (int source = 0; source < output.sources().size(); source++) {
+        long[] expected = oracle.computeDistances(sourceIds[first + source]);
+        assertThat(readDistances(snapshot, wave, source, oracle.getVertexIds()))
+            .as("distances from %d", sourceIds[first + source])
+            .isEqualTo(expected);
+        verifyTotals(graph.weightFormat(), output.sources().get(source), expected);
+      }
+      counters = counters.add(output.counters());
+    }
+    return counters;
+  }
+
+  static long[] readDistances(
+      TestSnapshot snapshot, MemoryArtifact wave, int source, long[] vertexIds) {
+    WaveReader reader = new WaveReader(wave, snapshot.parts(), snapshot.layout());
+    long[][] distancesByCell = new long[snapshot.layout().countCells()][];
+    Arrays.setAll(distancesByCell, cell -> reader.readDistances(cell, source));
+    return selectDistances(snapshot, distancesByCell, vertexIds);
+  }
+
+  static long[] selectDistances(TestSnapshot snapshot, long[][] distancesByCell, long[] vertexIds) {
+    return Arrays.stream(findAddresses(snapshot, vertexIds))
+        .map(
+            address ->
+                distancesByCell[VertexAddress.getCellIndex(address)][
+                    VertexAddress.getLocalIndex(address)])
+        .toArray();
+  }
+
+  public static void verifyTotals(WeightFormat format, SourceTotals totals, long[] distances) {
+    long[] finite =
+        Arrays.stream(distances).filter(distance -> distance != WeightFormat.UNREACHABLE).toArray();
+    assertThat(totals.reachedCount()).isEqualTo(finite.length);
+    assertThat(totals.maxDistance()).isEqualTo(Arrays.stream(finite).max().orElseThrow());
+    assertThat(totals.distanceSum())
+        .isEqualByComparingTo(
+            Arrays.stream(finite)
+                .mapToObj(format::toExactDecimal)
+                .reduce(BigDecimal.ZERO, BigDecimal::add));
+  }
+}

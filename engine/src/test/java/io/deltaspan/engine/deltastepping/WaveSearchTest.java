@@ -1,0 +1,138 @@
+package io.deltaspan.engine.deltastepping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestWorkers;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Tests both searches with several seeds per source, on owned vertices and on mirrors. */
+class WaveSearchTest {
+  private record Seed(int cellIndex, int localIndex, long vertexId, long distance) {}
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("deltaspan.seedCount", 80));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesDijkstraFromVirtualSource(long randomSeed) {
+    SplittableRandom random = new SplittableRandom(~randomSeed);
+    TestGraph graph = RandomGraphs.createGraph(randomSeed, randomSeed % 5 == 0 ? 1500 : 150);
+    int hubDegree = new int[] {1, 5, 30, Integer.MAX_VALUE}[random.nextInt(4)];
+    TestSnapshot snapshot =
+        TestSnapshots.createSnapshot(graph, 1 + random.nextInt(7), hubDegree, randomSeed);
+    List<List<Seed>> seeds =
+        Stream.generate(() -> drawSeeds(snapshot, random)).limit(1 + random.nextInt(7)).toList();
+    int workerCount = 1 + random.nextInt(4);
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    int cellCount = snapshot.layout().countCells();
+    List<SearchGraph> cells =
+        IntStream.range(0, cellCount).mapToObj(cell -> SearchGraph.load(assigned, cell)).toList();
+    MergedGraph merged = new MergedGraph(cells);
+    List<Map<Long, Long>> expected =
+        seeds.stream().map(sourceSeeds -> computeExpected(graph, sourceSeeds)).toList();
+    int[] ranks = assigned.rankOfCell();
+    WeightFormat format = graph.weightFormat();
+    TestWorkers.runWorkers(
+        workerCount,
+        randomSeed,
+        new MemoryArtifact(),
+        worker -> {
+          Exchange exchange = worker.getExchange();
+          int[] ownCells = assigned.getCellsOfRank(exchange.getRank());
+          List<SearchGraph> own = Arrays.stream(ownCells).mapToObj(cells::get).toList();
+          SearchOptions options = SearchOptions.withInitialDelta(0);
+          for (WaveSearch search :
+              List.of(
+                  new DeltaStepping(exchange, ranks, own, format, seeds.size(), options),
+                  new ReplicatedSearch(
+                      exchange,
+                      (cell, _) -> ranks[cell],
+                      () -> merged,
+                      1L << 19,
+                      format,
+                      seeds.size()))) {
+            for (int source = 0; source < seeds.size(); source++) {
+              for (Seed seed : seeds.get(source)) {
+                if (ranks[seed.cellIndex()] == exchange.getRank()) {
+                  search.addSeed(source, seed.cellIndex(), seed.localIndex(), seed.distance());
+                }
+              }
+            }
+            search.runSearch(fraction -> assertThat(fraction).isBetween(0.0, 1.0));
+            Arrays.stream(ownCells)
+                .forEach(cell -> verifyCell(search, snapshot.getCell(cell), expected));
+          }
+          return ownCells;
+        });
+  }
+
+  private static void verifyCell(WaveSearch search, Cell cell, List<Map<Long, Long>> expected) {
+    int count = cell.layout().getFirstGhost();
+    for (int source = 0; source < expected.size(); source++) {
+      long[] actual = search.takeDistances(cell.layout().cellIndex(), source);
+      assertThat(Arrays.copyOf(actual, count))
+          .isEqualTo(
+              Arrays.stream(cell.vertexIds(), 0, count).map(expected.get(source)::get).toArray());
+    }
+  }
+
+  /** Draws up to three seeds, or none. */
+  private static List<Seed> drawSeeds(TestSnapshot snapshot, SplittableRandom random) {
+    List<Seed> seeds = new ArrayList<>();
+    for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
+      Cell cell = snapshot.getCell(random.nextInt(snapshot.layout().countCells()));
+      if (cell.layout().getFirstGhost() > 0) {
+        int index = random.nextInt(cell.layout().getFirstGhost());
+        long offset = random.nextInt(3) * random.nextLong(100);
+        long distance =
+            snapshot.layout().weightFormat().float64()
+                ? Double.doubleToLongBits(offset / 3.0)
+                : offset;
+        seeds.add(new Seed(cell.layout().cellIndex(), index, cell.vertexIds()[index], distance));
+      }
+    }
+    return seeds;
+  }
+
+  /** Runs the oracle from an extra vertex -1 that has an arc to each seed. */
+  private static Map<Long, Long> computeExpected(TestGraph graph, List<Seed> seeds) {
+    LongArrayList triples = LongArrayList.of(-1, -1, 0);
+    seeds.forEach(seed -> triples.addAll(LongArrayList.of(-1, seed.vertexId(), seed.distance())));
+    EdgeBatch edges = graph.edges();
+    for (int edge = 0; edge < edges.getEdgeCount(); edge++) {
+      triples.addAll(
+          LongArrayList.of(edges.sources()[edge], edges.targets()[edge], edges.weights()[edge]));
+    }
+    EdgeBatch extended = TestGraph.fromTriples(true, triples.toLongArray()).edges();
+    SequentialDijkstra oracle =
+        new SequentialDijkstra(new TestGraph(extended, graph.directed(), graph.weightFormat()));
+    long[] distances = oracle.computeDistances(-1);
+    return IntStream.range(0, distances.length)
+        .boxed()
+        .collect(
+            Collectors.toMap(index -> oracle.getVertexIds()[index], index -> distances[index]));
+  }
+}

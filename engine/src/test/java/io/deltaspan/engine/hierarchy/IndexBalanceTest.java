@@ -1,0 +1,58 @@
+package io.deltaspan.engine.hierarchy;
+
+import static io.deltaspan.engine.hierarchy.IndexedJobs.LARGE_BUDGET_BYTES;
+import static io.deltaspan.engine.hierarchy.IndexedJobs.buildIndex;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.deltastepping.TestJobs;
+import io.deltaspan.engine.deltastepping.WaveOutput;
+import io.deltaspan.engine.deltastepping.WaveRequest;
+import io.deltaspan.engine.hierarchy.query.IndexedWaveRunner;
+import io.deltaspan.ingest.partition.PartitionOptions;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.tables.generate.GraphGenerator;
+import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestWorkers;
+import org.junit.jupiter.api.Test;
+
+/** Asserts the work counters of an indexed depot run on a small transport graph. */
+class IndexBalanceTest {
+  private static final int WORKER_COUNT = 8;
+  private static final int SOURCE_COUNT = 128;
+
+  @Test
+  void boundsWorkImbalanceAndSupersteps() {
+    GraphGenerator generator = GraphGenerator.create("transport", 17, 3);
+    TestGraph graph = TestJobs.generateGraph(generator);
+    TestSnapshot snapshot =
+        TestJobs.partitionGraph(graph, new PartitionOptions(PartitionOptions.AUTOMATIC, 2400));
+    MemoryArtifact index = buildIndex(graph, snapshot, WORKER_COUNT, LARGE_BUDGET_BYTES).index();
+    WaveRequest request =
+        new WaveRequest(
+            TestJobs.findAddresses(snapshot, generator.drawDepots(SOURCE_COUNT)), 0, null, 0);
+
+    WorkCounters counters = runWave(snapshot.assignCells(WORKER_COUNT), index, request);
+    assertThat(counters.busiestWork() / counters.meanWork()).isBetween(1.0, 1.5);
+    assertThat(counters.superstepCount()).isLessThan(50);
+
+    // The counter must notice an assignment that leaves half of the workers without cells.
+    WorkCounters skewed = runWave(snapshot.assignCells(WORKER_COUNT / 2), index, request);
+    assertThat(skewed.busiestWork() / skewed.meanWork()).isGreaterThan(1.5);
+  }
+
+  private static WorkCounters runWave(
+      AssignedSnapshot snapshot, MemoryArtifact index, WaveRequest request) {
+    WaveOutput output =
+        TestWorkers.runWorkers(
+                WORKER_COUNT,
+                0,
+                new MemoryArtifact(),
+                worker -> IndexedWaveRunner.runWave(worker, snapshot, index, request))
+            .getFirst();
+    assertThat(output.sources()).hasSize(SOURCE_COUNT);
+    return output.counters();
+  }
+}

@@ -1,0 +1,143 @@
+package io.deltaspan.engine.hierarchy;
+
+import static io.deltaspan.engine.deltastepping.TestJobs.findAddresses;
+import static io.deltaspan.format.WeightFormat.OVERFLOW;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.deltastepping.TestJobs;
+import io.deltaspan.engine.deltastepping.WaveOutput;
+import io.deltaspan.engine.deltastepping.WaveRequest;
+import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.engine.hierarchy.build.IndexOutput;
+import io.deltaspan.engine.hierarchy.query.IndexedWaveReader;
+import io.deltaspan.engine.hierarchy.query.IndexedWaveRunner;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestWorkers;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Builds an index, runs waves on it, and compares all results with sequential Dijkstra. */
+public record IndexedJobs(
+    TestGraph graph, TestSnapshot snapshot, MemoryArtifact index, IndexOutput output) {
+  public static final long LARGE_BUDGET_BYTES = 1L << 31;
+
+  /** A small budget makes groups small, and therefore levels many. */
+  public static final long SMALL_BUDGET_BYTES = 100_000;
+
+  public static IndexedJobs buildIndex(
+      TestGraph graph, TestSnapshot snapshot, int workerCount, long budgetBytes) {
+    MemoryArtifact index = new MemoryArtifact();
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    List<IndexOutput> outputs =
+        TestWorkers.runWorkers(
+            workerCount,
+            0,
+            budgetBytes,
+            index,
+            worker -> IndexBuilder.buildIndex(worker, assigned, index));
+    assertThat(outputs).containsOnly(outputs.getFirst());
+    return new IndexedJobs(graph, snapshot, index, outputs.getFirst());
+  }
+
+  public int countLevels() {
+    return IndexSummary.load(index, snapshot.layout().countCells()).levels.size();
+  }
+
+  /**
+   * Runs one wave and checks it. Returns its counters, or zeros if a distance overflows.
+   *
+   * @param distributed whether to search the top graph with distributed Δ-stepping
+   */
+  public WorkCounters verifyWave(
+      long[] sourceIds, int workerCount, long orderSeed, boolean distributed) {
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    long[][] expected =
+        Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toArray(long[][]::new);
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    WaveRequest request = new WaveRequest(findAddresses(snapshot, sourceIds), 0, null, 0);
+    MemoryArtifact wave = new MemoryArtifact();
+    long maxReplicatedBytes = distributed ? -1 : Long.MAX_VALUE;
+    Supplier<List<WaveOutput>> job =
+        () ->
+            TestWorkers.runWorkers(
+                workerCount,
+                orderSeed,
+                wave,
+                worker ->
+                    IndexedWaveRunner.runWave(
+                        worker, assigned, index, request, maxReplicatedBytes));
+    if (Arrays.stream(expected)
+        .flatMapToLong(Arrays::stream)
+        .anyMatch(distance -> distance == OVERFLOW)) {
+      assertThatThrownBy(job::get)
+          .isInstanceOfSatisfying(
+              DeltaspanException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DISTANCE_OVERFLOW));
+      return WorkCounters.ZERO;
+    }
+    WaveOutput waveOutput = job.get().getFirst();
+    assertThat(waveOutput.sources()).hasSize(sourceIds.length);
+    for (int source = 0; source < sourceIds.length; source++) {
+      TestJobs.verifyTotals(
+          graph.weightFormat(), waveOutput.sources().get(source), expected[source]);
+    }
+    long[] addresses = findAddresses(snapshot, oracle.getVertexIds());
+    for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
+      verifyCell(
+          new IndexedWaveReader(wave, index),
+          WavePart.readMinima(wave, cellIndex, expected.length),
+          cellIndex,
+          addresses,
+          expected);
+    }
+    return waveOutput.counters();
+  }
+
+  /** Checks the scalar read of each source, and the SIMD read of all sources in reverse order. */
+  private static void verifyCell(
+      IndexedWaveReader reader, long[] minima, int cellIndex, long[] addresses, long[][] expected) {
+    int[] vertices =
+        IntStream.range(0, addresses.length)
+            .filter(vertex -> VertexAddress.getCellIndex(addresses[vertex]) == cellIndex)
+            .toArray();
+    int[] localIndexes =
+        Arrays.stream(vertices)
+            .map(vertex -> VertexAddress.getLocalIndex(addresses[vertex]))
+            .toArray();
+    int[] sources =
+        IntStream.range(0, expected.length).map(index -> expected.length - 1 - index).toArray();
+    long[][] matrix = reader.readDistances(cellIndex, sources, localIndexes);
+    // A twentieth of the vertices gets a restricted sweep.
+    int[] sample = IntStream.range(0, vertices.length / 20).map(index -> 20 * index).toArray();
+    long[][] sampleMatrix =
+        reader.readDistances(
+            cellIndex, sources, Arrays.stream(sample).map(index -> localIndexes[index]).toArray());
+    for (int row = 0; row < sources.length; row++) {
+      long[] allDistances = expected[sources[row]];
+      long[] cellDistances =
+          Arrays.stream(vertices).mapToLong(vertex -> allDistances[vertex]).toArray();
+      long[] column = reader.readDistances(cellIndex, sources[row]);
+      assertThat(column).hasSameSizeAs(localIndexes);
+      assertThat(Arrays.stream(localIndexes).mapToLong(localIndex -> column[localIndex]).toArray())
+          .isEqualTo(cellDistances);
+      assertThat(matrix[row]).isEqualTo(cellDistances);
+      assertThat(sampleMatrix[row])
+          .isEqualTo(Arrays.stream(sample).mapToLong(index -> cellDistances[index]).toArray());
+      assertThat(minima[sources[row]])
+          .isEqualTo(Arrays.stream(cellDistances).min().orElse(WeightFormat.UNREACHABLE));
+    }
+  }
+}

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.deltaspan</groupId>
+    <artifactId>deltaspan-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>deltaspan-format</artifactId>
+  <description>The stored layouts of snapshots, indexes and results.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-common</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

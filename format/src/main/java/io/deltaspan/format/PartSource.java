@@ -1,0 +1,36 @@
+package io.deltaspan.format;
+
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.PackedCell;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to the parts of one immutable artifact. Thread-safe. */
+public interface PartSource {
+  /** Derives an immutable value from a part's bytes; also the cache key, so keep it constant. */
+  record Decoder<T>(Function<byte[], T> function, ToLongFunction<T> sizeInBytes) {}
+
+  /** Identifies, by {@code equals}, a cached value of type T that no single part determines. */
+  @SuppressWarnings("UnusedTypeParameter")
+  interface DerivedKey<T> {}
+
+  Decoder<Cell> CELL = new Decoder<>(Cell::decode, Cell::getMemoryBytes);
+
+  Decoder<PackedCell> PACKED_CELL = new Decoder<>(PackedCell::open, PackedCell::memoryBytes);
+
+  byte[] readPart(int partIndex);
+
+  /** Reads {@code length} bytes at {@code offset}, or fewer where the part ends. */
+  byte[] readRange(int partIndex, int offset, int length);
+
+  /** Returns the decoded part, from the node's cache when it is there. */
+  <T> T getDecoded(int partIndex, Decoder<T> decoder);
+
+  /**
+   * Returns the value that {@link #putDerived} gave the node's cache, or null if it is not there.
+   */
+  <T> @Nullable T findDerived(DerivedKey<T> key);
+
+  <T> void putDerived(DerivedKey<T> key, T value, long sizeInBytes);
+}

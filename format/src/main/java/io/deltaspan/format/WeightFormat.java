@@ -1,0 +1,67 @@
+package io.deltaspan.format;
+
+import java.math.BigDecimal;
+
+/**
+ * How a snapshot encodes weights and distances as non-negative longs: fixed point with {@code
+ * decimalCount} decimals, or the bits of a double. Both encodings order like the numbers.
+ */
+public record WeightFormat(boolean float64, int decimalCount) {
+  public static final WeightFormat INTEGER = new WeightFormat(false, 0);
+  public static final WeightFormat FLOAT64 = new WeightFormat(true, 0);
+
+  /** The distance of a vertex that no path reaches. */
+  public static final long UNREACHABLE = Long.MAX_VALUE;
+
+  /**
+   * The saturated value of a sum that is too large. Every valid weight and distance is below it.
+   */
+  public static final long OVERFLOW = Long.MAX_VALUE - 1;
+
+  private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
+
+  /** Adds two values of at most {@link #OVERFLOW}, saturating there. */
+  public long add(long distance, long weight) {
+    if (float64) {
+      long bits =
+          Double.doubleToRawLongBits(
+              Double.longBitsToDouble(distance) + Double.longBitsToDouble(weight));
+      return bits < 0 || bits >= INFINITY_BITS ? OVERFLOW : bits;
+    }
+    long sum = distance + weight;
+    return sum < 0 || sum > OVERFLOW ? OVERFLOW : sum;
+  }
+
+  /** Returns the exact number that {@code value} encodes. */
+  public BigDecimal toExactDecimal(long value) {
+    return float64
+        ? new BigDecimal(Double.longBitsToDouble(value))
+        : BigDecimal.valueOf(value, decimalCount);
+  }
+
+  /** Prints {@code value} without exponent or trailing zeros; a double in its shortest form. */
+  public String format(long value) {
+    if (!float64 && decimalCount == 0) {
+      return Long.toString(value);
+    }
+    if (float64) {
+      // Most doubles have no exponent, and then need no BigDecimal.
+      String text = Double.toString(Double.longBitsToDouble(value));
+      if (text.indexOf('E') < 0) {
+        return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
+      }
+    }
+    return printPlain(
+        float64 ? BigDecimal.valueOf(Double.longBitsToDouble(value)) : toExactDecimal(value));
+  }
+
+  /** Prints an exact sum. A sum of doubles is rounded once, to the nearest double. */
+  public String formatSum(BigDecimal sum) {
+    boolean rounded = float64 && Double.isFinite(sum.doubleValue());
+    return printPlain(rounded ? BigDecimal.valueOf(sum.doubleValue()) : sum);
+  }
+
+  private static String printPlain(BigDecimal number) {
+    return number.stripTrailingZeros().toPlainString();
+  }
+}

@@ -1,0 +1,50 @@
+package io.deltaspan.format.index;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * One level's division of its members into ranges. The members of the first level are the cells,
+ * and those of any other level are the groups of the level below.
+ *
+ * @param firstMembers the first member of each group, then the member count
+ */
+public record CellGroups(int[] firstMembers) {
+  /**
+   * Halves the range of all members as the partitioner does, so that each group is compact.
+   *
+   * @param groupCount a power of two, at most {@code memberCount}
+   */
+  public static CellGroups divideMembers(int memberCount, int groupCount) {
+    IntArrayList firstMembers = IntArrayList.of(0);
+    appendGroups(firstMembers, memberCount, groupCount);
+    return new CellGroups(firstMembers.toIntArray());
+  }
+
+  private static void appendGroups(IntArrayList firstMembers, int memberCount, int groupCount) {
+    if (groupCount == 1) {
+      firstMembers.add(firstMembers.topInt() + memberCount);
+    } else {
+      appendGroups(firstMembers, Math.ceilDiv(memberCount, 2), groupCount / 2);
+      appendGroups(firstMembers, memberCount / 2, groupCount / 2);
+    }
+  }
+
+  public int countGroups() {
+    return firstMembers.length - 1;
+  }
+
+  public int countMembers() {
+    return firstMembers[countGroups()];
+  }
+
+  public int findGroup(int member) {
+    int index = Arrays.binarySearch(firstMembers, member);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  /** A wave's parts are the cells, then the groups of the first level. */
+  public int getWavePartIndex(int group) {
+    return countMembers() + group;
+  }
+}

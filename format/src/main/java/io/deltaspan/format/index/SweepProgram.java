@@ -1,0 +1,90 @@
+package io.deltaspan.format.index;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import java.util.stream.IntStream;
+
+/**
+ * The order in which a sweep (PHAST; Delling, Goldberg, Nowatzyk and Werneck, 2011) computes a
+ * cell's distances from those of its core, and where it keeps them.
+ *
+ * <p>Each owned vertex has a <em>position</em>: first the owned core vertices by core index, then
+ * the contracted ones, each after all its neighbors of higher rank. A distance is kept in a
+ * <em>slot</em>. The first slots belong to the core vertices and mirrors, by core index. The others
+ * are reused like registers: one is free again after the block of positions that reads it last. A
+ * sweep therefore needs memory for a few percent of the cell, and most reads hit the cache.
+ *
+ * @param ownedCoreCount the positions of core vertices
+ * @param inputCount the slots of core vertices and mirrors
+ * @param localIndexes the snapshot's local index of each position
+ * @param slots the slot of each position
+ * @param inArcs the arcs that enter each position, for the sweep
+ * @param outArcs the arcs that leave it, for the upward search; {@code inArcs} if undirected
+ */
+public record SweepProgram(
+    int ownedCoreCount,
+    int inputCount,
+    int slotCount,
+    int[] localIndexes,
+    int[] slots,
+    SweepArcs inArcs,
+    SweepArcs outArcs) {
+
+  /** The positions of a block have distinct slots. Part of the stored format. */
+  public static final int BLOCK_LENGTH = 64;
+
+  public int getPositionCount() {
+    return slots.length;
+  }
+
+  public long getMemoryBytes() {
+    return 8L * slots.length
+        + inArcs.getMemoryBytes()
+        + (isDirected() ? outArcs.getMemoryBytes() : 0);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isDirected() {
+    return inArcs != outArcs;
+  }
+
+  /** Returns the core index of a core vertex's position; mirrors follow the last position. */
+  public int getCoreIndex(int position) {
+    return position < slots.length ? position : position - slots.length + ownedCoreCount;
+  }
+
+  /** Returns the position of each owned vertex and mirror by local index. */
+  public int[] computePositions() {
+    int[] positions = IntStream.range(0, slots.length + inputCount - ownedCoreCount).toArray();
+    for (int position = 0; position < slots.length; position++) {
+      positions[localIndexes[position]] = position;
+    }
+    return positions;
+  }
+
+  public void write(ByteWriter output) {
+    output
+        .putByte(isDirected() ? 1 : 0)
+        .putInt(ownedCoreCount)
+        .putInt(inputCount)
+        .putInt(slotCount);
+    output.putPackedInts(localIndexes).putPackedInts(slots);
+    inArcs.write(output);
+    if (isDirected()) {
+      outArcs.write(output);
+    }
+  }
+
+  public static SweepProgram read(ByteReader input) {
+    boolean directed = input.getByte() != 0;
+    int ownedCoreCount = input.getInt();
+    int inputCount = input.getInt();
+    int slotCount = input.getInt();
+    int[] localIndexes = input.getPackedInts();
+    int[] slots = input.getPackedInts();
+    SweepArcs inArcs = SweepArcs.read(input);
+    SweepArcs outArcs = directed ? SweepArcs.read(input) : inArcs;
+    return new SweepProgram(
+        ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs);
+  }
+}

@@ -1,0 +1,2 @@
+/** The stored layout of an index. */
+package io.deltaspan.format.index;

@@ -1,0 +1,2 @@
+/** The stored layouts, and what they share: parts, edges and distances. */
+package io.deltaspan.format;

@@ -1,0 +1,110 @@
+package io.deltaspan.format.result;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.format.WeightFormat;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
+
+/**
+ * Encodes a column of savings, the non-negative differences from a {@link WavePart}'s reference.
+ * They mostly take a few small values, so each is coded as its rank by frequency in unary, which is
+ * within about 0.2 bits of their entropy. Large values are escapes, and are bit-packed. A column
+ * for which that does not pay consists of escapes only (journal/source-lanes.md).
+ */
+public final class SavingCodec {
+  /** The symbol of all savings from this value upwards; the other symbols are savings. */
+  private static final int ESCAPE = 31;
+
+  private SavingCodec() {}
+
+  static void writeSavings(ByteWriter output, long[] savings) {
+    int[] frequencies = new int[ESCAPE + 1];
+    long usedBits = 0;
+    for (long saving : savings) {
+      frequencies[toSymbol(saving)]++;
+      usedBits |= saving;
+    }
+    int[] symbols =
+        IntStream.rangeClosed(0, ESCAPE).filter(symbol -> frequencies[symbol] > 0).toArray();
+    IntArrays.stableSort(symbols, (left, right) -> frequencies[right] - frequencies[left]);
+    int[] codeLengths = new int[ESCAPE + 1];
+    long codeBits = 0;
+    for (int rank = 0; rank < symbols.length; rank++) {
+      codeLengths[symbols[rank]] = rank + 1;
+      codeBits += (rank + 1L) * frequencies[symbols[rank]];
+    }
+    if (codeBits
+        >= (long) (savings.length - frequencies[ESCAPE]) * LaneFormat.countBits(usedBits)) {
+      output.putPackedInts(new int[0]).putPackedLongs(savings);
+      return;
+    }
+    output.putPackedInts(symbols).putVarLong(savings.length);
+    long[] escapes = new long[frequencies[ESCAPE]];
+    writeCodes(output, savings, codeLengths, escapes);
+    output.putPackedLongs(escapes);
+  }
+
+  /** Writes each rank as that many zero bits and a one, in words, and collects the escapes. */
+  private static void writeCodes(
+      ByteWriter output, long[] savings, int[] codeLengths, long[] escapes) {
+    int escapeCount = 0;
+    long word = 0;
+    int lastBit = -1;
+    for (long saving : savings) {
+      int symbol = toSymbol(saving);
+      if (symbol == ESCAPE) {
+        escapes[escapeCount++] = saving;
+      }
+      lastBit += codeLengths[symbol];
+      if (lastBit >= Long.SIZE) {
+        output.putLong(word);
+        word = 0;
+        lastBit -= Long.SIZE;
+      }
+      word |= 1L << lastBit;
+    }
+    output.putLong(word);
+  }
+
+  static long[] readSavings(ByteReader input) {
+    int[] symbols = input.getPackedInts();
+    if (symbols.length == 0) {
+      return input.getPackedLongs();
+    }
+    long[] savings = new long[input.getVarInt()];
+    int index = 0;
+    for (int previousBit = -1; index < savings.length; previousBit -= Long.SIZE) {
+      for (long word = input.getLong(); word != 0; word &= word - 1) {
+        int bit = Long.numberOfTrailingZeros(word);
+        savings[index++] = symbols[bit - previousBit - 1];
+        previousBit = bit;
+      }
+    }
+    long[] escapes = input.getPackedLongs();
+    for (int position = 0, escape = 0; escape < escapes.length; position++) {
+      if (savings[position] == ESCAPE) {
+        savings[position] = escapes[escape++];
+      }
+    }
+    return savings;
+  }
+
+  /**
+   * Sets each of {@code distances}, which may be {@code savings}, to its {@code reference} plus
+   * {@code offset} less its saving. Where the reference is UNREACHABLE, the stored value is instead
+   * the distance plus 1, or 0 for UNREACHABLE.
+   */
+  public static void applySavings(long[] reference, long offset, long[] savings, long[] distances) {
+    for (int index = 0; index < reference.length; index++) {
+      distances[index] =
+          reference[index] == WeightFormat.UNREACHABLE
+              ? (savings[index] - 1) & WeightFormat.UNREACHABLE
+              : reference[index] + offset - savings[index];
+    }
+  }
+
+  private static int toSymbol(long saving) {
+    return (int) Math.min(saving, ESCAPE);
+  }
+}

@@ -1,0 +1,2 @@
+/** The stored layouts of distances and forests. */
+package io.deltaspan.format.result;

@@ -1,0 +1,33 @@
+package io.deltaspan.format.snapshot;
+
+import io.deltaspan.common.Hashing;
+import io.deltaspan.common.LittleEndian;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * How a snapshot stores text ids. The engine sees each name as its 63-bit key.
+ *
+ * @param seed a seed of {@link #computeKey} under which no two names of the snapshot collide
+ * @param firstPart the part that holds the {@link VertexNames} of cell 0; the others follow
+ */
+public record TextIds(int seed, int firstPart) {
+
+  /** Hashes the UTF-8 name in {@code bytes[start, end)}. Stored formats depend on the value. */
+  public static long computeKey(int seed, byte[] bytes, int start, int end) {
+    long state = Hashing.mixBits((long) seed << 32 | (end - start));
+    int offset = start;
+    for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
+      state = Hashing.mixBits(state ^ (long) LittleEndian.LONG.get(bytes, offset));
+    }
+    long tail = 0;
+    for (int index = end - 1; index >= offset; index--) {
+      tail = tail << Byte.SIZE | (bytes[index] & 0xff);
+    }
+    return Hashing.mixBits(state ^ tail) >>> 1;
+  }
+
+  public long computeKey(String name) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    return computeKey(seed, bytes, 0, bytes.length);
+  }
+}

@@ -1,0 +1,43 @@
+package io.deltaspan.format.snapshot;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.FormatVersion;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The text ids of one cell in UTF-8, by local index, mirrors and ghosts included.
+ *
+ * @param offsets the start of each name in {@code bytes}, then the end of the last
+ */
+public record VertexNames(byte[] bytes, int[] offsets) {
+  private static final int FORMAT_VERSION = 1;
+
+  public int getLength(int localIndex) {
+    return offsets[localIndex + 1] - offsets[localIndex];
+  }
+
+  public String getName(int localIndex) {
+    return new String(bytes, offsets[localIndex], getLength(localIndex), StandardCharsets.UTF_8);
+  }
+
+  public long getMemoryBytes() {
+    return bytes.length + 4L * offsets.length;
+  }
+
+  public byte[] encode() {
+    ByteWriter output = new ByteWriter(bytes.length + offsets.length).putByte(FORMAT_VERSION);
+    output.putPackedColumn(offsets.length - 1, this::getLength);
+    return output.putByteArray(bytes).toByteArray();
+  }
+
+  public static VertexNames decode(byte[] content) {
+    ByteReader input = FormatVersion.openPart(content, "vertex names", FORMAT_VERSION);
+    int[] lengths = input.getPackedInts();
+    int[] offsets = new int[lengths.length + 1];
+    for (int index = 0; index < lengths.length; index++) {
+      offsets[index + 1] = offsets[index] + lengths[index];
+    }
+    return new VertexNames(input.getByteArray(), offsets);
+  }
+}

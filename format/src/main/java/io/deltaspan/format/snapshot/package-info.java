@@ -1,0 +1,2 @@
+/** The stored layout of a snapshot: cells, directory shards and names. */
+package io.deltaspan.format.snapshot;

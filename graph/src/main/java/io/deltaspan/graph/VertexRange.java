@@ -1,6 +1,0 @@
-package io.deltaspan.graph;
-
-/** The {@code vertexCount} consecutive vertex ids from {@code firstId} on. */
-public record VertexRange(long firstId, long vertexCount) {
-  public static final VertexRange EMPTY = new VertexRange(0, 0);
-}

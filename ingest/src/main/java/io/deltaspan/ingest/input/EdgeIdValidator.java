@@ -1,0 +1,124 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
+import io.deltaspan.ingest.input.Agreement.Proposal;
+import io.deltaspan.ingest.input.InputPlan.Chunk;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.edges.ParsedChunk;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Checks that the values of the edge_id column are unique across all workers. */
+record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
+  private static final long NONE = -1;
+
+  /** Throws, on all workers, for the smallest duplicated id, naming its first two rows. */
+  void validateUniqueness() {
+    if (areIdsIncreasing()) {
+      return;
+    }
+    Agreement agreement = new Agreement(exchange);
+    long localDuplicate = findSmallestDuplicate();
+    Optional<Proposal> duplicate =
+        agreement.selectFirst(
+            localDuplicate == NONE ? List.of() : List.of(Proposal.ofText(localDuplicate, "")));
+    if (duplicate.isPresent()) {
+      long edgeId = duplicate.get().order();
+      List<Proposal> rows = findFirstTwoRows(edgeId);
+      Proposal first = agreement.selectFirst(rows).orElseThrow();
+      Proposal second =
+          agreement
+              .selectFirst(rows.stream().filter(row -> row.order() > first.order()).toList())
+              .orElseThrow();
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          second.getText()
+              + ": duplicate edge_id "
+              + edgeId
+              + ", first used at "
+              + first.getText());
+    }
+  }
+
+  /** Proves uniqueness without moving the ids in the common case of a table sorted by them. */
+  private boolean areIdsIncreasing() {
+    long[] bounds = new long[2 * chunkCount + 1];
+    int unsortedFlagIndex = 2 * chunkCount;
+    Arrays.fill(bounds, NONE);
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) -> {
+              LongArrayList ids = parsed.getEdgeIds();
+              if (!ids.isEmpty()) {
+                bounds[2 * chunk.index()] = ids.getLong(0);
+                bounds[2 * chunk.index() + 1] = ids.topLong();
+              }
+              if (IntStream.range(1, ids.size())
+                  .anyMatch(row -> ids.getLong(row - 1) >= ids.getLong(row))) {
+                bounds[unsortedFlagIndex] = 1;
+              }
+            });
+    long[] allBounds = exchange.allReduce(bounds, Exchange.Reducer.MAX);
+    long previousId = NONE;
+    for (int i = 0; i < unsortedFlagIndex; i += 2) {
+      if (allBounds[i] != NONE && allBounds[i] <= previousId) {
+        return false;
+      }
+      previousId = Math.max(previousId, allBounds[i + 1]);
+    }
+    return allBounds[unsortedFlagIndex] == NONE;
+  }
+
+  /** Partitions the ids by hash and returns the smallest duplicate in this worker's partition. */
+  private long findSmallestDuplicate() {
+    int workerCount = exchange.getWorkerCount();
+    // The margin covers the hash's imbalance, so that the list does not grow.
+    LongArrayList received = new LongArrayList((int) (1.02 * input.getRowCount() / workerCount));
+    exchange.exchangeRecords(
+        outbox -> {
+          for (ParsedChunk parsed : input.getOwnChunks().values()) {
+            // Sorting lets each chunk send an id at most twice, so a constant column floods no
+            // worker.
+            long[] ids = parsed.getEdgeIds().toLongArray();
+            LongArrays.radixSort(ids);
+            for (int i = 0; i < ids.length && (i < 2 || ids[i - 1] != ids[i - 2]); i++) {
+              outbox.beginRecord(Hashing.selectBucket(ids[i], workerCount)).putLong(ids[i]);
+            }
+          }
+        },
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            received.add(records.getLong());
+          }
+        });
+    long[] ids = received.elements();
+    LongArrays.radixSort(ids, 0, received.size());
+    return IntStream.range(1, received.size())
+        .filter(i -> ids[i - 1] == ids[i])
+        .mapToLong(i -> ids[i])
+        .findFirst()
+        .orElse(NONE);
+  }
+
+  private List<Proposal> findFirstTwoRows(long edgeId) {
+    List<Proposal> rows = new ArrayList<>();
+    for (Map.Entry<Chunk, ParsedChunk> entry : input.getOwnChunks().entrySet()) {
+      LongArrayList ids = entry.getValue().getEdgeIds();
+      for (int row = 0; row < ids.size() && rows.size() < 2; row++) {
+        if (ids.getLong(row) == edgeId) {
+          rows.add(input.proposeRow(entry.getKey(), row));
+        }
+      }
+    }
+    return rows;
+  }
+}

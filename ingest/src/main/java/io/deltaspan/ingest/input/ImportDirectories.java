@@ -1,0 +1,78 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PartFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** Confines the files that a load may read on the nodes to the configured directories. */
+public final class ImportDirectories {
+  private final List<Path> directories;
+
+  public ImportDirectories(List<Path> directories) {
+    this.directories = directories.stream().map(path -> path.toAbsolutePath().normalize()).toList();
+  }
+
+  /**
+   * Returns the real path of {@code name}, which is absolute or relative to an import directory.
+   * The error does not reveal whether a path outside the directories exists.
+   */
+  public Path resolvePath(String name) {
+    for (Path directory : directories) {
+      Optional<Path> path = findRealPath(directory, name).filter(this::containsPath);
+      if (path.isPresent()) {
+        return path.get();
+      }
+    }
+    throw new DeltaspanException(
+        ErrorCode.INVALID_INPUT,
+        directories.isEmpty()
+            ? "cannot import "
+                + name
+                + ": the node has no import directory; upload the file instead"
+            : "cannot import "
+                + name
+                + ": it does not exist inside the import directories "
+                + directories);
+  }
+
+  /** Returns {@code name} if it is a file, or else the names of its parts in order. */
+  List<String> listParts(String name) throws IOException {
+    Path path = resolvePath(name);
+    if (!Files.isDirectory(path)) {
+      return List.of(name);
+    }
+    return PartFiles.listParts(path).stream()
+        .map(part -> Path.of(name).resolve(part).toString())
+        .toList();
+  }
+
+  /** Like {@link #resolvePath}, but accepts only a regular file. */
+  Path resolveFile(String name) {
+    Path path = resolvePath(name);
+    if (!Files.isRegularFile(path)) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "cannot import " + name + ": it is not a regular file");
+    }
+    return path;
+  }
+
+  private boolean containsPath(Path realPath) {
+    return directories.stream()
+        .flatMap(directory -> findRealPath(directory, "").stream())
+        .anyMatch(realPath::startsWith);
+  }
+
+  private static Optional<Path> findRealPath(Path directory, String name) {
+    try {
+      return Optional.of(directory.resolve(name).toRealPath());
+    } catch (IOException | InvalidPathException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.edges.FileContent;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** A file in an import directory, which every node reads for itself. */
+record ImportedFile(SourceFile file, ImportDirectories directories) implements FileContent {
+  /** A channel copies through a cached direct buffer as large as the read, so reads are small. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  static DeltaspanException createImportError(String name, IOException cause) {
+    return new DeltaspanException(
+        ErrorCode.INVALID_INPUT, "cannot import " + name + ": " + cause, cause);
+  }
+
+  @Override
+  public String getName() {
+    return file.name();
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return file.sizeBytes();
+  }
+
+  @Override
+  public void readFully(long offset, ByteBuffer target) {
+    Path path = directories.resolveFile(file.name());
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)) {
+      for (long position = offset; target.hasRemaining(); ) {
+        int length = Math.min(MAX_READ_BYTES, target.remaining());
+        int count = channel.read(target.slice().limit(length), position);
+        if (count < 0 || channel.size() != file.sizeBytes()) {
+          throw new DeltaspanException(
+              ErrorCode.INVALID_INPUT,
+              "cannot import %s: its size changed from %d to %d bytes, or differs between nodes"
+                  .formatted(file.name(), file.sizeBytes(), channel.size()));
+        }
+        target.position(target.position() + count);
+        position += count;
+      }
+    } catch (IOException e) {
+      throw createImportError(file.name(), e);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.VertexRange;
+import io.deltaspan.ingest.partition.EdgeChunk;
+import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.generate.GraphGenerator;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The first phase of a load whose edges come from a generator. */
+public final class InputGenerator {
+  private InputGenerator() {}
+
+  /**
+   * Generates the same edges and edge ids as a load of the graph's edge list. A collective call.
+   */
+  public static LoadedEdges generateEdges(
+      Worker worker, GenerateRequest request, LoadMemory memory) {
+    Exchange exchange = worker.getExchange();
+    GraphGenerator generator =
+        GraphGenerator.create(request.model(), request.scale(), request.seed());
+    int workerCount = exchange.getWorkerCount();
+    memory.reserveCapacity(0, generator.estimateEdgeCount());
+    long[] edgeCounts = new long[generator.getBlockCount()];
+    List<EdgeChunk> chunks = new ArrayList<>();
+    for (int block = exchange.getRank(); block < edgeCounts.length; block += workerCount) {
+      exchange.checkAborted();
+      chunks.add(EdgeChunk.storeBatch(memory.store(), generator.generateBlock(block)));
+      edgeCounts[block] = chunks.getLast().edgeCount();
+      worker.reportProgress("generate", (block + 1.0) / edgeCounts.length);
+    }
+    long[] rowOffsets = InputReader.sumPrefixes(exchange, edgeCounts);
+    for (int i = 0; i < chunks.size(); i++) {
+      long firstRowIndex = rowOffsets[exchange.getRank() + i * workerCount];
+      chunks.set(i, chunks.get(i).renumberEdges(memory.store(), firstRowIndex));
+    }
+    return new LoadedEdges(chunks, VertexRange.EMPTY, WeightFormat.INTEGER, false, null, List.of());
+  }
+}

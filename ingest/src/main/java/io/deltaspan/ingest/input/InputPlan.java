@@ -1,0 +1,181 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.ingest.input.FileInspector.Inspection;
+import io.deltaspan.tables.edges.FileContent;
+import io.deltaspan.tables.edges.FileLayout;
+import io.deltaspan.tables.edges.ParquetReader.Slice;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The files of a load, cut into chunks that each have one worker. Equal on all workers. A chunk
+ * goes to a node that stores it, unless the workers of those nodes already have their share.
+ */
+final class InputPlan {
+  private static final int MIN_CHUNK_BYTES = 256 << 10;
+  private static final int MAX_CHUNK_BYTES = 16 << 20;
+
+  /** Parsing takes up to 8 bytes per byte of a chunk, and a quarter of the budget at most. */
+  private static final int BUDGET_PER_CHUNK_BYTE = 32;
+
+  private static final int CHUNKS_PER_WORKER = 8;
+  private static final int UNASSIGNED = -1;
+
+  /**
+   * A byte range of a file's text, or a Parquet slice. Chunk indexes follow the order of the input.
+   *
+   * @param indexInFile the index of the slice or of the decoded block, where there are any
+   */
+  record Chunk(int index, int fileIndex, int indexInFile, long offset, long sizeBytes) {}
+
+  private final List<FileContent> files;
+  private final List<Inspection> inspections;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private final int[] rankOfChunk;
+
+  /** The index of each file's first chunk, then the chunk count. */
+  private final int[] firstChunkIndexes;
+
+  InputPlan(
+      List<FileContent> files, List<Inspection> inspections, int[] nodeIdOfRank, long budgetBytes) {
+    this.files = files;
+    this.inspections = inspections;
+    firstChunkIndexes = new int[files.size() + 1];
+    long totalBytes = files.stream().mapToLong(FileContent::getSizeBytes).sum();
+    long chunkBytes = chooseChunkSize(Math.ceilDiv(totalBytes, nodeIdOfRank.length), budgetBytes);
+    for (Inspection inspection : inspections) {
+      cutFile(inspection, chunkBytes);
+      firstChunkIndexes[inspection.fileIndex() + 1] = chunks.size();
+    }
+    rankOfChunk = assignRanks(nodeIdOfRank);
+  }
+
+  int getFileCount() {
+    return files.size();
+  }
+
+  FileContent getFile(int fileIndex) {
+    return files.get(fileIndex);
+  }
+
+  Inspection getInspection(int fileIndex) {
+    return inspections.get(fileIndex);
+  }
+
+  FileLayout getLayout(int fileIndex) {
+    return inspections.get(fileIndex).layout();
+  }
+
+  List<Chunk> getChunks() {
+    return chunks;
+  }
+
+  int getRank(Chunk chunk) {
+    return rankOfChunk[chunk.index()];
+  }
+
+  /** Returns the index of the file's first chunk; the chunk count for the index after the last. */
+  int getFirstChunkIndex(int fileIndex) {
+    return firstChunkIndexes[fileIndex];
+  }
+
+  boolean isLastOfFile(Chunk chunk) {
+    return chunk.index() + 1 == firstChunkIndexes[chunk.fileIndex() + 1];
+  }
+
+  /** Returns a size at which each worker gets the same number of chunks. */
+  private static long chooseChunkSize(long shareBytes, long budgetBytes) {
+    long maxChunkBytes =
+        Math.clamp(budgetBytes / BUDGET_PER_CHUNK_BYTE, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    long chunkCount = Math.max(CHUNKS_PER_WORKER, Math.ceilDiv(shareBytes, maxChunkBytes));
+    return Math.max(MIN_CHUNK_BYTES, Math.ceilDiv(shareBytes, chunkCount));
+  }
+
+  private void cutFile(Inspection inspection, long chunkBytes) {
+    int fileIndex = inspection.fileIndex();
+    int[] blockSizes = inspection.blockSizes();
+    if (inspection.layout().dialect() == FileLayout.Dialect.PARQUET) {
+      for (Slice slice : inspection.slices()) {
+        addChunk(fileIndex, slice.offset(), slice.sizeBytes());
+      }
+    } else if (blockSizes != null) {
+      long offset = 0;
+      for (int sizeBytes : blockSizes) {
+        addChunk(fileIndex, offset, sizeBytes);
+        offset += sizeBytes;
+      }
+    } else if (files.get(fileIndex) instanceof UploadedFile file) {
+      file.getChunksByOffset()
+          .forEach((offset, upload) -> cutRange(fileIndex, offset, upload.sizeBytes(), chunkBytes));
+    } else {
+      cutRange(fileIndex, 0, files.get(fileIndex).getSizeBytes(), chunkBytes);
+    }
+  }
+
+  private void cutRange(int fileIndex, long offset, long sizeBytes, long chunkBytes) {
+    long count = Math.max(1, Math.round((double) sizeBytes / chunkBytes));
+    long stepBytes = Math.ceilDiv(sizeBytes, count);
+    for (long start = 0; start < sizeBytes; start += stepBytes) {
+      addChunk(fileIndex, offset + start, Math.min(stepBytes, sizeBytes - start));
+    }
+  }
+
+  private void addChunk(int fileIndex, long offset, long sizeBytes) {
+    int indexInFile = chunks.size() - firstChunkIndexes[fileIndex];
+    chunks.add(new Chunk(chunks.size(), fileIndex, indexInFile, offset, sizeBytes));
+  }
+
+  private int[] assignRanks(int[] nodeIdOfRank) {
+    int workerCount = nodeIdOfRank.length;
+    long[] assignedBytes = new long[workerCount];
+    Comparator<Integer> leastLoaded =
+        Comparator.<Integer>comparingLong(rank -> assignedBytes[rank]).thenComparing(rank -> rank);
+    Map<Integer, List<Integer>> ranksByNode =
+        IntStream.range(0, workerCount)
+            .boxed()
+            .collect(Collectors.groupingBy(rank -> nodeIdOfRank[rank]));
+    long shareBytes = chunks.stream().mapToLong(Chunk::sizeBytes).sum() / workerCount;
+    int[] ranks = new int[chunks.size()];
+    for (Chunk chunk : chunks) {
+      int rank =
+          getInspection(chunk.fileIndex()).blockSizes() != null
+              ? FileInspector.getRankOfBlock(chunk.fileIndex(), chunk.indexInFile(), workerCount)
+              : findHolderIds(chunk).stream()
+                  .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
+                  .min(leastLoaded)
+                  .filter(
+                      local ->
+                          assignedBytes[local] <= Math.max(0, shareBytes - chunk.sizeBytes() / 2))
+                  .orElse(UNASSIGNED);
+      ranks[chunk.index()] = rank;
+      if (rank != UNASSIGNED) {
+        assignedBytes[rank] += chunk.sizeBytes();
+      }
+    }
+    PriorityQueue<Integer> queue = new PriorityQueue<>(leastLoaded);
+    IntStream.range(0, workerCount).forEach(queue::add);
+    for (Chunk chunk : chunks) {
+      if (ranks[chunk.index()] == UNASSIGNED) {
+        int rank = queue.remove();
+        ranks[chunk.index()] = rank;
+        assignedBytes[rank] += chunk.sizeBytes();
+        queue.add(rank);
+      }
+    }
+    return ranks;
+  }
+
+  private List<Integer> findHolderIds(Chunk chunk) {
+    return files.get(chunk.fileIndex()) instanceof UploadedFile file
+        ? file.getChunksByOffset()
+            .floorEntry(chunk.offset() + chunk.sizeBytes() / 2)
+            .getValue()
+            .nodeIds()
+        : List.of();
+  }
+}

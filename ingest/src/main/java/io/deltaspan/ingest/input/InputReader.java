@@ -1,0 +1,128 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.Json;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.VertexRange;
+import io.deltaspan.ingest.input.Agreement.Proposal;
+import io.deltaspan.ingest.partition.EdgeChunk;
+import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.edges.ColumnResolver;
+import io.deltaspan.tables.edges.FileContent;
+import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.edges.ParsedChunk;
+import io.deltaspan.tables.edges.WeightOptions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The first phase of a load: turns files into chunks of edges spread over the workers. Bad or lost
+ * input makes all workers throw the same exception.
+ */
+public final class InputReader {
+
+  private static final int MAX_NOTED_FILE_COUNT = 5;
+
+  /** What a worker needs from its node, and the node of every worker of the step. */
+  public record NodeContext(
+      UploadStore uploadStore,
+      UploadedFile.UploadReader uploadReader,
+      ImportDirectories importDirectories,
+      int[] nodeIdOfRank) {}
+
+  private InputReader() {}
+
+  /** Parses the files of a validated {@code request}. A collective call. */
+  public static LoadedEdges readEdges(
+      Worker worker, LoadRequest request, NodeContext context, LoadMemory memory) {
+    Exchange exchange = worker.getExchange();
+    WeightOptions options = WeightOptions.parse(request.weightType(), request.weightDecimals());
+    ParsedInput input = parseFiles(worker, request, options, context, memory);
+    input.validateRows();
+    memory.reserveCapacity(0, input.getRowCount());
+    boolean directed = input.resolveDirected(request.directed());
+    if (input.resolveHasEdgeIds()) {
+      new EdgeIdValidator(exchange, input, input.getChunkCount()).validateUniqueness();
+    }
+    List<String> notes = input.listLayoutNotes(MAX_NOTED_FILE_COUNT);
+    WeightFormat format = new WeightFormatSelector(exchange, input, options).selectFormat(notes);
+    NameDictionary names =
+        new IdTypeSelector(exchange, input, IdType.parse(request.idType())).selectText(notes)
+            ? NameDictionary.assignKeys(
+                worker,
+                memory.store(),
+                input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList())
+            : null;
+    VertexRange declaredVertices =
+        new DeclaredVertices(exchange, input).selectRange(names != null, notes);
+    List<EdgeChunk> chunks = new ArrayList<>();
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) -> {
+              exchange.checkAborted();
+              if (parsed.getRowCount() > 0) {
+                chunks.add(
+                    EdgeChunk.storeBatch(
+                        memory.store(), parsed.takeBatch(format, input.getFirstRowIndex(chunk))));
+              }
+            });
+    input.getOwnChunks().clear();
+    EdgeBalancer.balanceEdges(exchange, chunks, memory.store());
+    return new LoadedEdges(chunks, declaredVertices, format, directed, names, List.copyOf(notes));
+  }
+
+  private static ParsedInput parseFiles(
+      Worker worker,
+      LoadRequest request,
+      WeightOptions options,
+      NodeContext context,
+      LoadMemory memory) {
+    List<FileContent> files =
+        listFiles(worker.getExchange(), request, context).stream()
+            .map(file -> file.openContent(context))
+            .toList();
+    try (FileInspector inspector =
+        new FileInspector(worker, context.uploadStore(), new ColumnResolver(request.columns()))) {
+      InputPlan plan =
+          new InputPlan(
+              files, inspector.inspectFiles(files), context.nodeIdOfRank(), memory.budgetBytes());
+      try (ChunkReader reader = new ChunkReader(plan, inspector, options)) {
+        return new ParallelParser(worker, plan, reader, memory).parseInput();
+      }
+    }
+  }
+
+  /** Adds all workers' {@code counts}, and returns the sum before each index, then the total. */
+  static long[] sumPrefixes(Exchange exchange, long[] counts) {
+    long[] totals = exchange.allReduce(counts, Exchange.Reducer.SUM);
+    long[] offsets = new long[totals.length + 1];
+    for (int i = 0; i < totals.length; i++) {
+      offsets[i + 1] = offsets[i] + totals[i];
+    }
+    return offsets;
+  }
+
+  /** Lists imported files on one worker only, so that all agree on their names and sizes. */
+  private static List<SourceFile> listFiles(
+      Exchange exchange, LoadRequest request, NodeContext context) {
+    if (request.files().stream().allMatch(file -> file.chunks() != null)) {
+      return SourceFile.listFiles(request, context.importDirectories());
+    }
+    Agreement agreement = new Agreement(exchange);
+    List<Proposal> listing = new ArrayList<>();
+    if (exchange.getRank() == 0) {
+      agreement.runDeferringFailure(
+          0,
+          () ->
+              listing.add(
+                  new Proposal(
+                      0, Json.encode(SourceFile.listFiles(request, context.importDirectories())))));
+    }
+    agreement.throwFirstFailure();
+    return List.of(
+        Json.decode(agreement.selectFirst(listing).orElseThrow().content(), SourceFile[].class));
+  }
+}

@@ -1,0 +1,54 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.edges.ColumnResolver;
+import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.edges.WeightOptions;
+import java.util.List;
+import java.util.Objects;
+
+/** Checks a load request at its submission. */
+public final class LoadRequestValidator {
+  private LoadRequestValidator() {}
+
+  /**
+   * Checks what can be checked without reading the files, and returns their total size in bytes.
+   */
+  public static long validateRequest(LoadRequest request, ImportDirectories importDirectories) {
+    requireInput(
+        request.files() != null && !request.files().isEmpty(), "files must list at least one file");
+    for (LoadRequest.InputFile file : request.files()) {
+      requireInput(
+          file != null && file.name() != null && !file.name().isBlank(), "each file needs a name");
+      for (UploadedChunk chunk :
+          Objects.requireNonNullElse(file.chunks(), List.<UploadedChunk>of())) {
+        requireInput(
+            chunk != null
+                && chunk.nodeIds() != null
+                && chunk.nodeIds().stream().allMatch(Objects::nonNull)
+                && chunk.sizeBytes() >= 0
+                && chunk.sizeBytes() <= UploadedChunk.MAX_SIZE_BYTES,
+            "each chunk needs node_ids, and size_bytes from 0 to " + UploadedChunk.MAX_SIZE_BYTES);
+        UploadStore.validateChunkId(chunk.chunkId());
+      }
+    }
+    requireInput(
+        request.columns() == null || request.columns().stream().allMatch(Objects::nonNull),
+        "columns must not contain null");
+    var _ = new ColumnResolver(request.columns());
+    var _ = WeightOptions.parse(request.weightType(), request.weightDecimals());
+    var _ = IdType.parse(request.idType());
+    return SourceFile.listFiles(request, importDirectories).stream()
+        .mapToLong(SourceFile::sizeBytes)
+        .sum();
+  }
+
+  private static void requireInput(boolean condition, String message) {
+    if (!condition) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+    }
+  }
+}

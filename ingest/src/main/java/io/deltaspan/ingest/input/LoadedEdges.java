@@ -1,0 +1,24 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.VertexRange;
+import io.deltaspan.ingest.partition.EdgeChunk;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's share of the input. The format, the direction and the notes are equal on all
+ * workers.
+ *
+ * @param chunks the edges, in the store of the load
+ * @param declaredVertices ids that are vertices even if no edge names them
+ * @param names null if the vertex ids are integers; else the chunks hold the keys of names
+ * @param notes what the user should know about how the input was interpreted
+ */
+public record LoadedEdges(
+    List<EdgeChunk> chunks,
+    VertexRange declaredVertices,
+    WeightFormat weightFormat,
+    boolean directed,
+    @Nullable NameDictionary names,
+    List<String> notes) {}

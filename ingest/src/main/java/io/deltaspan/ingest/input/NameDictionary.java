@@ -1,0 +1,212 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.edges.EndpointColumns;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * One worker's partition of the text ids of a load.
+ *
+ * <p>The engine knows a vertex by a 63-bit hash of its name, its key, so any node can compute where
+ * a name's directory entry is, and the key does not depend on the workers or the row order. Every
+ * name is sent to the owner of its key, which compares it with the name that it has for that key.
+ * If two differ, all workers start again with the next seed: at 2^31 names that happens in one load
+ * of five. When the cells exist, each cell's writer fetches the names of its vertices from the
+ * owners, and stores them as one part.
+ */
+public final class NameDictionary {
+  private static final int MAX_SEED_COUNT = 32;
+
+  /** Slots of a sender's cache of recent names, which keeps a hub from flooding its owner. */
+  private static final int CACHE_SLOT_COUNT = 1 << 14;
+
+  private static final int ABSENT = -1;
+
+  private final Exchange exchange;
+  private final SpillStore store;
+  private final int seed;
+  private final Long2IntOpenHashMap offsetOfKey = new Long2IntOpenHashMap();
+
+  /** The names that this worker owns, each after its length. */
+  private ByteWriter names = new ByteWriter();
+
+  /** Holds {@link #names} while the cells are built. */
+  private final SpillBuffer storedNames;
+
+  private final SortedMap<Integer, SpillBuffer> keysOfCell = new TreeMap<>();
+  private boolean hasCollision;
+
+  private NameDictionary(Exchange exchange, SpillStore store, int seed) {
+    this.store = store;
+    storedNames = store.createBuffer();
+    this.exchange = exchange;
+    this.seed = seed;
+    offsetOfKey.defaultReturnValue(ABSENT);
+  }
+
+  /** Replaces the ids in {@code chunks} by their keys. A collective call. */
+  static NameDictionary assignKeys(Worker worker, SpillStore store, List<EndpointColumns> chunks) {
+    Exchange exchange = worker.getExchange();
+    chunks.forEach(EndpointColumns::convertToNames);
+    for (int seed = 0; seed < MAX_SEED_COUNT; seed++) {
+      NameDictionary dictionary = new NameDictionary(exchange, store, seed);
+      exchange.exchangeRecords(
+          outbox -> {
+            for (int index = 0; index < chunks.size(); index++) {
+              exchange.checkAborted();
+              worker.reportProgress("collecting text ids", (double) index / chunks.size());
+              dictionary.sendNames(chunks.get(index), outbox);
+            }
+          },
+          (_, records) -> dictionary.addNames(records.getBytes(records.getRemaining())));
+      long[] collisions = {dictionary.hasCollision ? 1 : 0};
+      if (exchange.allReduce(collisions, Exchange.Reducer.MAX)[0] == 0) {
+        dictionary.storedNames.appendBytes(
+            dictionary.names.getArray(), 0, dictionary.names.getSize());
+        dictionary.clearNames();
+        chunks.forEach(chunk -> chunk.convertToKeys(dictionary.seed));
+        return dictionary;
+      }
+    }
+    throw new DeltaspanException(
+        ErrorCode.INVALID_INPUT,
+        "the hashes of two text ids collide under each of " + MAX_SEED_COUNT + " seeds");
+  }
+
+  /** Notes a cell that this worker writes. */
+  public void addCell(Cell cell) {
+    keysOfCell.put(cell.layout().cellIndex(), store.storeLongs(cell.vertexIds()));
+  }
+
+  /** Writes the names of cell {@code c} as part {@code firstPart + c}. A collective call. */
+  public TextIds writeNames(Worker worker, int firstPart) {
+    Map<Integer, ByteReader> repliesOfOwner = fetchNames();
+    keysOfCell.forEach(
+        (cellIndex, storedKeys) -> {
+          long[] keys = storedKeys.takeLongs();
+          ByteWriter bytes = new ByteWriter();
+          int[] offsets = new int[keys.length + 1];
+          for (int index = 0; index < keys.length; index++) {
+            byte[] name =
+                Objects.requireNonNull(repliesOfOwner.get(getOwner(keys[index]))).getByteArray();
+            offsets[index + 1] = bytes.putBytes(name, 0, name.length).getSize();
+          }
+          worker.writePart(
+              firstPart + cellIndex, new VertexNames(bytes.toByteArray(), offsets).encode());
+        });
+    return new TextIds(seed, firstPart);
+  }
+
+  private void clearNames() {
+    names = new ByteWriter();
+    offsetOfKey.clear();
+    offsetOfKey.trim();
+  }
+
+  private int getOwner(long key) {
+    return Hashing.selectBucket(key, exchange.getWorkerCount());
+  }
+
+  private void sendNames(EndpointColumns chunk, Exchange.Outbox outbox) {
+    long[] cachedKeys = new long[CACHE_SLOT_COUNT];
+    int[] cachedStarts = new int[CACHE_SLOT_COUNT];
+    int[] cachedEnds = new int[CACHE_SLOT_COUNT];
+    chunk.forEachName(
+        (bytes, start, end) -> {
+          long key = TextIds.computeKey(seed, bytes, start, end);
+          int slot = (int) key & (CACHE_SLOT_COUNT - 1);
+          if (cachedKeys[slot] != key
+              || !Arrays.equals(bytes, start, end, bytes, cachedStarts[slot], cachedEnds[slot])) {
+            cachedKeys[slot] = key;
+            cachedStarts[slot] = start;
+            cachedEnds[slot] = end;
+            outbox
+                .beginRecord(getOwner(key))
+                .putVarLong(end - start)
+                .putBytes(bytes, start, end - start);
+          }
+        });
+  }
+
+  private void addNames(byte[] frame) {
+    for (int position = 0; position < frame.length; ) {
+      int end = findEnd(frame, position);
+      int start = position + (frame[position] < 0 ? 2 : 1);
+      int offset =
+          offsetOfKey.putIfAbsent(TextIds.computeKey(seed, frame, start, end), names.getSize());
+      if (offset == ABSENT) {
+        names.putBytes(frame, position, end - position);
+      } else {
+        byte[] known = names.getArray();
+        hasCollision |= !Arrays.equals(frame, position, end, known, offset, findEnd(known, offset));
+      }
+      position = end;
+    }
+  }
+
+  /** Returns the end of the name whose length, of one or two bytes, is at {@code offset}. */
+  private static int findEnd(byte[] bytes, int offset) {
+    int low = bytes[offset];
+    return low >= 0 ? offset + 1 + low : offset + 2 + ((low & 0x7f) | bytes[offset + 1] << 7);
+  }
+
+  /** Returns, by owner, the names of {@link #keysOfCell} in the order of cells and keys. */
+  private Map<Integer, ByteReader> fetchNames() {
+    addNames(storedNames.takeBytes());
+    Map<Integer, LongArrayList> requestsOfRank = new HashMap<>();
+    exchange.exchangeRecords(
+        outbox -> {
+          for (SpillBuffer keys : keysOfCell.values()) {
+            for (long key : keys.readLongs()) {
+              outbox.beginRecord(getOwner(key)).putLong(key);
+            }
+          }
+        },
+        (rank, records) -> {
+          LongArrayList keys = requestsOfRank.computeIfAbsent(rank, _ -> new LongArrayList());
+          while (records.hasRemaining()) {
+            keys.add(records.getLong());
+          }
+        });
+    Map<Integer, ByteWriter> replies = new HashMap<>();
+    exchange.exchangeRecords(
+        outbox ->
+            requestsOfRank.forEach(
+                (rank, keys) -> {
+                  for (int index = 0; index < keys.size(); index++) {
+                    int offset = offsetOfKey.get(keys.getLong(index));
+                    int length = findEnd(names.getArray(), offset) - offset;
+                    outbox.beginRecord(rank).putBytes(names.getArray(), offset, length);
+                  }
+                }),
+        (owner, records) -> {
+          byte[] frame = records.getBytes(records.getRemaining());
+          replies.computeIfAbsent(owner, _ -> new ByteWriter()).putBytes(frame, 0, frame.length);
+        });
+    clearNames();
+    Map<Integer, ByteReader> readers = new Int2ObjectOpenHashMap<>();
+    replies.forEach(
+        (owner, reply) -> readers.put(owner, new ByteReader(reply.getArray(), 0, reply.getSize())));
+    return readers;
+  }
+}

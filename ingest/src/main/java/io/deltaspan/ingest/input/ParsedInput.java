@@ -1,0 +1,206 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.ingest.input.Agreement.Proposal;
+import io.deltaspan.ingest.input.InputPlan.Chunk;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.edges.FileLayout;
+import io.deltaspan.tables.edges.FileLayout.Dialect;
+import io.deltaspan.tables.edges.InvalidRowException;
+import io.deltaspan.tables.edges.ParsedChunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's parsed chunks, with their row and line positions in the whole input. */
+final class ParsedInput {
+  private final Exchange exchange;
+  private final Agreement agreement;
+  private final InputPlan plan;
+
+  private final Map<Chunk, ParsedChunk> ownChunks;
+  private final long[] rowOffsets;
+  private final long[] lineOffsets;
+
+  /** A collective call. {@code ownChunks} iterates in the order of the input. */
+  ParsedInput(Exchange exchange, InputPlan plan, Map<Chunk, ParsedChunk> ownChunks) {
+
+    this.exchange = exchange;
+    this.plan = plan;
+
+    this.ownChunks = ownChunks;
+    agreement = new Agreement(exchange);
+    rowOffsets = sumPrefixes(ParsedChunk::getRowCount);
+    lineOffsets = sumPrefixes(ParsedChunk::getLineCount);
+  }
+
+  Map<Chunk, ParsedChunk> getOwnChunks() {
+    return ownChunks;
+  }
+
+  int getChunkCount() {
+    return plan.getChunks().size();
+  }
+
+  FileLayout getLayout(Chunk chunk) {
+    return plan.getLayout(chunk.fileIndex());
+  }
+
+  /** Returns the largest vertex count that a file declares, or {@link FileLayout#UNDECLARED}. */
+  long getDeclaredVertexCount() {
+    return IntStream.range(0, plan.getFileCount())
+        .mapToLong(fileIndex -> plan.getLayout(fileIndex).declaredVertexCount())
+        .reduce(FileLayout.UNDECLARED, Math::max);
+  }
+
+  long getRowCount() {
+    return rowOffsets[rowOffsets.length - 1];
+  }
+
+  /** Returns the index, in the whole input, of the first row of {@code chunk}. */
+  long getFirstRowIndex(Chunk chunk) {
+    return rowOffsets[chunk.index()];
+  }
+
+  /** Proposes the file and line of a row of an own chunk, ordered by its index in the input. */
+  Proposal proposeRow(Chunk chunk, int row) {
+    int lineIndex = Objects.requireNonNull(ownChunks.get(chunk)).getLineIndex(row);
+    return Proposal.ofText(getFirstRowIndex(chunk) + row, describeLine(chunk, lineIndex));
+  }
+
+  /** Names the file and the line, or the row of a Parquet file, at {@code lineIndex} of a chunk. */
+  String describeLine(Chunk chunk, int lineIndex) {
+    FileLayout layout = getLayout(chunk);
+    String name = plan.getFile(chunk.fileIndex()).getName();
+    long number =
+        1
+            + layout.preambleLineCount()
+            + lineOffsets[chunk.index()]
+            - lineOffsets[plan.getFirstChunkIndex(chunk.fileIndex())]
+            + lineIndex;
+    return layout.dialect() == Dialect.PARQUET
+        ? name + ", row " + number
+        : InvalidRowException.describeLine(name, number);
+  }
+
+  /** Throws, on all workers, for the first bad row or truncated file, or if there are no rows. */
+  void validateRows() {
+    ownChunks.forEach(
+        (chunk, parsed) -> {
+          if (parsed.getError() != null) {
+            agreement.addFailure(
+                chunk.index(),
+                new DeltaspanException(
+                    ErrorCode.INVALID_INPUT,
+                    describeLine(chunk, parsed.getLineCount()) + ": " + parsed.getError()));
+          }
+        });
+    agreement.throwFirstFailure();
+    for (int fileIndex = 0; fileIndex < plan.getFileCount(); fileIndex++) {
+      FileLayout layout = plan.getLayout(fileIndex);
+      long rowCount = countRowsOfFile(fileIndex);
+      if (layout.declaredEdgeCount() != FileLayout.UNDECLARED
+          && layout.declaredEdgeCount() != rowCount) {
+        String name = plan.getFile(fileIndex).getName();
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT,
+            "%s: the file declares %d edges, but has %d"
+                .formatted(
+                    layout.isGraphFormat()
+                        ? InvalidRowException.describeLine(name, layout.preambleLineCount())
+                        : name,
+                    layout.declaredEdgeCount(),
+                    rowCount));
+      }
+    }
+    if (getRowCount() == 0) {
+      String name = plan.getFileCount() == 1 ? plan.getFile(0).getName() : "the input";
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, name + " contains no edges");
+    }
+  }
+
+  /** Returns whether the files have edge ids; throws if only some do. */
+  boolean resolveHasEdgeIds() {
+    Optional<String> withIds = findFile(FileLayout::hasEdgeIds);
+    Optional<String> withoutIds = findFile(layout -> !layout.hasEdgeIds());
+    if (withIds.isPresent() && withoutIds.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          withIds.get() + " has an edge_id column, but " + withoutIds.get() + " has none");
+    }
+    return withIds.isPresent();
+  }
+
+  /** Returns the {@code requested} direction, or else the files' own. */
+  boolean resolveDirected(@Nullable Boolean requested) {
+    Optional<String> symmetric = findFile(layout -> layout.dialect() == Dialect.SYMMETRIC_MATRIX);
+    if (requested != null) {
+      if (requested && symmetric.isPresent()) {
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT,
+            symmetric.get() + " is a symmetric matrix, which excludes --directed");
+      }
+      return requested;
+    }
+    Optional<String> unstated = findFile(layout -> !layout.isGraphFormat());
+    Optional<String> directed =
+        findFile(
+            layout ->
+                layout.dialect() == Dialect.DIMACS || layout.dialect() == Dialect.GENERAL_MATRIX);
+    if (unstated.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          unstated.get()
+              + " does not state whether its edges are directed; pass --directed or --undirected");
+    }
+    if (directed.isPresent() && symmetric.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          directed.get() + " is directed, but " + symmetric.get() + " is undirected");
+    }
+    return directed.isPresent();
+  }
+
+  /** Returns the layout notes of the first few files that have any. */
+  List<String> listLayoutNotes(int maxFileCount) {
+    List<List<String>> notesByFile =
+        IntStream.range(0, plan.getFileCount())
+            .mapToObj(fileIndex -> plan.getLayout(fileIndex).notes())
+            .filter(notes -> !notes.isEmpty())
+            .toList();
+    List<String> notes = new ArrayList<>();
+    notesByFile.stream().limit(maxFileCount).forEach(notes::addAll);
+    if (notesByFile.size() > maxFileCount) {
+      notes.add("further files have skipped titles or ignored columns");
+    }
+    return notes;
+  }
+
+  /** Returns the name of the first file with rows whose layout satisfies {@code condition}. */
+  private Optional<String> findFile(Predicate<FileLayout> condition) {
+    return IntStream.range(0, plan.getFileCount())
+        .filter(
+            fileIndex ->
+                countRowsOfFile(fileIndex) > 0 && condition.test(plan.getLayout(fileIndex)))
+        .mapToObj(fileIndex -> plan.getFile(fileIndex).getName())
+        .findFirst();
+  }
+
+  private long countRowsOfFile(int fileIndex) {
+    return rowOffsets[plan.getFirstChunkIndex(fileIndex + 1)]
+        - rowOffsets[plan.getFirstChunkIndex(fileIndex)];
+  }
+
+  private long[] sumPrefixes(ToIntFunction<ParsedChunk> count) {
+    long[] counts = new long[plan.getChunks().size()];
+    ownChunks.forEach((chunk, parsed) -> counts[chunk.index()] = count.applyAsInt(parsed));
+    return InputReader.sumPrefixes(exchange, counts);
+  }
+}

@@ -1,0 +1,40 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.tables.edges.FileContent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A file of a load with its size; {@code uploads} is null if the nodes import it. */
+record SourceFile(String name, long sizeBytes, @Nullable List<UploadedChunk> uploads) {
+  /** Lists the files of {@code request}, replacing each imported directory by its parts. */
+  static List<SourceFile> listFiles(LoadRequest request, ImportDirectories importDirectories) {
+    List<SourceFile> files = new ArrayList<>();
+    for (LoadRequest.InputFile file : request.files()) {
+      List<UploadedChunk> uploads = file.chunks();
+      if (uploads != null) {
+        long sizeBytes = uploads.stream().mapToLong(UploadedChunk::sizeBytes).sum();
+        files.add(new SourceFile(file.name(), sizeBytes, uploads));
+        continue;
+      }
+      try {
+        for (String part : importDirectories.listParts(file.name())) {
+          files.add(new SourceFile(part, Files.size(importDirectories.resolveFile(part)), null));
+        }
+      } catch (IOException e) {
+        throw ImportedFile.createImportError(file.name(), e);
+      }
+    }
+    return files;
+  }
+
+  FileContent openContent(InputReader.NodeContext context) {
+    return uploads == null
+        ? new ImportedFile(this, context.importDirectories())
+        : new UploadedFile(name, uploads, context.uploadReader());
+  }
+}

@@ -1,0 +1,95 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.ingest.input.Agreement.Proposal;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.edges.ParsedChunk;
+import io.deltaspan.tables.edges.WeightColumn;
+import io.deltaspan.tables.edges.WeightOptions;
+import io.deltaspan.tables.edges.WeightRange;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Chooses the one weight format of a snapshot from the weights of all workers. */
+record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions options) {
+  /** Returns the format, adding to {@code notes} where it is not exact. A collective call. */
+  WeightFormat selectFormat(List<String> notes) {
+    if (options.float64()) {
+      return WeightFormat.FLOAT64;
+    }
+    long[] maxMantissas = new long[WeightColumn.INEXACT + 1];
+    Arrays.fill(maxMantissas, WeightColumn.ABSENT);
+    long roundedCount = 0;
+    for (ParsedChunk parsed : input.getOwnChunks().values()) {
+      maxMantissas =
+          Exchange.Reducer.MAX.merge(maxMantissas, parsed.getWeights().getMaxMantissas());
+      roundedCount += parsed.getWeights().getRoundedCount();
+    }
+    WeightRange range = new WeightRange(exchange.allReduce(maxMantissas, Exchange.Reducer.MAX));
+    roundedCount = exchange.allReduce(new long[] {roundedCount}, Exchange.Reducer.SUM)[0];
+    if (roundedCount > 0) {
+      notes.add(
+          "rounded "
+              + roundedCount
+              + " weight(s) to "
+              + options.roundedDecimalCount()
+              + " decimal(s)");
+    }
+    if (range.fitsFixedPoint(options, input.getRowCount())) {
+      return new WeightFormat(false, range.getMaxDecimalCount());
+    }
+    String cause = describeExtremes(range);
+    if (options.roundedDecimalCount() != null) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          cause
+              + " does not fit 64-bit fixed point; lower --weight-decimals, or use --weight-type float64");
+    }
+    notes.add(
+        cause
+            + " leaves no headroom for distances in 64-bit fixed point, so weights are stored as float64."
+            + " Distances are then sums of doubles, and jobs are slower because they cannot use shortcuts."
+            + " To keep fixed point, round the weights with --weight-decimals N.");
+    return WeightFormat.FLOAT64;
+  }
+
+  /** Names the weight with the most decimals and, if it is another one, the largest. */
+  private String describeExtremes(WeightRange range) {
+    int mostPrecise = range.getMaxDecimalCount();
+    int largest = range.getDecimalCountOfLargestWeight();
+    String description =
+        locateMaxWeight(range, mostPrecise) + ": weight " + printMaxWeight(range, mostPrecise);
+    if (mostPrecise == largest || mostPrecise == WeightColumn.INEXACT) {
+      return description;
+    }
+    return description
+        + ", together with weight "
+        + printMaxWeight(range, largest)
+        + " ("
+        + locateMaxWeight(range, largest)
+        + "),";
+  }
+
+  private static String printMaxWeight(WeightRange range, int decimalCount) {
+    BigDecimal weight = range.getMaxWeight(decimalCount);
+    return decimalCount == WeightColumn.INEXACT ? "near " + weight : weight.toPlainString();
+  }
+
+  private String locateMaxWeight(WeightRange range, int decimalCount) {
+    List<Proposal> rows = new ArrayList<>();
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) -> {
+              WeightColumn weights = parsed.getWeights();
+              if (weights.getMaxMantissas()[decimalCount] == range.maxMantissas()[decimalCount]) {
+                rows.add(input.proposeRow(chunk, weights.getMaxMantissaRow(decimalCount)));
+              }
+            });
+    return new Agreement(exchange).selectFirst(rows).orElseThrow().getText();
+  }
+}

@@ -1,0 +1,140 @@
+package io.deltaspan.ingest.partition;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.SpillStore;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.Worker;
+
+/**
+ * The memory that a load needs on each worker, and the sizes of its buffers within the budget.
+ * Whatever is only read sequentially, above all the edges, waits in the {@code store}, which gets
+ * the rest of the budget and spills what exceeds it. The constants are fitted to the smallest heaps
+ * in which loads complete (journal/load-memory.md).
+ *
+ * @param budgetBytes the smallest memory budget of any worker
+ */
+public record LoadMemory(int workerCount, long budgetBytes, SpillStore store) {
+  private static final int BYTES_PER_EDGE = 11;
+  private static final int BYTES_PER_VERTEX = 44;
+
+  /** A denser graph needs no less per edge, since building a cell is then the peak. */
+  private static final int MAX_EDGES_PER_VERTEX = 4;
+
+  /** A parser holds a row of a Parquet slice in four columns, and one of them packed. */
+  private static final int BYTES_PER_PARSED_ROW = 40;
+
+  /** A request and its answer take about 40 bytes, and a tenth of the budget at most. */
+  private static final int BUDGET_PER_REQUEST = 400;
+
+  /** The buffers of one chunk take about 150 bytes per edge, and a tenth of the budget at most. */
+  private static final int BUDGET_PER_CHUNK_EDGE = 1500;
+
+  private static final int MIN_CHUNK_EDGES = 1 << 15;
+  private static final int MAX_CHUNK_EDGES = 1 << 20;
+
+  /** Enough chunks that the buffers of one are small beside the share. */
+  private static final int TARGET_CHUNK_COUNT = 32;
+
+  /** With many workers, chunks grow so that each pair still exchanges kilobytes per superstep. */
+  private static final int CHUNK_EDGES_PER_WORKER = 256;
+
+  /** A bisection takes about 40 bytes per arc, and a third of the budget at most. */
+  private static final int BUDGET_PER_GATHERED_ARC = 120;
+
+  /** The index build takes about 120 bytes per edge of a cell, beside the cells' cores. */
+  private static final int BUDGET_PER_CELL_EDGE = 200;
+
+  private static final int MIN_CELLS_PER_WORKER = 3;
+
+  private static final int MIN_GATHERED_ARCS = 100_000;
+
+  /** One worker needs about 0.5 s for such a graph, while the others wait. */
+  private static final int MAX_GATHERED_ARCS = 1_000_000;
+
+  /** Collective. Until the graph's size is known, {@code store} gets half of the budget. */
+  public static LoadMemory collectBudgets(Worker worker, SpillStore store) {
+    Exchange exchange = worker.getExchange();
+    long budgetBytes = Reductions.minValue(exchange, worker.getMemoryBudgetBytes());
+    store.setHeapLimit(budgetBytes / 2);
+    return new LoadMemory(exchange.getWorkerCount(), budgetBytes, store);
+  }
+
+  /** Returns the memory of all workers. {@code vertexCount} is 0 while it is unknown. */
+  public static long estimateBytes(long vertexCount, long edgeCount) {
+    return BYTES_PER_VERTEX * Math.max(vertexCount, edgeCount / MAX_EDGES_PER_VERTEX)
+        + BYTES_PER_EDGE * edgeCount;
+  }
+
+  /**
+   * Limits the store to the budget that a worker's share of the graph leaves. Throws {@code
+   * INSUFFICIENT_CAPACITY} if the share exceeds the budget.
+   */
+  public void reserveCapacity(long vertexCount, long edgeCount) {
+    long workerBytes = estimateBytes(vertexCount, edgeCount) / workerCount;
+    requireCapacity(workerBytes, vertexCount, edgeCount);
+    store.setHeapLimit(budgetBytes - workerBytes);
+  }
+
+  /** Limits the store as if every worker had {@code ownVertexCount} vertices. */
+  void reserveTable(int ownVertexCount, long edgeCount) {
+    store.setHeapLimit(
+        budgetBytes - estimateBytes((long) ownVertexCount * workerCount, edgeCount) / workerCount);
+  }
+
+  /**
+   * Throws {@code INSUFFICIENT_CAPACITY} if a worker cannot parse {@code nextRowCount} rows at
+   * once, or if its own rows are too many for all workers.
+   */
+  public void requireParserCapacity(int nextRowCount, long parsedRowCount) {
+    long edgeCount = parsedRowCount + nextRowCount;
+    requireCapacity(
+        Math.max(
+            (long) BYTES_PER_PARSED_ROW * nextRowCount, estimateBytes(0, edgeCount) / workerCount),
+        0,
+        edgeCount);
+  }
+
+  private void requireCapacity(long workerBytes, long vertexCount, long edgeCount) {
+    if (workerBytes > budgetBytes) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          ("a load of %d edges%s needs at least %d MiB for each of the %d worker"
+                  + " threads, but one has %d MiB; add nodes or raise the memory per node")
+              .formatted(
+                  edgeCount,
+                  vertexCount == 0 ? "" : " and " + vertexCount + " vertices",
+                  Math.ceilDiv(workerBytes, 1 << 20),
+                  workerCount,
+                  budgetBytes >> 20));
+    }
+  }
+
+  /** Returns the edges per superstep, given the edges of the worker that has the most. */
+  int getChunkEdgeCount(long largestShare) {
+    long edgeCount =
+        Math.max(
+            Math.ceilDiv(largestShare, TARGET_CHUNK_COUNT),
+            (long) CHUNK_EDGES_PER_WORKER * workerCount);
+    return Math.clamp(
+        Math.min(edgeCount, budgetBytes / BUDGET_PER_CHUNK_EDGE), MIN_CHUNK_EDGES, MAX_CHUNK_EDGES);
+  }
+
+  /** Returns how many vertices a worker looks up on other workers in one superstep. */
+  int getMaxRequestCount() {
+    return Math.clamp(budgetBytes / BUDGET_PER_REQUEST, MIN_CHUNK_EDGES, Integer.MAX_VALUE);
+  }
+
+  /** Returns the fewest cells per worker at which a worker can build or contract one of them. */
+  long countCellsPerWorker(long edgeCount) {
+    return Math.max(
+        MIN_CELLS_PER_WORKER,
+        Math.ceilDiv(BUDGET_PER_CELL_EDGE * edgeCount / workerCount, budgetBytes));
+  }
+
+  /** Returns the arcs up to which a graph is bisected on one worker without further contraction. */
+  int getMaxGatheredArcs() {
+    return Math.clamp(budgetBytes / BUDGET_PER_GATHERED_ARC, MIN_GATHERED_ARCS, MAX_GATHERED_ARCS);
+  }
+}

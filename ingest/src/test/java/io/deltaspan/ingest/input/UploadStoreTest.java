@@ -1,0 +1,108 @@
+package io.deltaspan.ingest.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UploadStoreTest {
+  @TempDir Path directory;
+
+  @Test
+  void servesAnyRangeAfterARestartAndDetectsDamage() throws IOException {
+    byte[] content = new byte[200_000];
+    SplittableRandom random = new SplittableRandom(1);
+    random.nextBytes(content);
+    UploadedChunk chunk =
+        new UploadStore(directory)
+            .storeChunk(new ByteArrayInputStream(content), UploadStore.createChunkId(), 4);
+    UploadStore store = new UploadStore(directory);
+    for (int trial = 0; trial < 100; trial++) {
+      int start = random.nextInt(content.length);
+      byte[] range = new byte[random.nextInt(content.length - start + 1)];
+      store.readFully(chunk, start, ByteBuffer.wrap(range));
+      assertThat(range).isEqualTo(Arrays.copyOfRange(content, start, start + range.length));
+    }
+    Path file = directory.resolve(chunk.chunkId());
+    byte[] stored = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(stored, 65_540));
+    assertFailsWith(ErrorCode.INPUT_LOST, () -> store.readFully(chunk, 0, ByteBuffer.allocate(1)));
+    stored[150_000] ^= 1;
+    Files.write(file, stored);
+    assertFailsWith(ErrorCode.INPUT_LOST, () -> readChunk(store, chunk));
+    store.deleteChunks(List.of(chunk.chunkId()));
+    assertFailsWith(ErrorCode.INPUT_LOST, () -> readChunk(store, chunk));
+  }
+
+  @Test
+  void boundsTheTotalSizeUntilChunksAreDeleted() {
+    UploadStore store =
+        new UploadStore(
+            directory,
+            25_000 + Integer.BYTES + UploadStore.FILE_OVERHEAD_BYTES,
+            Duration.ofHours(1));
+    UploadedChunk chunk = storeZeros(store, 20_000);
+    assertFailsWith(ErrorCode.BUSY, () -> storeZeros(store, 20_000));
+    store.deleteChunks(List.of(chunk.chunkId(), chunk.chunkId()));
+    assertFailsWith(ErrorCode.BUSY, () -> storeZeros(store, 25_001));
+    assertThat(storeZeros(store, 25_000).sizeBytes()).isEqualTo(25_000);
+  }
+
+  @Test
+  void refusesAnOversizedChunkAndKeepsNothing() {
+    assertFailsWith(
+        ErrorCode.TOO_LARGE,
+        () -> storeZeros(new UploadStore(directory), UploadedChunk.MAX_SIZE_BYTES + 1));
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void deletesOnlyExpiredChunks() {
+    UploadedChunk abandoned = storeZeros(new UploadStore(directory), 1);
+    UploadedChunk recent = storeZeros(new UploadStore(directory), 1);
+    assertThat(directory.resolve(abandoned.chunkId()).toFile().setLastModified(0)).isTrue();
+    UploadStore store = new UploadStore(directory);
+    store.deleteExpiredChunks();
+    assertThat(readChunk(store, recent)).hasSize(1);
+    assertFailsWith(ErrorCode.INPUT_LOST, () -> readChunk(store, abandoned));
+  }
+
+  @Test
+  void refusesAPathAsChunkId() {
+    UploadStore store = new UploadStore(directory.resolve("uploads"));
+    assertFailsWith(ErrorCode.INVALID_INPUT, () -> store.deleteChunks(List.of("../other")));
+    assertFailsWith(
+        ErrorCode.INVALID_INPUT,
+        () -> readChunk(store, new UploadedChunk("../other", List.of(0), 0)));
+  }
+
+  private static UploadedChunk storeZeros(UploadStore store, int sizeBytes) {
+    return store.storeChunk(
+        new ByteArrayInputStream(new byte[sizeBytes]), UploadStore.createChunkId(), 0);
+  }
+
+  private static void assertFailsWith(ErrorCode code, Runnable action) {
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            DeltaspanException.class, e -> assertThat(e.getCode()).isEqualTo(code));
+  }
+
+  private static byte[] readChunk(UploadStore store, UploadedChunk chunk) {
+    byte[] content = new byte[chunk.sizeBytes()];
+    store.readFully(chunk, 0, ByteBuffer.wrap(content));
+    return content;
+  }
+}

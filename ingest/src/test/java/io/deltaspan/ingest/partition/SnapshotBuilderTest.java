@@ -1,0 +1,111 @@
+package io.deltaspan.ingest.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestWorkers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SnapshotBuilderTest {
+  static LongStream listSeeds() {
+    return LongStream.range(0, 80);
+  }
+
+  @ParameterizedTest
+  @org.junit.jupiter.params.provider.MethodSource("listSeeds")
+  void randomGraphsKeepEveryInvariant(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    TestGraph graph = RandomGraphs.createGraph(seed, seed % 8 == 0 ? 12_000 : 400);
+    long[] thresholds = {PartitionOptions.AUTOMATIC, PartitionOptions.NO_HUBS, 1, 5, 20};
+    int[] cellSizes = seed % 8 == 0 ? new int[] {300, 3000} : new int[] {0, 1, 2, 7, 40, 150};
+    PartitionOptions options =
+        new PartitionOptions(
+            thresholds[random.nextInt(thresholds.length)],
+            cellSizes[random.nextInt(cellSizes.length)]);
+    LoadedSnapshot snapshot =
+        LoadedSnapshot.loadGraph(graph, 1 + random.nextInt(9), seed, options).checkInvariants();
+    if (options.maxCellVertexCount() != PartitionOptions.AUTOMATIC) {
+      assertThat(snapshot.getCells())
+          .allMatch(cell -> cell.layout().firstHub() <= options.maxCellVertexCount());
+    }
+  }
+
+  /** The store has no heap, lookups take several slices, and the cells are smaller. */
+  @Test
+  void smallestBudgetKeepsEveryInvariant() {
+    int vertexCount = 160_000;
+    TestGraph graph =
+        new ShapedGraphs()
+            .addEdges(
+                4 * vertexCount,
+                edge -> edge / 4,
+                edge -> (edge / 4 + 1 + 133 * (edge % 4)) % vertexCount)
+            .buildGraph();
+    long budgetBytes = LoadMemory.estimateBytes(vertexCount, 4L * vertexCount) / 2;
+    LoadedSnapshot snapshot =
+        LoadedSnapshot.loadGraph(graph, 2, 0, PartitionOptions.DEFAULT, budgetBytes)
+            .checkInvariants();
+    assertThat(snapshot.layout().countCells()).isGreaterThan(6);
+  }
+
+  /** Both graphs have 10,000 edges; the budget suffices for 1,000 vertices but not for 20,000. */
+  @Test
+  void refusesGraphWhoseVerticesExceedMemoryBudget() {
+    TestGraph dense =
+        new ShapedGraphs().addEdges(10_000, edge -> edge % 1000, edge -> edge / 10).buildGraph();
+    TestGraph sparse =
+        new ShapedGraphs().addEdges(10_000, edge -> edge, edge -> edge + 10_000L).buildGraph();
+
+    assertThat(loadWithinBudget(dense, 500_000).vertexCount()).isEqualTo(1000);
+    assertThatThrownBy(() -> loadWithinBudget(sparse, 500_000))
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY));
+  }
+
+  private static SnapshotLayout loadWithinBudget(TestGraph graph, long budgetBytes) {
+    return TestWorkers.runWorkers(
+            1,
+            0,
+            budgetBytes,
+            new MemoryArtifact(),
+            worker ->
+                SnapshotBuilder.buildSnapshot(
+                    worker,
+                    new ArrayList<>(List.of(graph.edges())),
+                    false,
+                    graph.weightFormat(),
+                    PartitionOptions.DEFAULT))
+        .getFirst();
+  }
+
+  @Test
+  void emptyGraphIsInvalidInput() {
+    TestGraph graph = TestGraph.fromTriples(false);
+    assertThatThrownBy(() -> LoadedSnapshot.loadGraph(graph, 3, 1, PartitionOptions.DEFAULT))
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_INPUT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 9223372036854775807", "9223372036854775807, 9223372036854775807"})
+  void singleEdgeMakesOneCell(long source, long target) {
+    TestGraph graph = TestGraph.fromTriples(true, source, target, WeightFormat.OVERFLOW - 1);
+    LoadedSnapshot snapshot = LoadedSnapshot.loadGraph(graph, 5, 3, PartitionOptions.DEFAULT);
+    assertThat(snapshot.checkInvariants().layout().countCells()).isEqualTo(1);
+  }
+}

@@ -1,0 +1,18 @@
+package io.deltaspan.runtime;
+
+/** What an algorithm gets from the node that runs it. One instance belongs to one thread. */
+public interface Worker {
+  Exchange getExchange();
+
+  /** Returns the bytes that this worker may allocate, cached values included. */
+  long getMemoryBudgetBytes();
+
+  /** Reports how much of the current step is done, from 0 to 1. */
+  void reportProgress(String phase, double fraction);
+
+  /** Reports how much of the job's remaining work the current step does; 1 unless reported. */
+  default void reportStepShare(double share) {}
+
+  /** Writes one part of the step's output. The step completes only when its parts are durable. */
+  void writePart(int partIndex, byte[] content);
+}

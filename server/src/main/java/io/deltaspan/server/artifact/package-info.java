@@ -1,0 +1,2 @@
+/** Reads and caches the parts of artifacts. */
+package io.deltaspan.server.artifact;

@@ -1,0 +1,2 @@
+/** Identifies the user of a request. */
+package io.deltaspan.server.auth;

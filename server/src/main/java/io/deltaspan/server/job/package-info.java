@@ -1,0 +1,2 @@
+/** Submits jobs and presents their state. */
+package io.deltaspan.server.job;

@@ -1,0 +1,2 @@
+/** Prometheus metrics. */
+package io.deltaspan.server.metrics;

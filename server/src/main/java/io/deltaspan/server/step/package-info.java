@@ -1,0 +1,2 @@
+/** Runs a job's step on this node's workers. */
+package io.deltaspan.server.step;

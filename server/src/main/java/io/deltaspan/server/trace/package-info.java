@@ -1,0 +1,2 @@
+/** Records each superstep for the dashboard. */
+package io.deltaspan.server.trace;

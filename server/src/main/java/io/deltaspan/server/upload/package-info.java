@@ -1,0 +1,2 @@
+/** Holds uploaded input until its load ends. */
+package io.deltaspan.server.upload;

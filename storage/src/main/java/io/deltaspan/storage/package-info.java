@@ -1,0 +1,2 @@
+/** Checksummed, replicated blobs. */
+package io.deltaspan.storage;

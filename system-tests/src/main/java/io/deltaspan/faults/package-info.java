@@ -1,0 +1,2 @@
+/** The fault harness, and the checker of its histories. */
+package io.deltaspan.faults;

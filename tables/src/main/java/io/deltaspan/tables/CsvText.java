@@ -1,0 +1,45 @@
+package io.deltaspan.tables;
+
+import java.util.regex.Pattern;
+
+/** Turns a user's text id into a CSV field. */
+public final class CsvText {
+  /** Ids such as {@code -5} and {@code -12#0} are common, and can call nothing. */
+  private static final Pattern FORMULA =
+      Pattern.compile("\\s*+([=@]|[-+][\\p{L}\\p{N}_.#:-]*+.).*", Pattern.DOTALL);
+
+  private static final String QUOTED_CHARACTERS = ",\";\t\r\n";
+  private static final boolean[] IS_QUOTED = new boolean[256];
+
+  static {
+    QUOTED_CHARACTERS.chars().forEach(character -> IS_QUOTED[character] = true);
+  }
+
+  private CsvText() {}
+
+  /** Returns true only if {@link #encodeField} would leave the UTF-8 text as it is. */
+  static boolean isPlain(byte[] bytes, int offset, int length) {
+    boolean special = length == 0;
+    for (int index = offset; index < offset + length; index++) {
+      special |= IS_QUOTED[bytes[index] & 0xff];
+    }
+    return !special
+        && (bytes[offset] & 0xff) > ' '
+        && "=@+-".indexOf(bytes[offset]) < 0
+        && bytes[offset + length - 1] != ' ';
+  }
+
+  /**
+   * Quotes {@code text} as RFC 4180 does. Unless {@code verbatim}, text that a spreadsheet would
+   * run as a formula gets a leading apostrophe.
+   */
+  public static String encodeField(String text, boolean verbatim) {
+    String field = !verbatim && FORMULA.matcher(text).matches() ? "'" + text : text;
+    boolean quoted =
+        field.isEmpty()
+            || field.startsWith(" ")
+            || field.endsWith(" ")
+            || field.chars().anyMatch(character -> QUOTED_CHARACTERS.indexOf(character) >= 0);
+    return quoted ? '"' + field.replace("\"", "\"\"") + '"' : field;
+  }
+}

@@ -1,0 +1,82 @@
+package io.deltaspan.tables;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.parquet.ParquetJoiner;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The file formats of exports. */
+public enum TableFormat {
+  CSV("text/csv; charset=utf-8"),
+  PARQUET("application/vnd.apache.parquet");
+
+  private static final int MAX_WRITE_BYTES = 1 << 18;
+
+  private final String contentType;
+
+  TableFormat(String contentType) {
+    this.contentType = contentType;
+  }
+
+  /** Returns the format whose file extension is {@code name}; CSV for null. */
+  public static TableFormat parse(@Nullable String name) {
+    return switch (name) {
+      case null -> CSV;
+      case "csv" -> CSV;
+      case "parquet" -> PARQUET;
+      default ->
+          throw new DeltaspanException(
+              ErrorCode.INVALID_INPUT, "format must be csv or parquet, not '" + name + "'");
+    };
+  }
+
+  public String getExtension() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public String getContentType() {
+    return contentType;
+  }
+
+  public TableJoiner createJoiner(OutputStream output) {
+    return this == PARQUET ? new ParquetJoiner(output) : new CsvJoiner(output);
+  }
+
+  /** Writes {@code bytes[start, end)} in blocks, since streams copy a whole write to a buffer. */
+  public static void writeRange(OutputStream output, byte[] bytes, int start, int end)
+      throws IOException {
+    for (int offset = start; offset < end; offset += MAX_WRITE_BYTES) {
+      output.write(bytes, offset, Math.min(MAX_WRITE_BYTES, end - offset));
+    }
+  }
+
+  /** Keeps the header line of the first table only. */
+  private static final class CsvJoiner implements TableJoiner {
+    private final OutputStream output;
+    private boolean hasHeader;
+
+    CsvJoiner(OutputStream output) {
+      this.output = output;
+    }
+
+    @Override
+    public void appendTable(byte[] table, int tableBytes) throws IOException {
+      int start = 0;
+      if (hasHeader) {
+        do {
+          start++;
+        } while (table[start - 1] != '\n');
+      }
+      hasHeader = true;
+      writeRange(output, table, start, tableBytes);
+    }
+
+    @Override
+    public void finishFile() throws IOException {
+      output.flush();
+    }
+  }
+}

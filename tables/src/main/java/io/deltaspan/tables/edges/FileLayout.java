@@ -1,0 +1,50 @@
+package io.deltaspan.tables.edges;
+
+import java.util.List;
+
+/**
+ * Everything that a parser must know to read any chunk of one file.
+ *
+ * @param roles the role of each column
+ * @param header the column names, or an empty list
+ * @param dataOffset the byte offset of the first line after the preamble and the header
+ * @param preambleLineCount the lines before {@code dataOffset}
+ * @param declaredVertexCount the vertex count that the preamble states, or {@link #UNDECLARED}
+ * @param declaredEdgeCount the edge count that the preamble states, or {@link #UNDECLARED}
+ * @param notes what the user should know about lines and columns that were skipped
+ */
+public record FileLayout(
+    Dialect dialect,
+    Separator separator,
+    List<ColumnRole> roles,
+    List<String> header,
+    boolean decimalComma,
+    int dataOffset,
+    int preambleLineCount,
+    long declaredVertexCount,
+    long declaredEdgeCount,
+    List<String> notes) {
+  public static final long UNDECLARED = -1;
+
+  /** The file format, which may state whether the graph is directed. */
+  public enum Dialect {
+    EDGE_LIST,
+    /** Directed; each edge line starts with {@code a} and each comment with {@code c}. */
+    DIMACS,
+    /** Matrix Market; directed. */
+    GENERAL_MATRIX,
+    /** Matrix Market; undirected. */
+    SYMMETRIC_MATRIX,
+    /** Its rows take the role of lines; the separator and the decimal mark do not apply. */
+    PARQUET
+  }
+
+  public boolean hasEdgeIds() {
+    return roles.contains(ColumnRole.EDGE_ID);
+  }
+
+  /** Returns whether the format has integer ids, and says whether its edges are directed. */
+  public boolean isGraphFormat() {
+    return dialect != Dialect.EDGE_LIST && dialect != Dialect.PARQUET;
+  }
+}

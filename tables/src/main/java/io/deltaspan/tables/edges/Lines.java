@@ -1,0 +1,76 @@
+package io.deltaspan.tables.edges;
+
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
+
+/** Finds lines in bytes. A line ends with LF, CRLF or CR. */
+public final class Lines {
+  private static final Pattern COMMENT_PREFIX = Pattern.compile("^(#(?!N/A|[A-Z/0]+[!?])#*|%+|//)");
+
+  private Lines() {}
+
+  /** Returns whether {@code text} is a comment. A spreadsheet error such as #N/A is not one. */
+  public static boolean isComment(String text) {
+    return COMMENT_PREFIX.matcher(text.stripLeading()).lookingAt();
+  }
+
+  /** Returns whether {@code text} is a comment that could start with a text id, such as #12. */
+  public static boolean isAmbiguousComment(String text) {
+    String content = stripCommentPrefix(text);
+    return isComment(text) && !content.isEmpty() && !Character.isWhitespace(content.charAt(0));
+  }
+
+  static String stripCommentPrefix(String text) {
+    return COMMENT_PREFIX.matcher(text.stripLeading()).replaceFirst("");
+  }
+
+  static boolean isTerminator(int value) {
+    return value == '\n' || value == '\r';
+  }
+
+  /**
+   * Returns the offset of the first terminator from {@code start}, or the length of {@code bytes}.
+   */
+  static int findTerminator(byte[] bytes, int start) {
+    int offset = start;
+    while (offset < bytes.length && !isTerminator(bytes[offset])) {
+      offset++;
+    }
+    return offset;
+  }
+
+  /** Returns the start of the line after the one that ends at {@code end}. */
+  static int skipTerminator(byte[] bytes, int end) {
+    boolean crlf = end + 1 < bytes.length && bytes[end] == '\r' && bytes[end + 1] == '\n';
+    return Math.min(bytes.length, end + (crlf ? 2 : 1));
+  }
+
+  /** Decodes UTF-8 without a byte order mark. Other encodings matter only in ignored text. */
+  static String decodeText(byte[] bytes, int start, int end) {
+    String text = new String(bytes, start, end - start, StandardCharsets.UTF_8);
+    return text.startsWith("\ufeff") ? text.substring(1) : text;
+  }
+
+  /**
+   * Returns the offset of the terminator that ends the record at {@code start}, skipping those in
+   * quoted fields, or the length of {@code bytes}.
+   */
+  static int findRecordEnd(byte[] bytes, int start, Separator separator) {
+    boolean quoted = false;
+    boolean quoteOpens = true;
+    for (int offset = start; offset < bytes.length; offset++) {
+      byte value = bytes[offset];
+      if (quoted) {
+        quoted = value != '"';
+      } else if (isTerminator(value)) {
+        return offset;
+      } else if (value == '"' && quoteOpens) {
+        quoted = true;
+      } else {
+        quoteOpens =
+            separator.matches(value) || (quoteOpens && value == ' ' && separator != Separator.TAB);
+      }
+    }
+    return bytes.length;
+  }
+}

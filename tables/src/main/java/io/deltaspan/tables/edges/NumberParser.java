@@ -1,0 +1,188 @@
+package io.deltaspan.tables.edges;
+
+import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
+
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+
+/** Converts fields to ids and weights, and explains why a field is neither. */
+public final class NumberParser {
+  private static final int MAX_WEIGHT_LENGTH = 1100;
+  private static final Pattern DIGITS = Pattern.compile("[0-9]+");
+  private static final Pattern NUMERIC =
+      Pattern.compile("[-+]?[.,]?[0-9]([0-9.,]*[0-9])?([eE][-+]?[0-9]+)?");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[-+]?([0-9]+(\\.[0-9]*)?|\\.[0-9]+)([eE][-+]?[0-9]{1,4})?");
+  private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?(nan|inf|infinity)");
+
+  /** Reads as a decimal and as a grouped integer alike. */
+  private static final Pattern AMBIGUOUS = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
+
+  private static final Pattern COMMA_DECIMAL =
+      Pattern.compile("[0-9. '\u00a0\u202f]*,[0-9]+([eE][-+]?[0-9]+)?");
+  private static final Pattern GROUPED =
+      Pattern.compile("[1-9][0-9]{0,2}([, '\u00a0\u202f][0-9]{3}){1,9}(\\.[0-9]*)?");
+
+  /** How programs print a missing value or a failed lookup. */
+  private static final Pattern MISSING_VALUE =
+      Pattern.compile("(?i)n/?a|<na>|nan|null|none|nil|\\\\N|[-?]|#[A-Z/0]+[!?]?");
+
+  private static final Pattern PRINTED_DOUBLE = Pattern.compile("(0|[1-9][0-9]{0,14})\\.0");
+  private static final Pattern PLAIN_INTEGER = Pattern.compile("-?[0-9]+");
+
+  /** What the values of {@link #MISSING_VALUE} start with, and the length of the longest. */
+  private static final String MISSING_VALUE_INITIALS = "nN<\\-?#";
+
+  private static final int MAX_MISSING_VALUE_BYTES = "#DIV/0!".length();
+
+  private NumberParser() {}
+
+  static boolean isMissingValue(String name) {
+    return MISSING_VALUE.matcher(name).matches();
+  }
+
+  /** Runs on every text id, so it rejects most of them without decoding. The range is not empty. */
+  static boolean isMissingValue(byte[] bytes, int start, int end) {
+    return end - start <= MAX_MISSING_VALUE_BYTES
+        && MISSING_VALUE_INITIALS.indexOf(bytes[start]) >= 0
+        && !Character.isDigit(bytes[end - 1])
+        && isMissingValue(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+  }
+
+  /**
+   * Returns whether the vertex id {@code name} could be a missing value or a reformatted integer.
+   */
+  static boolean isAmbiguousId(String name) {
+    return PRINTED_DOUBLE.matcher(name).matches()
+        || isMissingValue(name)
+        || (!PLAIN_INTEGER.matcher(name).matches()
+            && (DECIMAL.matcher(name).matches() || GROUPED.matcher(name).matches()));
+  }
+
+  /** Returns the id that {@code name} stands for if it is an integer printed as a double: 12.0. */
+  public static OptionalLong findPrintedDoubleId(String name) {
+    return PRINTED_DOUBLE.matcher(name).matches()
+        ? OptionalLong.of(Long.parseLong(name, 0, name.length() - 2, 10))
+        : OptionalLong.empty();
+  }
+
+  /** Returns the id that {@code name}, such as 12.0, stands for. From 2^53 on it may be rounded. */
+  static OptionalLong findIntegralId(String name) {
+    if (PLAIN_INTEGER.matcher(name).matches()
+        || isAmbiguous(name)
+        || !DECIMAL.matcher(name).matches()) {
+      return OptionalLong.empty();
+    }
+    BigDecimal value = new BigDecimal(name).stripTrailingZeros();
+    return value.signum() >= 0 && value.scale() <= 0 && value.doubleValue() < 0x1p53
+        ? OptionalLong.of(value.longValueExact())
+        : OptionalLong.empty();
+  }
+
+  /** Returns whether {@code field} looks like a number, valid or not, rather than like a name. */
+  static boolean isNumeric(String field) {
+    return NUMERIC.matcher(field).matches();
+  }
+
+  /** Returns whether {@code field} is a number only if its comma is a decimal mark. */
+  static boolean requiresDecimalComma(String field) {
+    return COMMA_DECIMAL.matcher(field).matches() && !isAmbiguous(field);
+  }
+
+  static boolean isAmbiguous(String field) {
+    return AMBIGUOUS.matcher(field).matches();
+  }
+
+  /** Parses an id that must be an integer. */
+  static long parseId(String field, ColumnRole role) {
+    if (field.isEmpty()) {
+      throw new InvalidRowException(role.getName() + " is empty");
+    }
+    if (role == ColumnRole.EDGE_ID && PRINTED_DOUBLE.matcher(field).matches()) {
+      return findPrintedDoubleId(field).orElseThrow();
+    }
+    String subject = role.getName() + " " + quoteText(field);
+    String limitation =
+        role == ColumnRole.EDGE_ID
+            ? "; to number the edges by row, name the other columns with --columns source=NAME,target=NAME,weight=NAME"
+            : "";
+    if (!DIGITS.matcher(field).matches()) {
+      throw new InvalidRowException(
+          subject
+              + " is not a non-negative integer"
+              + (isNumeric(field) ? " in plain digits" : limitation));
+    }
+    if (field.length() > 1 && field.charAt(0) == '0') {
+      throw new InvalidRowException(subject + " has a leading zero, so it is text" + limitation);
+    }
+    try {
+      return Long.parseLong(field);
+    } catch (NumberFormatException _) {
+      throw new InvalidRowException(subject + " exceeds the largest id, " + Long.MAX_VALUE);
+    }
+  }
+
+  /** Returns the exact, non-negative value of {@code field}, which is finite as a double. */
+  static BigDecimal parseWeight(String field, boolean decimalComma) {
+    if (field.isEmpty()) {
+      throw new InvalidRowException("weight is empty");
+    }
+    if (field.length() > MAX_WEIGHT_LENGTH) {
+      throw createWeightError(field, "is longer than " + MAX_WEIGHT_LENGTH + " characters");
+    }
+    String text = decimalComma ? swapPointAndComma(field) : field;
+    if (!DECIMAL.matcher(text).matches()) {
+      if (!GROUPED.matcher(text).matches() || isAmbiguous(text)) {
+        throw createWeightError(field, explainSyntax(text, decimalComma));
+      }
+      text = text.replaceAll("[^0-9.]", "");
+    }
+    BigDecimal weight = new BigDecimal(text);
+    if (weight.signum() < 0) {
+      throw createWeightError(
+          field,
+          "is negative; if a negative cost means that the edge does not exist, as in pgRouting, remove the row");
+    }
+    double nearest = weight.doubleValue();
+    if (Double.isInfinite(nearest) || (nearest == 0 && weight.signum() != 0)) {
+      throw createWeightError(field, "is outside the range of float64");
+    }
+    return weight;
+  }
+
+  private static String explainSyntax(String text, boolean decimalComma) {
+    if (NOT_FINITE.matcher(text).matches()) {
+      return "is not a finite number";
+    }
+    if (isAmbiguous(text)) {
+      return "is ambiguous: the "
+          + (decimalComma ? "point" : "comma")
+          + " may be a decimal mark or a thousands separator; write weights with a decimal point and without thousands separators";
+    }
+    if (COMMA_DECIMAL.matcher(text).matches()) {
+      return decimalComma
+          ? "has a decimal point, but other rows have a decimal comma"
+          : "has a decimal comma, but the first rows of the file have none";
+    }
+    return "is not a number";
+  }
+
+  private static String swapPointAndComma(String field) {
+    char[] characters = field.toCharArray();
+    for (int i = 0; i < characters.length; i++) {
+      characters[i] =
+          switch (characters[i]) {
+            case '.' -> ',';
+            case ',' -> '.';
+            default -> characters[i];
+          };
+    }
+    return new String(characters);
+  }
+
+  private static InvalidRowException createWeightError(String field, String cause) {
+    return new InvalidRowException("weight " + quoteText(field) + " " + cause);
+  }
+}

@@ -1,0 +1,236 @@
+package io.deltaspan.tables.edges;
+
+import dev.hardwood.HardwoodContext;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowGroupPredicate;
+import dev.hardwood.schema.ColumnSchema;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one Parquet file, a row group at a time, and only the columns that have a role. */
+public final class ParquetReader implements AutoCloseable {
+  private static final byte[] SIGNATURE = "PAR1".getBytes(StandardCharsets.US_ASCII);
+
+  /** The names that pandas, Spark, DuckDB, pyarrow and Polars give to unnamed columns. */
+  private static final Pattern GENERATED_NAME = Pattern.compile("(_c|_|column_?|f)?[0-9]+");
+
+  private static final int MAX_GROUP_ROW_COUNT = 1 << 30;
+  private static final int MAX_COLUMN_BYTES = 2_000_000_000;
+
+  /** Bounds a worker's memory. The rows before a slice are decoded again, so slices are large. */
+  public static final int MAX_SLICE_ROW_COUNT = 1 << 22;
+
+  /**
+   * Rows of one row group that one worker reads.
+   *
+   * @param offset with {@code sizeBytes}, the slice's even share of the group's byte range
+   */
+  public record Slice(int groupIndex, long offset, long sizeBytes, int firstRow, int rowCount) {}
+
+  private interface Read<T> {
+    T run() throws IOException;
+  }
+
+  private final FileContent file;
+  private final HardwoodContext context = HardwoodContext.create(1);
+  private final ParquetInput input;
+  private final ParquetFileReader reader;
+
+  /** Reads the footer of {@code file}. */
+  public ParquetReader(FileContent file) {
+    this.file = file;
+    input = new ParquetInput(file);
+    try {
+      reader = translateFailures(() -> ParquetFileReader.open(input, context));
+    } catch (DeltaspanException failure) {
+      context.close();
+      throw failure;
+    }
+  }
+
+  /** Returns whether a file that starts with {@code head} is Parquet; text may start with PAR1. */
+  public static boolean isParquet(byte[] head) {
+    return Arrays.mismatch(head, SIGNATURE) == SIGNATURE.length
+        && IntStream.range(0, head.length).anyMatch(offset -> head[offset] == 0);
+  }
+
+  /** Assigns the roles of the columns, and checks their types. */
+  public FileLayout detectLayout(ColumnResolver columns) {
+    return translateFailures(
+        () -> {
+          List<ColumnSchema> schemas = reader.getFileSchema().getColumns();
+          List<String> names = schemas.stream().map(ParquetColumnReader::getName).toList();
+          boolean unnamed =
+              names.stream().allMatch(GENERATED_NAME.asMatchPredicate())
+                  && !columns.recognizesHeader(names);
+          List<ColumnRole> roles = columns.resolveRoles(unnamed ? List.of() : names, names.size());
+          if (roles.size() > names.size()) {
+            throw new InvalidRowException("the weight column is missing");
+          }
+          for (int column = 0; column < roles.size(); column++) {
+            if (roles.get(column) != ColumnRole.IGNORED && reader.getFileMetaData().numRows() > 0) {
+              ParquetColumnReader.validateType(schemas.get(column), roles.get(column));
+              validateChunks(column);
+            }
+          }
+          return new FileLayout(
+              FileLayout.Dialect.PARQUET,
+              Separator.COMMA,
+              roles,
+              List.of(),
+              false,
+              0,
+              0,
+              FileLayout.UNDECLARED,
+              reader.getFileMetaData().numRows(),
+              columns.describeIgnored(file.getName(), names, roles).stream().toList());
+        });
+  }
+
+  /**
+   * Cuts the row groups into slices of at most {@code maxRowCount} rows, in the order of the rows.
+   */
+  public List<Slice> listSlices(int maxRowCount) {
+    return translateFailures(
+        () ->
+            IntStream.range(0, reader.getFileMetaData().rowGroups().size())
+                .boxed()
+                .flatMap(index -> cutGroup(index, maxRowCount))
+                .toList());
+  }
+
+  /** Reads {@code slice}, up to the first bad value of each column. */
+  public ParsedChunk readSlice(Slice slice, FileLayout layout, WeightOptions options) {
+    ParsedChunk output = new ParsedChunk(layout, options, slice.rowCount());
+    output.setLineCount(slice.rowCount());
+    for (int column = 0; column < layout.roles().size(); column++) {
+      int columnIndex = column;
+      ColumnRole role = layout.roles().get(column);
+      if (role != ColumnRole.IGNORED
+          && translateFailures(() -> readColumn(slice, columnIndex, role, output))
+              != slice.rowCount()
+          && output.getError() == null) {
+        throw createError("a column has other than the rows of its row group", null);
+      }
+    }
+    return output;
+  }
+
+  private int readColumn(Slice slice, int columnIndex, ColumnRole role, ParsedChunk output)
+      throws IOException {
+    RowGroup group = reader.getFileMetaData().rowGroups().get(slice.groupIndex());
+    ColumnChunk column = group.columns().get(columnIndex);
+    if (column.metaData().numValues() != group.numRows()) {
+      return 0;
+    }
+    input.selectColumn(column);
+    RowGroupPredicate range =
+        RowGroupPredicate.byteRange(getOffset(group), getOffset(group) + measureBytes(group));
+    try (ColumnReader values = reader.buildColumnReader(columnIndex).filter(range).build()) {
+      return new ParquetColumnReader(values, role, output)
+          .readValues(slice.firstRow(), slice.rowCount());
+    }
+  }
+
+  private Stream<Slice> cutGroup(int index, int maxRowCount) {
+    RowGroup group = reader.getFileMetaData().rowGroups().get(index);
+    if (group.numRows() == 0) {
+      return Stream.empty();
+    }
+    long offset = getOffset(group);
+    long sizeBytes = measureBytes(group);
+    if (offset < 0
+        || sizeBytes <= 0
+        || sizeBytes > file.getSizeBytes() - offset
+        || group.numRows() < 0) {
+      throw createError("a row group lies outside the file", null);
+    }
+    if (group.numRows() > MAX_GROUP_ROW_COUNT) {
+      throw new InvalidRowException("a row group has more than " + MAX_GROUP_ROW_COUNT + " rows");
+    }
+    int groupRows = (int) group.numRows();
+    int sliceRows = Math.ceilDiv(groupRows, Math.ceilDiv(groupRows, maxRowCount));
+    int sliceCount = Math.ceilDiv(groupRows, sliceRows);
+    long sliceBytes = sizeBytes / sliceCount;
+    return IntStream.range(0, sliceCount)
+        .mapToObj(
+            slice ->
+                new Slice(
+                    index,
+                    offset + slice * sliceBytes,
+                    sliceBytes,
+                    slice * sliceRows,
+                    Math.min(sliceRows, groupRows - slice * sliceRows)));
+  }
+
+  private static long getOffset(RowGroup group) {
+    return group.columns().getFirst().chunkStartOffset();
+  }
+
+  private static long measureBytes(RowGroup group) {
+    return group.columns().stream()
+        .mapToLong(column -> column.metaData().totalCompressedSize())
+        .sum();
+  }
+
+  private void validateChunks(int columnIndex) {
+    for (RowGroup group : reader.getFileMetaData().rowGroups()) {
+      ColumnChunk column = group.columns().get(columnIndex);
+      if (column.metaData().totalCompressedSize() > MAX_COLUMN_BYTES) {
+        throw new InvalidRowException(
+            "a column of a row group has more than "
+                + MAX_COLUMN_BYTES
+                + " bytes; write smaller row groups");
+      }
+      if (column.metaData().codec() == CompressionCodec.LZO) {
+        throw new InvalidRowException(
+            "LZO compression is not supported; write the file with snappy or zstd");
+      }
+    }
+  }
+
+  /** The library reports damage by many exception types, and wraps those of {@link #file}. */
+  private <T> T translateFailures(Read<T> read) {
+    try {
+      return read.run();
+    } catch (InvalidRowException | UnsupportedOperationException e) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, file.getName() + ": " + e.getMessage());
+    } catch (IOException | RuntimeException failure) {
+      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        if (cause instanceof DeltaspanException || cause instanceof OutOfMemoryError) {
+          throw DeltaspanException.from(cause);
+        }
+      }
+      throw createError(String.valueOf(failure.getMessage()), failure);
+    }
+  }
+
+  private DeltaspanException createError(String detail, @Nullable Throwable cause) {
+    return new DeltaspanException(
+        ErrorCode.INVALID_INPUT,
+        file.getName() + ": the Parquet file is truncated or damaged (" + detail + ")",
+        cause);
+  }
+
+  @Override
+  public void close() {
+    try (context) {
+      reader.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.deltaspan.tables.edges;
+
+import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one chunk. Row and line indexes are zero-based and relative to the chunk. */
+public final class ParsedChunk {
+  private final EndpointColumns endpoints;
+  private final LongArrayList sources;
+  private final LongArrayList targets;
+  private final LongColumn edgeIds;
+  private final WeightColumn weights;
+  private final boolean hasEdgeIds;
+
+  /** The rows that follow lines without an edge, and the total of such lines before each. */
+  private final IntArrayList gapRows = IntArrayList.of(0);
+
+  private final IntArrayList gapTotals = IntArrayList.of(0);
+  private int lineCount;
+  private int storedRowCount;
+  private OptionalInt firstCommentedRow = OptionalInt.empty();
+  private byte[] remainder = new byte[0];
+  private @Nullable String error;
+
+  ParsedChunk(FileLayout layout, WeightOptions options, int capacity) {
+    hasEdgeIds = layout.hasEdgeIds();
+    endpoints = new EndpointColumns(capacity);
+    sources = endpoints.getColumn(ColumnRole.SOURCE);
+    targets = endpoints.getColumn(ColumnRole.TARGET);
+    edgeIds = new LongColumn(hasEdgeIds ? capacity : 0);
+    weights = new WeightColumn(options, capacity);
+  }
+
+  public int getRowCount() {
+    return storedRowCount + sources.size();
+  }
+
+  /** Returns the lines consumed, which is the index of the bad line if there is an error. */
+  public int getLineCount() {
+    return lineCount;
+  }
+
+  /** Returns the index of the line at which {@code row} starts. */
+  public int getLineIndex(int row) {
+    int index = Arrays.binarySearch(gapRows.elements(), 0, gapRows.size(), row);
+    return row + gapTotals.getInt(index >= 0 ? index : -index - 2);
+  }
+
+  /** Returns the bytes of an unfinished last record, which the next chunk continues. */
+  public byte[] getRemainder() {
+    return remainder;
+  }
+
+  /** Returns the cause for which parsing stopped at a bad line. */
+  public @Nullable String getError() {
+    return error;
+  }
+
+  /** Returns the index of the first line that was skipped as a comment but has a row's form. */
+  public OptionalInt getFirstCommentedRow() {
+    return firstCommentedRow;
+  }
+
+  public EndpointColumns getEndpoints() {
+    return endpoints;
+  }
+
+  public WeightColumn getWeights() {
+    return weights;
+  }
+
+  /** Returns the values of the edge_id column, which are none if the file has no such column. */
+  public LongArrayList getEdgeIds() {
+    return edgeIds.getValues();
+  }
+
+  /** Moves the parsed columns to {@code store}, where they stay between their uses. */
+  public void moveToStore(SpillStore store) {
+    storedRowCount = getRowCount();
+    endpoints.moveToStore(store);
+    weights.moveToStore(store);
+    edgeIds.moveToStore(store);
+  }
+
+  /** Releases the columns in the store. */
+  public void discardRows() {
+    endpoints.discardRows();
+    weights.discardRows();
+    var _ = edgeIds.takeValues();
+  }
+
+  /** Moves the rows into a batch, numbering them from {@code firstRowIndex} if they have no ids. */
+  public EdgeBatch takeBatch(WeightFormat format, long firstRowIndex) {
+    long[] ids = hasEdgeIds ? edgeIds.takeValues() : new long[getRowCount()];
+    for (int row = 0; !hasEdgeIds && row < ids.length; row++) {
+      ids[row] = firstRowIndex + row;
+    }
+    return new EdgeBatch(
+        endpoints.takeColumn(ColumnRole.SOURCE),
+        endpoints.takeColumn(ColumnRole.TARGET),
+        weights.encodeWeights(format),
+        ids);
+  }
+
+  /** Adds a row of one line, whose weight the caller adds to {@link #getWeights}. */
+  void addRow(long source, long target, long edgeId) {
+    sources.add(source);
+    targets.add(target);
+    if (hasEdgeIds) {
+      edgeIds.getValues().add(edgeId);
+    }
+    lineCount++;
+  }
+
+  /** Counts a line that starts no row. */
+  void skipLine() {
+    lineCount++;
+    if (gapRows.topInt() == getRowCount()) {
+      gapTotals.popInt();
+    } else {
+      gapRows.add(getRowCount());
+    }
+    gapTotals.add(lineCount - getRowCount());
+  }
+
+  /** Notes that the next line is a comment in the form of a row. */
+  void markCommentedRow() {
+    firstCommentedRow = OptionalInt.of(firstCommentedRow.orElse(lineCount));
+  }
+
+  void setLineCount(int lineCount) {
+    this.lineCount = lineCount;
+  }
+
+  void setRemainder(byte[] remainder) {
+    this.remainder = remainder;
+  }
+
+  void setError(String error) {
+    this.error = error;
+  }
+}

@@ -1,0 +1,99 @@
+package io.deltaspan.tables.edges;
+
+import java.util.List;
+import java.util.Locale;
+
+/** Interprets one record as text. It defines what a valid row is, and explains invalid ones. */
+final class RecordParser {
+  private final FileLayout layout;
+  private final ParsedChunk output;
+  private final boolean dimacs;
+
+  RecordParser(FileLayout layout, ParsedChunk output) {
+    this.layout = layout;
+    this.output = output;
+    dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
+  }
+
+  /**
+   * Returns whether {@code line} is a comment, and not a row whose ignored text starts like one.
+   */
+  boolean isComment(String line) {
+    if (!Lines.isComment(line)) {
+      return dimacs && LayoutDetector.isDimacsComment(line);
+    }
+    if (layout.roles().getFirst() != ColumnRole.IGNORED) {
+      return true;
+    }
+    List<String> fields = layout.separator().splitLeniently(line);
+    return ColumnResolver.DEFAULT_ROLES.stream()
+        .map(layout.roles()::indexOf)
+        .anyMatch(index -> index >= fields.size() || !NumberParser.isNumeric(fields.get(index)));
+  }
+
+  /** Returns whether {@code comment} would be a row if its first field were a text id. */
+  boolean isCommentedRow(String comment) {
+    List<String> fields = layout.separator().splitLeniently(comment);
+    return !layout.isGraphFormat()
+        && fields.size() == layout.roles().size()
+        && Lines.isAmbiguousComment(comment)
+        && NumberParser.isNumeric(fields.get(layout.roles().indexOf(ColumnRole.WEIGHT)));
+  }
+
+  /** Adds the edge in {@code record}. Returns false for an empty row or a repeated header. */
+  boolean parseRecord(String record) {
+    List<String> fields = layout.separator().splitRecord(record);
+    if (fields.stream().allMatch(String::isEmpty) || fields.equals(layout.header())) {
+      return false;
+    }
+    if (dimacs && !fields.removeFirst().equalsIgnoreCase("a")) {
+      throw new InvalidRowException(
+          "expected a DIMACS arc, 'a SOURCE TARGET WEIGHT', but found "
+              + InvalidRowException.quoteText(record));
+    }
+    checkFieldCount(fields, record);
+    long source = parseId(fields, ColumnRole.SOURCE);
+    long target = parseId(fields, ColumnRole.TARGET);
+    long edgeId = layout.hasEdgeIds() ? parseId(fields, ColumnRole.EDGE_ID) : 0;
+    String weight = fields.get(layout.roles().indexOf(ColumnRole.WEIGHT));
+    output.getWeights().addWeight(NumberParser.parseWeight(weight, layout.decimalComma()));
+    output.addRow(source, target, edgeId);
+    return true;
+  }
+
+  private void checkFieldCount(List<String> fields, String record) {
+    List<ColumnRole> roles = layout.roles();
+    String cause = null;
+    for (int i = Math.min(fields.size(), roles.size());
+        i < Math.max(fields.size(), roles.size());
+        i++) {
+      if (i < fields.size()) {
+        cause = fields.get(i).isEmpty() ? cause : "";
+      } else if (roles.get(i) != ColumnRole.IGNORED) {
+        cause = "the " + roles.get(i).getName() + " column is missing: ";
+      } else if (cause == null && layout.separator() == Separator.WHITESPACE) {
+        // White space cannot show which field is empty.
+        cause = "";
+      }
+    }
+    if (cause != null) {
+      throw new InvalidRowException(
+          cause
+              + "expected "
+              + roles.size()
+              + " fields separated by "
+              + layout.separator().name().toLowerCase(Locale.ROOT)
+              + ", but found "
+              + fields.size()
+              + " in "
+              + InvalidRowException.quoteText(record));
+    }
+  }
+
+  private long parseId(List<String> fields, ColumnRole role) {
+    String field = fields.get(layout.roles().indexOf(role));
+    return role == ColumnRole.EDGE_ID || layout.isGraphFormat()
+        ? NumberParser.parseId(field, role)
+        : output.getEndpoints().encodeId(field, role);
+  }
+}

@@ -1,0 +1,92 @@
+package io.deltaspan.tables.edges;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The field separators of text tables, in order of preference. */
+public enum Separator {
+  TAB('\t'),
+  SEMICOLON(';'),
+  COMMA(','),
+  PIPE('|'),
+  /** Any run of spaces and tabs. */
+  WHITESPACE(' ');
+
+  private final char character;
+
+  Separator(char character) {
+    this.character = character;
+  }
+
+  public char getCharacter() {
+    return character;
+  }
+
+  boolean matches(int value) {
+    return value == character || (this == WHITESPACE && value == '\t');
+  }
+
+  /** Splits one record into unquoted, trimmed fields. */
+  public List<String> splitRecord(String record) {
+    String text = this == WHITESPACE ? record.replace('\t', ' ') : record;
+    List<String> fields = new ArrayList<>();
+    if (text.isBlank()) {
+      return fields;
+    }
+    for (String field : parseFields(text)) {
+      if (this == WHITESPACE && field.equals("#") && !fields.isEmpty()) {
+        break;
+      }
+      if (this != WHITESPACE || !field.isEmpty()) {
+        fields.add(trimField(field));
+      }
+    }
+    return fields;
+  }
+
+  /** Splits one line whose separator is still unknown, so that its quotes may seem malformed. */
+  public List<String> splitLeniently(String line) {
+    try {
+      return splitRecord(line);
+    } catch (InvalidRowException _) {
+      return splitRecord(line.replace("\"", ""));
+    }
+  }
+
+  /** Removes surrounding white space, no-break spaces, byte order marks and control characters. */
+  public static String trimField(String field) {
+    int start = 0;
+    int end = field.length();
+    while (start < end && isPadding(field.charAt(start))) {
+      start++;
+    }
+    while (start < end && isPadding(field.charAt(end - 1))) {
+      end--;
+    }
+    return field.substring(start, end);
+  }
+
+  private static boolean isPadding(char value) {
+    return (value != 0 && value <= ' ')
+        || Character.isSpaceChar(value)
+        || value == '\ufeff'
+        || value == '\u200b';
+  }
+
+  private List<String> parseFields(String text) {
+    try {
+      return CsvReader.builder()
+          .fieldSeparator(character)
+          .allowUnclosedQuote(false)
+          .trimWhitespacesAroundQuotes(character > ' ' && text.contains("\""))
+          .ofSingleCsvRecord(text)
+          .getFields();
+    } catch (CsvParseException _) {
+      throw new InvalidRowException(
+          "a quoted field is not closed, or text follows its closing quote, in "
+              + InvalidRowException.quoteText(text));
+    }
+  }
+}

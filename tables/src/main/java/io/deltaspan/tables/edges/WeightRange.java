@@ -1,0 +1,59 @@
+package io.deltaspan.tables.edges;
+
+import static io.deltaspan.tables.edges.WeightColumn.ABSENT;
+import static io.deltaspan.tables.edges.WeightColumn.INEXACT;
+
+import io.deltaspan.format.WeightFormat;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * The extremes of all weights of a load, which decide whether fixed point can hold them.
+ *
+ * @param maxMantissas the element-wise maximum of {@link WeightColumn#getMaxMantissas}
+ */
+public record WeightRange(long[] maxMantissas) {
+  /** Scaled decimals of 17 digits are taken for printed doubles, however small the graph is. */
+  static final long MAX_SCALED_DECIMAL = 10_000_000_000_000_000L - 1;
+
+  /** A path of this many edges of the largest decimal weight must not overflow. */
+  private static final long HEADROOM_EDGE_COUNT = 1 << 17;
+
+  /** Returns the largest decimal count, which is {@link WeightColumn#INEXACT} if any weight is. */
+  public int getMaxDecimalCount() {
+    return findDecimalCounts().max().orElse(0);
+  }
+
+  /** Returns the decimal count of the largest weight. */
+  public int getDecimalCountOfLargestWeight() {
+    return findDecimalCounts().boxed().max(Comparator.comparing(this::getMaxWeight)).orElse(0);
+  }
+
+  /** Returns the largest weight that has {@code decimalCount} decimals. */
+  public BigDecimal getMaxWeight(int decimalCount) {
+    return decimalCount == INEXACT
+        ? BigDecimal.valueOf(Double.longBitsToDouble(maxMantissas[INEXACT]))
+        : BigDecimal.valueOf(maxMantissas[decimalCount], decimalCount);
+  }
+
+  /**
+   * Returns whether fixed point holds every weight. Decimals also need headroom for distances,
+   * unless the user chose their count. Integers need none: a job reports an overflow.
+   */
+  public boolean fitsFixedPoint(WeightOptions options, long edgeCount) {
+    int decimalCount = getMaxDecimalCount();
+    long limit = WeightFormat.OVERFLOW - 1;
+    if (decimalCount > 0 && options.roundedDecimalCount() == null) {
+      limit = Math.min(MAX_SCALED_DECIMAL, limit / Math.clamp(edgeCount, 1, HEADROOM_EDGE_COUNT));
+    }
+    return decimalCount != INEXACT
+        && getMaxWeight(getDecimalCountOfLargestWeight())
+                .compareTo(BigDecimal.valueOf(limit, decimalCount))
+            <= 0;
+  }
+
+  private IntStream findDecimalCounts() {
+    return IntStream.rangeClosed(0, INEXACT).filter(count -> maxMantissas[count] != ABSENT);
+  }
+}

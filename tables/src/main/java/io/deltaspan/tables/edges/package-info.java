@@ -1,0 +1,2 @@
+/** Reads edge tables as text or Parquet. */
+package io.deltaspan.tables.edges;

@@ -1,0 +1,169 @@
+package io.deltaspan.tables.generate;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.tables.CsvRowWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Generates the standard undirected graphs in independent blocks. Vertex ids and row order are
+ * shuffled, so neither carries locality. Instances are immutable.
+ */
+public final class GraphGenerator {
+  public static final int MIN_SCALE = 12;
+  public static final int MAX_SCALE = 31;
+
+  private static final int MAX_BLOCK_SCALE = 16;
+  private static final int MIN_BLOCK_COUNT_SCALE = 4;
+  private static final int SHUFFLE_ROUND_COUNT = 3;
+  private static final long DEPOT_STREAM_ID = 1L << 62;
+
+  private final GraphModel model;
+  private final int scale;
+  private final long seed;
+  private final int blockScale;
+  private final long[] shuffleMultipliers = new long[SHUFFLE_ROUND_COUNT];
+
+  private GraphGenerator(GraphModel model, int scale, long seed) {
+    this.model = model;
+    this.scale = scale;
+    this.seed = seed;
+    blockScale = Math.min(MAX_BLOCK_SCALE, scale - MIN_BLOCK_COUNT_SCALE);
+    Arrays.setAll(shuffleMultipliers, round -> Hashing.mixBits(seed + round) | 1);
+  }
+
+  /** Returns a generator of {@code model}, transport or kronecker, with 2^scale vertex ids. */
+  public static GraphGenerator create(String model, int scale, long seed) {
+    if (scale < MIN_SCALE || scale > MAX_SCALE) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "scale must be from " + MIN_SCALE + " to " + MAX_SCALE + ", but is " + scale);
+    }
+    return switch (model.toLowerCase(Locale.ROOT)) {
+      case "transport" -> new GraphGenerator(new TransportModel(scale, seed), scale, seed);
+      case "kronecker" -> new GraphGenerator(new KroneckerModel(scale, seed), scale, seed);
+      default ->
+          throw new DeltaspanException(
+              ErrorCode.INVALID_INPUT,
+              "model must be transport or kronecker, but is '" + model + "'");
+    };
+  }
+
+  public int getBlockCount() {
+    return 1 << (scale - blockScale);
+  }
+
+  public long estimateEdgeCount() {
+    return (long) (model.getMeanEdgesPerIndex() * (1L << scale));
+  }
+
+  /**
+   * Generates one block. Edge ids increase in row order, with a gap after each block, so they break
+   * ties as the row indexes of {@link #writeEdgeList} do.
+   */
+  public EdgeBatch generateBlock(int blockIndex) {
+    Objects.checkIndex(blockIndex, getBlockCount());
+    // The margin exceeds 25 standard deviations of the edge count at every block size.
+    int capacity = (4 << blockScale) + (16 << (blockScale / 2)) + 256;
+    LongArrayList sources = new LongArrayList(capacity);
+    LongArrayList targets = new LongArrayList(capacity);
+    LongArrayList weights = new LongArrayList(capacity);
+    GraphModel.EdgeSink sink =
+        (source, target, weight) -> {
+          sources.add(shuffleId(source));
+          targets.add(shuffleId(target));
+          weights.add(weight);
+        };
+    long firstIndex = (long) blockIndex << blockScale;
+    for (long index = firstIndex; index < firstIndex + (1L << blockScale); index++) {
+      model.generateEdges(shuffleId(shuffleId(index)), sink);
+    }
+    if (sources.size() > capacity) {
+      throw new IllegalStateException(
+          "block "
+              + blockIndex
+              + " has "
+              + sources.size()
+              + " edges but "
+              + capacity
+              + " edge ids");
+    }
+    long[] edgeIds = new long[sources.size()];
+    Arrays.setAll(edgeIds, row -> (long) blockIndex * capacity + row);
+    return new EdgeBatch(
+        sources.toLongArray(), targets.toLongArray(), weights.toLongArray(), edgeIds);
+  }
+
+  /** Returns {@code count} distinct vertex ids; a shorter draw is a prefix of a longer one. */
+  public long[] drawDepots(int count) {
+    long maxCount = (1L << scale) / 8;
+    if (count < 0 || count > maxCount) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "depot count must be from 0 to " + maxCount + " at scale " + scale + ", but is " + count);
+    }
+    RandomStream random = new RandomStream(seed, DEPOT_STREAM_ID);
+    LongLinkedOpenHashSet depots = new LongLinkedOpenHashSet(count);
+    while (depots.size() < count) {
+      depots.add(shuffleId(model.drawDepot(random)));
+    }
+    return depots.toLongArray();
+  }
+
+  /** Writes all edges as {@code source target weight} lines, using every processor. */
+  public void writeEdgeList(Path file) throws IOException {
+    int windowSize = 2 * Runtime.getRuntime().availableProcessors();
+    Deque<CompletableFuture<byte[]>> window = new ArrayDeque<>();
+    try (OutputStream output = Files.newOutputStream(file)) {
+      for (int i = 0; i < getBlockCount(); i++) {
+        int blockIndex = i;
+        window.add(CompletableFuture.supplyAsync(() -> printBlock(blockIndex)));
+        if (window.size() == windowSize) {
+          output.write(window.remove().join());
+        }
+      }
+      while (!window.isEmpty()) {
+        output.write(window.remove().join());
+      }
+    }
+  }
+
+  private byte[] printBlock(int blockIndex) {
+    EdgeBatch batch = generateBlock(blockIndex);
+    ByteArrayOutputStream text = new ByteArrayOutputStream(24 * batch.getEdgeCount());
+    CsvRowWriter writer = new CsvRowWriter(text, WeightFormat.INTEGER, ' ');
+    for (int row = 0; row < batch.getEdgeCount(); row++) {
+      writer.addId(batch.sources()[row]);
+      writer.addId(batch.targets()[row]);
+      writer.addWeight(batch.weights()[row]);
+      writer.endRow();
+    }
+    writer.flush();
+    return text.toByteArray();
+  }
+
+  /** A bijection on [0, 2^scale). */
+  private long shuffleId(long index) {
+    long id = index;
+    for (int round = 0; round < SHUFFLE_ROUND_COUNT; round++) {
+      id = (id * shuffleMultipliers[round] + round + 1) & ((1L << scale) - 1);
+      id ^= id >>> (scale / 2);
+    }
+    return id;
+  }
+}

@@ -1,0 +1,16 @@
+package io.deltaspan.tables.generate;
+
+/** A random graph over the vertex indexes 0 to 2^scale - 1, before ids are shuffled. */
+interface GraphModel {
+  /** Receives generated edges. */
+  interface EdgeSink {
+    void addEdge(long source, long target, long weight);
+  }
+
+  /** Emits the edges that belong to {@code index}; they depend on nothing else but the seed. */
+  void generateEdges(long index, EdgeSink sink);
+
+  long drawDepot(RandomStream random);
+
+  double getMeanEdgesPerIndex();
+}

@@ -1,0 +1,2 @@
+/** Generates sample graphs. */
+package io.deltaspan.tables.generate;

@@ -1,0 +1,2 @@
+/** Reads and writes users' files. */
+package io.deltaspan.tables;

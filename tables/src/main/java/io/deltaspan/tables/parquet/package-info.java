@@ -1,0 +1,2 @@
+/** Writes Parquet files. */
+package io.deltaspan.tables.parquet;

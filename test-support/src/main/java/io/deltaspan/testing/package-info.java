@@ -1,0 +1,2 @@
+/** Sequential oracles, random graphs and simulators for tests. */
+package io.deltaspan.testing;

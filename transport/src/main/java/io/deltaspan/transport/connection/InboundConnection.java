@@ -1,0 +1,63 @@
+package io.deltaspan.transport.connection;
+
+import io.netty.channel.EventLoop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The side of a connection that accepted it. It acknowledges input once per tick, and at once after
+ * a gap, which the peer may have been counting as silence.
+ */
+final class InboundConnection extends Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
+  private static final int TIMEOUT_TICK_COUNT = 20;
+
+  private long receivedCount;
+  private long acknowledgedCount;
+  private long acknowledgedAtNanos = System.nanoTime();
+
+  InboundConnection(Network network, EventLoop loop) {
+    super(network, loop, "", TIMEOUT_TICK_COUNT);
+  }
+
+  @Override
+  void handleMessage(Message message) {
+    receivedCount++;
+    if (receivedCount == 1) {
+      peerAddress = handshake.readHello(message);
+      sendLinkMessage(handshake.createChallenge());
+    } else if (!isAuthenticated) {
+      handshake.verifyAnswer(message);
+      isAuthenticated = true;
+    } else if (message.type() != Message.Type.PING) {
+      network.getReceiver().receiveMessage(this, message);
+    }
+    if (isAuthenticated
+        && System.nanoTime() - acknowledgedAtNanos > 2 * network.getTickInterval().toNanos()) {
+      sendAcknowledgment();
+    }
+  }
+
+  @Override
+  boolean handleTick(boolean hasRead) {
+    boolean isIncomplete =
+        !isAuthenticated || decoder.hasPartialMessage() || sendQueue.getQueuedBytes() > 0;
+    if (hasRead
+        && isAuthenticated
+        && (receivedCount > acknowledgedCount || decoder.hasPartialMessage())) {
+      sendAcknowledgment();
+    }
+    return isIncomplete;
+  }
+
+  private void sendAcknowledgment() {
+    acknowledgedCount = receivedCount;
+    acknowledgedAtNanos = System.nanoTime();
+    sendLinkMessage(new Message(Message.Type.ACKNOWLEDGMENT, receivedCount, Message.EMPTY));
+  }
+
+  @Override
+  void handleClose(String reason) {
+    LOGGER.debug("closed an inbound connection: {}", reason);
+  }
+}

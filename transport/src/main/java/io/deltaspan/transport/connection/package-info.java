@@ -1,0 +1,2 @@
+/** Authenticated TCP connections that carry messages. */
+package io.deltaspan.transport.connection;

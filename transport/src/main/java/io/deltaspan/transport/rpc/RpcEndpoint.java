@@ -1,0 +1,40 @@
+package io.deltaspan.transport.rpc;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One node's authenticated remote calls. An address is {@code HOST:PORT}. */
+public interface RpcEndpoint extends AutoCloseable {
+  /** Returns the address at which other nodes reach this one. */
+  String getAddress();
+
+  /**
+   * Returns the factor by which this node lengthens its failure timeouts and its probe intervals.
+   * It is above 1 where many nodes share a processor, and a healthy one may not run for seconds.
+   */
+  int getTimeoutScale();
+
+  void setTimeoutScale(int scale);
+
+  /** Serves {@code method}. Handlers run on pool threads and may block. */
+  <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler);
+
+  /**
+   * Like {@link #register}, for a handler that waits only for the local disk and needs few threads.
+   */
+  default <Q, R> void registerDiskHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
+    register(method, handler);
+  }
+
+  /**
+   * Calls {@code method} at {@code address}, which may be this node's own. The future fails with
+   * the handler's {@code DeltaspanException}, or with {@code UNAVAILABLE} after {@code timeout}, on
+   * a broken connection, or when the method is not registered.
+   */
+  <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,132 @@
+package io.deltaspan.transport.rpc;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.transport.FailureCodec;
+import io.deltaspan.transport.connection.Connection;
+import io.deltaspan.transport.connection.Message;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the handlers of remote calls and sends their responses. */
+public final class RpcServer {
+  /** 256 MiB of content, and room for the caller's own header. */
+  public static final int MAX_PAYLOAD_BYTES = 257 << 20;
+
+  /** Larger requests and responses travel over the bulk connection. */
+  static final int MAX_CONTROL_PAYLOAD_BYTES = 128 << 10;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
+  private static final int MAX_WAITING_CALLS_PER_METHOD = 1 << 14;
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A handler with its own threads, so that a slow method never delays another. */
+  private record Service(Function<byte[], byte[]> handler, TaskQueue tasks) {}
+
+  private record CallKey(String callerAddress, long callId) {}
+
+  private record ReadyResponse(Message response, Future<?> expiration) {}
+
+  private final Executor executor;
+  private final Map<String, Service> services = new ConcurrentHashMap<>();
+  private final Map<CallKey, ReadyResponse> readyResponses = new ConcurrentHashMap<>();
+
+  public RpcServer(Executor executor) {
+    this.executor = executor;
+  }
+
+  public void registerHandler(
+      String methodName, Function<byte[], byte[]> handler, int maxThreadCount) {
+    services.put(methodName, new Service(handler, new TaskQueue(executor, maxThreadCount)));
+  }
+
+  /** Passes the {@code RESPONSE} or {@code FAILURE} message to {@code responder}. */
+  void invokeHandler(long callId, String methodName, byte[] request, Consumer<Message> responder) {
+    Service service = services.get(methodName);
+    if (service == null) {
+      responder.accept(createUnavailable(callId, "method " + methodName + " is not registered"));
+      return;
+    }
+    if (service.tasks().countWaitingTasks() >= MAX_WAITING_CALLS_PER_METHOD) {
+      responder.accept(
+          createUnavailable(
+              callId, MAX_WAITING_CALLS_PER_METHOD + " calls of " + methodName + " are waiting"));
+      return;
+    }
+    service
+        .tasks()
+        .execute(
+            () -> {
+              Message response;
+              try {
+                byte[] payload = checkPayloadSize(methodName, service.handler().apply(request));
+                response = new Message(Message.Type.RESPONSE, callId, payload);
+              } catch (RuntimeException | Error error) {
+                DeltaspanException failure = DeltaspanException.from(error);
+                if (failure.getCode() == ErrorCode.INTERNAL) {
+                  LOGGER.warn("the handler of {} failed", methodName, error);
+                }
+                response = new Message(Message.Type.FAILURE, callId, FailureCodec.encode(failure));
+              }
+              responder.accept(response);
+            });
+  }
+
+  public void handleRequest(Connection connection, Message request) {
+    ByteReader header = new ByteReader(request.header());
+    long callId = header.getLong();
+    boolean isBulk = request.length() > MAX_CONTROL_PAYLOAD_BYTES;
+    invokeHandler(
+        callId,
+        header.getString(),
+        request.payload(),
+        response -> {
+          if (isBulk || response.length() <= MAX_CONTROL_PAYLOAD_BYTES) {
+            connection.sendMessage(response);
+          } else {
+            offerResponse(connection, new CallKey(connection.peerAddress, callId), response);
+          }
+        });
+  }
+
+  private void offerResponse(Connection connection, CallKey key, Message response) {
+    Future<?> expiration =
+        connection.network.scheduleOnce(() -> readyResponses.remove(key), FETCH_TIMEOUT);
+    readyResponses.put(key, new ReadyResponse(response, expiration));
+    connection.sendMessage(new Message(Message.Type.RESPONSE_READY, key.callId(), Message.EMPTY));
+  }
+
+  public void handleFetch(Connection connection, Message fetch) {
+    long callId = new ByteReader(fetch.header()).getLong();
+    ReadyResponse ready = readyResponses.remove(new CallKey(connection.peerAddress, callId));
+    if (ready == null) {
+      connection.sendMessage(createUnavailable(callId, "the response expired before its fetch"));
+    } else {
+      ready.expiration().cancel(false);
+      connection.sendMessage(ready.response());
+    }
+  }
+
+  static byte[] checkPayloadSize(String methodName, byte[] payload) {
+    if (payload.length > MAX_PAYLOAD_BYTES) {
+      throw new DeltaspanException(
+          ErrorCode.TOO_LARGE,
+          "a payload of %s has %d bytes; the limit is %d"
+              .formatted(methodName, payload.length, MAX_PAYLOAD_BYTES));
+    }
+    return payload;
+  }
+
+  private static Message createUnavailable(long callId, String reason) {
+    byte[] failure = FailureCodec.encode(new DeltaspanException(ErrorCode.UNAVAILABLE, reason));
+    return new Message(Message.Type.FAILURE, callId, failure);
+  }
+}

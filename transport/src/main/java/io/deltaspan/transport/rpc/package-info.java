@@ -1,0 +1,2 @@
+/** Remote calls. */
+package io.deltaspan.transport.rpc;

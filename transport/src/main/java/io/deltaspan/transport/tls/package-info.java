@@ -1,0 +1,2 @@
+/** The cluster's credentials and TLS contexts. */
+package io.deltaspan.transport.tls;

@@ -1,0 +1,43 @@
+package io.deltaspan.transport.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FrameRouterTest {
+  /** The limit is a row, a column and 20 direct peers at 400 nodes. */
+  @ParameterizedTest
+  @CsvSource({"64,63", "256,255", "400,58"})
+  void boundsTheNextHopsOfABulkTransferInLargeGroups(int nodeCount, int maxHopCount) {
+    List<GroupMember> members =
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> new GroupMember("host" + index + ":1", 1))
+            .toList();
+    ExchangeTuning tuning = ExchangeTuning.forMembers(members, 1L << 30, 1);
+    Set<Integer> nextHops = new HashSet<>();
+    ExchangeGroup.Link link =
+        new ExchangeGroup.Link() {
+          @Override
+          public void sendMessage(int member, GroupMessage message) {
+            nextHops.add(member);
+          }
+
+          @Override
+          public void close() {}
+        };
+    FrameRouter router = new FrameRouter(new GroupTopology(members, 0, tuning), tuning, link);
+    byte[] payload = new byte[tuning.frameBytes()];
+    for (int round = 0; round < 20; round++) {
+      for (int rank = nodeCount - 1; rank > 0; rank--) {
+        GroupMessage frame = new GroupMessage(GroupMessage.Kind.FRAME, 0, 0, rank, payload);
+        router.sendMessage(frame, tuning.computeWeight(frame, false));
+      }
+    }
+    assertThat(nextHops.size()).isBetween(maxHopCount - 3, maxHopCount);
+  }
+}
