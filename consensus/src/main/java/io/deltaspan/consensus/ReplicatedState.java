@@ -1,5 +1,9 @@
 package io.deltaspan.consensus;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
 /** A deterministic state machine. The log calls it from one thread at a time. */
 public interface ReplicatedState {
   /**
@@ -8,8 +12,12 @@ public interface ReplicatedState {
    */
   byte[] applyCommand(byte[] command);
 
-  byte[] saveSnapshot();
+  /** Writes the whole state to {@code output}, which is buffered and need not be closed. */
+  void saveSnapshot(OutputStream output) throws IOException;
 
-  /** Replaces the whole state; an empty array stands for the initial state. */
-  void restoreSnapshot(byte[] snapshot);
+  /**
+   * Replaces the whole state. {@code input} is buffered, has passed its checksum and need not be
+   * closed; an empty one stands for the initial state.
+   */
+  void restoreSnapshot(InputStream input) throws IOException;
 }

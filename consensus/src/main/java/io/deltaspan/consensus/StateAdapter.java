@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -8,7 +9,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -25,6 +25,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.apache.ratis.util.function.CheckedSupplier;
 
 /** Presents a {@link ReplicatedState} to Ratis as its state machine. */
 final class StateAdapter extends BaseStateMachine {
@@ -87,7 +88,7 @@ final class StateAdapter extends BaseStateMachine {
           CheckedFile.readFile(latest.getFile().getPath(), Configuration.class);
       useState(
           () -> {
-            state.restoreSnapshot(snapshot.body());
+            state.restoreSnapshot(new ByteArrayInputStream(snapshot.body()));
             return snapshot.body();
           });
       recordProgress(latest.getTerm(), latest.getIndex(), snapshot.header());
@@ -128,7 +129,8 @@ final class StateAdapter extends BaseStateMachine {
     Progress applied = progress;
     LogPosition position = applied.position();
     Path file =
-        directory.writeSnapshot(position, applied.configuration(), useState(state::saveSnapshot));
+        directory.writeSnapshot(
+            position, applied.configuration(), useState(() -> StoredLog.saveState(state)));
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(
             new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile())),
@@ -183,12 +185,16 @@ final class StateAdapter extends BaseStateMachine {
     progress = new Progress(directory.createPosition(term, index), configuration);
   }
 
-  private byte[] useState(Supplier<byte[]> operation) {
+  private byte[] useState(CheckedSupplier<byte[], IOException> operation) {
     synchronized (stateLock) {
       if (detached) {
         throw new IllegalStateException("member " + directory.member() + " has stopped");
       }
-      return operation.get();
+      try {
+        return operation.get();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.consensus;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,14 +67,20 @@ final class StoredLog {
   }
 
   /** Applies the whole log to {@code state}, and returns the resulting snapshot. */
-  byte[] replayLog(ReplicatedState state) {
-    state.restoreSnapshot(snapshot.body());
+  byte[] replayLog(ReplicatedState state) throws IOException {
+    state.restoreSnapshot(new ByteArrayInputStream(snapshot.body()));
     for (LogEntryProto entry : entries) {
       if (entry.hasStateMachineLogEntry()) {
         RatisTypes.applyEntry(entry, state);
       }
     }
-    return state.saveSnapshot();
+    return saveState(state);
+  }
+
+  static byte[] saveState(ReplicatedState state) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    state.saveSnapshot(output);
+    return output.toByteArray();
   }
 
   /** Keeps the entries that continue the snapshot; others predate an installed snapshot. */

@@ -7,6 +7,8 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -56,14 +58,15 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public synchronized byte[] saveSnapshot() {
+    public synchronized void saveSnapshot(OutputStream output) throws IOException {
       ByteBuffer buffer = ByteBuffer.allocate(commandIds.length * Long.BYTES);
       buffer.asLongBuffer().put(commandIds);
-      return buffer.array();
+      output.write(buffer.array());
     }
 
     @Override
-    public synchronized void restoreSnapshot(byte[] snapshot) {
+    public synchronized void restoreSnapshot(InputStream input) throws IOException {
+      byte[] snapshot = input.readAllBytes();
       commandIds = new long[snapshot.length / Long.BYTES];
       ByteBuffer.wrap(snapshot).asLongBuffer().get(commandIds);
     }

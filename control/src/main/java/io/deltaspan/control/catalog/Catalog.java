@@ -12,6 +12,9 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -88,12 +91,13 @@ public final class Catalog implements ReplicatedState {
   }
 
   @Override
-  public byte[] saveSnapshot() {
-    return encodeVersioned(saveImage());
+  public void saveSnapshot(OutputStream output) throws IOException {
+    output.write(encodeVersioned(saveImage()));
   }
 
   @Override
-  public synchronized void restoreSnapshot(byte[] snapshot) {
+  public synchronized void restoreSnapshot(InputStream input) throws IOException {
+    byte[] snapshot = input.readAllBytes();
     nodes = new NodeTable();
     artifacts = new ArtifactTable();
     idempotency = new IdempotencyTable();

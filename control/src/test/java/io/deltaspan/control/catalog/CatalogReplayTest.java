@@ -55,7 +55,7 @@ class CatalogReplayTest {
 
   @Test
   void restoresTheStoredSnapshot() {
-    catalog.restoreSnapshot(encodeVersioned(expectedSnapshot));
+    CatalogSnapshots.restoreSnapshot(catalog, encodeVersioned(expectedSnapshot));
     assertThat(saveSnapshot()).isEqualTo(expectedSnapshot);
   }
 
@@ -76,7 +76,8 @@ class CatalogReplayTest {
 
   private JsonNode saveSnapshot() {
     return Json.decode(
-        FormatVersion.openPart(catalog.saveSnapshot(), "snapshot", VERSION).getByteArray(),
+        FormatVersion.openPart(CatalogSnapshots.saveSnapshot(catalog), "snapshot", VERSION)
+            .getByteArray(),
         JsonNode.class);
   }
 

@@ -246,11 +246,12 @@ class CatalogTest {
   /** Applies each command to a catalog that is restored from the snapshot of the previous one. */
   private JsonNode apply(Command command) {
     Catalog restored = new Catalog(() -> {});
-    restored.restoreSnapshot(catalog.saveSnapshot());
+    CatalogSnapshots.restoreSnapshot(restored, CatalogSnapshots.saveSnapshot(catalog));
     byte[] entry = Catalog.encodeCommand(term, timeMillis, command);
     byte[] response = catalog.applyCommand(entry);
     assertThat(restored.applyCommand(entry)).isEqualTo(response);
-    assertThat(restored.saveSnapshot()).isEqualTo(catalog.saveSnapshot());
+    assertThat(CatalogSnapshots.saveSnapshot(restored))
+        .isEqualTo(CatalogSnapshots.saveSnapshot(catalog));
     catalog = restored;
     return Catalog.decodeResponse(response);
   }
