@@ -30,8 +30,15 @@ public final class ColumnResolver {
   private final List<String> entries;
   private final Map<ColumnRole, String> namesByRole = new LinkedHashMap<>();
 
-  /** Checks the syntax of {@code columns}, the entries of the option, if it was given. */
+  private final boolean weightOptional;
+
   public ColumnResolver(@Nullable List<String> columns) {
+    this(columns, false);
+  }
+
+  /** Checks the syntax of {@code columns}, the entries of the option, if it was given. */
+  public ColumnResolver(@Nullable List<String> columns, boolean weightOptional) {
+    this.weightOptional = weightOptional;
     entries = columns == null ? List.of() : columns.stream().map(String::strip).toList();
     if (entries.stream().anyMatch(entry -> entry.contains("="))) {
       entries.forEach(this::addAssignment);
@@ -91,7 +98,7 @@ public final class ColumnResolver {
     ColumnRole role = ColumnRole.findBySynonym(parts[0]);
     if (parts.length < 2 || role == IGNORED || namesByRole.put(role, parts[1]) != null) {
       throw createOptionError(
-          "needs ROLE=NAME entries with distinct roles out of source, target, weight and edge_id");
+          "needs ROLE=NAME entries with distinct roles out of source, target, weight, edge_id, reverse_weight and direction");
     }
   }
 
@@ -114,8 +121,7 @@ public final class ColumnResolver {
   }
 
   /** Takes the columns that {@code names} assigns, and finds the other roles by their synonyms. */
-  private static List<ColumnRole> resolveByHeader(
-      List<String> header, Map<ColumnRole, String> names) {
+  private List<ColumnRole> resolveByHeader(List<String> header, Map<ColumnRole, String> names) {
     List<ColumnRole> roles = new ArrayList<>(Collections.nCopies(header.size(), IGNORED));
     names.forEach((role, name) -> assignRole(roles, header, name, role));
     // An option that names all required columns selects exactly those.
@@ -142,7 +148,7 @@ public final class ColumnResolver {
                 + "; choose one with --columns "
                 + role.getName()
                 + "=NAME");
-      } else if (role != EDGE_ID) {
+      } else if (role != EDGE_ID && !(role == WEIGHT && weightOptional)) {
         throw new InvalidRowException(
             describeHeader(header) + " has no " + role.getName() + " column" + NAME_HINT);
       }

@@ -13,6 +13,10 @@ public enum ColumnRole {
   WEIGHT(
       "(edge|travel)?(weight|cost|length|distance|dist|time|duration)(k?m|mi|s|sec|min|h)?|weights|w|wt|len|value|km|miles|minutes|seconds"),
   EDGE_ID("(edge|link|arc|e|g)?id"),
+  /** The weight from the target to the source. */
+  REVERSE_WEIGHT("reverseweight"),
+  /** Whether a row is an arc in both directions, forward or backward. */
+  DIRECTION("direction"),
   /** A column that the load skips. */
   IGNORED("");
 
@@ -36,7 +40,7 @@ public enum ColumnRole {
     return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
   }
 
-  String getName() {
+  public String getName() {
     return name().toLowerCase(Locale.ROOT);
   }
 }

@@ -35,12 +35,24 @@ public record FileLayout(
     GENERAL_MATRIX,
     /** Matrix Market; undirected. */
     SYMMETRIC_MATRIX,
+    /** The links of a traffic assignment network; directed. */
+    TNTP,
     /** Its rows take the role of lines; the separator and the decimal mark do not apply. */
     PARQUET
   }
 
+  public boolean hasColumn(ColumnRole role) {
+    return roles.contains(role);
+  }
+
   public boolean hasEdgeIds() {
-    return roles.contains(ColumnRole.EDGE_ID);
+    return hasColumn(ColumnRole.EDGE_ID);
+  }
+
+  /** Returns the header name of the column of {@code role}, or "" if there is none. */
+  public String getColumnName(ColumnRole role) {
+    int index = roles.indexOf(role);
+    return index >= 0 && index < header.size() ? header.get(index) : "";
   }
 
   /** Returns whether the format has integer ids, and says whether its edges are directed. */

@@ -12,7 +12,15 @@ public enum Separator {
   COMMA(','),
   PIPE('|'),
   /** Any run of spaces and tabs. */
-  WHITESPACE(' ');
+  WHITESPACE(' '),
+  /** The default of Hive and Athena. */
+  CONTROL_A('\u0001'),
+  /** As {@link #WHITESPACE}, but a record may end with a semicolon, and ~ starts a comment. */
+  TNTP(' ');
+
+  /** The separators that a file may use without declaring its format. */
+  static final List<Separator> DETECTABLE =
+      List.of(TAB, SEMICOLON, COMMA, PIPE, WHITESPACE, CONTROL_A);
 
   private final char character;
 
@@ -30,6 +38,9 @@ public enum Separator {
 
   /** Splits one record into unquoted, trimmed fields. */
   public List<String> splitRecord(String record) {
+    if (this == TNTP) {
+      return WHITESPACE.splitRecord(record.replaceFirst("~.*|;\\s*(~.*)?$", ""));
+    }
     String text = this == WHITESPACE ? record.replace('\t', ' ') : record;
     List<String> fields = new ArrayList<>();
     if (text.isBlank()) {
@@ -76,11 +87,14 @@ public enum Separator {
   }
 
   private List<String> parseFields(String text) {
+    if (text.indexOf('"') < 0) {
+      return List.of(text.split("\\" + character, -1));
+    }
     try {
       return CsvReader.builder()
           .fieldSeparator(character)
           .allowUnclosedQuote(false)
-          .trimWhitespacesAroundQuotes(character > ' ' && text.contains("\""))
+          .trimWhitespacesAroundQuotes(!Character.isWhitespace(character))
           .ofSingleCsvRecord(text)
           .getFields();
     } catch (CsvParseException _) {

@@ -2,7 +2,6 @@ package io.deltaspan.tables.edges;
 
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +30,7 @@ final class TableDetector {
      * Splits {@code line} with the separator that yields a row, then the most numbers and fields.
      */
     static Row splitBest(HeadLine line) {
-      return Arrays.stream(Separator.values())
+      return Separator.DETECTABLE.stream()
           .map(separator -> split(line, separator))
           .max(
               Comparator.comparing(Row::isData)
@@ -114,7 +113,7 @@ final class TableDetector {
   }
 
   private Optional<Row> recognizeHeader(int contentIndex) {
-    return Arrays.stream(Separator.values())
+    return Separator.DETECTABLE.stream()
         .map(separator -> Row.split(content.get(contentIndex), separator))
         .filter(row -> columns.recognizesHeader(row.fields()))
         // A sentence can contain "from", "to" and "distance", so the next line must match its
@@ -164,7 +163,7 @@ final class TableDetector {
   /** Finds column names in a comment above {@code firstRow}, as NumPy and SNAP write them. */
   private Optional<Row> findCommentedHeader(Row firstRow) {
     for (HeadLine line : lines.subList(0, firstRow.line().index()).reversed()) {
-      for (Separator separator : Separator.values()) {
+      for (Separator separator : Separator.DETECTABLE) {
         for (String text : List.of(Lines.stripCommentPrefix(line.text()), line.text())) {
           List<String> fields = separator.splitLeniently(text);
           if (fields.size() == firstRow.fields().size() && columns.recognizesHeader(fields)) {

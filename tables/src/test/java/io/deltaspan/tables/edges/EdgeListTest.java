@@ -31,6 +31,7 @@ class EdgeListTest {
         "1,2,0.5\r2,30,1200\r",
         "\ufeff1 2 .5\n  2\t 30  1.2e3 \n",
         "\ufeff\"Source\",\"Target\",\"Weight\"\n\"1\",\"2\",\"0.50\"\n\"2\",\"30\",\"1,200.0\"\n",
+        "1\u00012\u00010.5\n2\u000130\u00011200\n",
         "1|2|0.5|\n2|30|1200|\n",
         "1, 2, 0.5\n\n,,\n2, 30, +1200\n\u001a",
         "sep=;\nCOST;To;From\n0,5;2;1\n1.200,00;30;2\n",
@@ -190,8 +191,7 @@ class EdgeListTest {
     };
     int acceptedCount = 0;
     for (int trial = 0; trial < 40_000; trial++) {
-      Separator separator =
-          List.of(Separator.values()).get(random.nextInt(Separator.values().length));
+      Separator separator = Separator.DETECTABLE.get(random.nextInt(Separator.DETECTABLE.size()));
       List<ColumnRole> roles = new ArrayList<>(ColumnResolver.DEFAULT_ROLES);
       if (random.nextBoolean()) {
         roles.add(
