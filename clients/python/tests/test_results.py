@@ -93,12 +93,25 @@ def test_distinguishes_unreachable_from_empty_path(result):
 
 def test_orders_distance_table_as_requested(result):
     targets = [900, UNREACHABLE_VERTEX, 3]
-    table = result.get_distance_table(pa.array([*targets, 3]))
+    table = result.get_distance_table(pa.array(targets))
     assert (list(table.index), list(table.columns)) == (SOURCES, targets)
     assert table.to_dict("index") == {
         source: {target: DISTANCES[source].get(target) for target in targets} for source in SOURCES
     }
     assert list(result.get_distance_table(3, sources=[777, 0]).index) == [777, 0]
+
+
+def test_repeats_rows_and_columns_of_repeated_ids(result):
+    sources, targets = [777, 0, 777, 777], [900, 900, 3, 900]
+    table = result.get_distance_table(targets, sources=sources)
+    assert (list(table.index), list(table.columns)) == (sources, targets)
+    assert table.to_numpy().tolist() == [
+        [DISTANCES[source][target] for target in targets] for source in sources
+    ]
+    rows = result.select_rows(sources=sources, targets=targets).to_arrow()
+    assert sorted(list_rows(rows)) == [
+        (source, target, DISTANCES[source][target]) for source in (0, 777) for target in (3, 900)
+    ]
 
 
 def test_selects_vertices_within_distance(result):

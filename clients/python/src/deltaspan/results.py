@@ -147,12 +147,17 @@ class SsspResult(_Result):
     def get_distance_table(
         self, targets: VertexIds, *, sources: VertexIds | None = None
     ) -> pd.DataFrame:
-        """Return a row per source and a column per target, in order; NA if unreachable."""
-        target_ids = list(dict.fromkeys(values.format_ids("targets", targets)))
+        """Return a row per source and a column per target, in order; NA if unreachable.
+
+        A repeated id repeats its row or column.
+        """
+        target_ids = values.format_ids("targets", targets)
         source_ids = [row.source for row in self._summary.sources]
         if sources is not None:
-            source_ids = list(dict.fromkeys(values.format_ids("sources", sources)))
-        rows = self.select_rows(sources=source_ids, targets=target_ids).to_arrow()
+            source_ids = values.format_ids("sources", sources)
+        rows = self.select_rows(
+            sources=dict.fromkeys(source_ids), targets=dict.fromkeys(target_ids)
+        ).to_arrow()
         return _pivot_distances(
             rows,
             values.create_id_array(source_ids, self.snapshot.id_type),
@@ -181,20 +186,26 @@ class SsspResult(_Result):
 
 
 def _pivot_distances(rows: pa.Table, sources: pa.Array, targets: pa.Array) -> pd.DataFrame:
-    """``rows`` has one row per pair. ``DataFrame.pivot`` is several times slower on Arrow types."""
+    """``rows`` has one row per distinct pair. ``DataFrame.pivot`` is several times slower."""
     import pandas as pd
     import pyarrow.compute as pc
 
-    source_count = len(sources)
-    column_starts = pc.multiply(pc.index_in(rows["vertex"], targets).cast("int64"), source_count)
-    order = pc.sort_indices(pc.add(column_starts, pc.index_in(rows["source"], sources)))
+    distinct_sources, distinct_targets = sources.unique(), targets.unique()
+    source_count = len(distinct_sources)
+    target_indexes = pc.index_in(rows["vertex"], distinct_targets).cast("int64")
+    source_indexes = pc.index_in(rows["source"], distinct_sources)
+    order = pc.sort_indices(pc.add(pc.multiply(target_indexes, source_count), source_indexes))
     distances = rows["distance"].take(order)
     columns = {
-        target: pd.arrays.ArrowExtensionArray(distances.slice(index * source_count, source_count))
-        for index, target in enumerate(targets.to_pylist())
+        position: pd.arrays.ArrowExtensionArray(distances.slice(index * source_count, source_count))
+        for position, index in enumerate(pc.index_in(targets, distinct_targets).to_pylist())
     }
-    frame = pd.DataFrame(columns, pd.Index(sources.to_pylist(), name="source"), copy=False)
-    return frame.rename_axis(columns="target")
+    frame = pd.DataFrame(columns, pd.RangeIndex(source_count), copy=False)
+    if source_count < len(sources):
+        frame = frame.take(pc.index_in(sources, distinct_sources).to_pylist())
+    frame.index = pd.Index(sources.to_pylist(), name="source")
+    frame.columns = pd.Index(targets.to_pylist(), name="target")
+    return frame
 
 
 def _format_source_filter(sources: VertexIds | None) -> list[str] | None:

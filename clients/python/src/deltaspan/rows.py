@@ -3,15 +3,14 @@
 from __future__ import annotations
 
 import os
-import uuid
-from collections.abc import Callable, Generator, Iterator, Mapping
-from contextlib import closing, contextmanager
+from collections.abc import Callable, Generator, Mapping
+from contextlib import closing
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
+from typing import IO, TYPE_CHECKING, Any, TypeVar
 
 from deltaspan.connector import MAX_CONNECTION_COUNT
-from deltaspan.errors import InvalidInputError
 from deltaspan.models import CellPieces, ExportPlan, ServerExport
+from deltaspan.outputs import FileFormat, infer_format, open_output
 from deltaspan.parallel import map_in_order
 from deltaspan.session import POLL_MILLIS, Session
 from deltaspan.transport import create_post, format_path
@@ -20,8 +19,6 @@ from deltaspan.values import convert_to_pandas
 if TYPE_CHECKING:
     import pandas as pd
     import pyarrow as pa
-
-FileFormat: TypeAlias = Literal["csv", "parquet"]
 
 T = TypeVar("T")
 
@@ -66,18 +63,14 @@ class Rows:
     ) -> Path:
         """Write the same bytes as ``deltaspan export``. ``path`` appears only when it is whole.
 
-        ``file_format`` defaults to Parquet for ``.parquet`` and ``.pq``, and otherwise to CSV.
+        An existing file keeps its permissions. ``file_format`` is required if ``path`` has an
+        extension other than ``.csv``, ``.parquet`` and ``.pq``.
         ``verbatim_ids`` leaves text ids in CSV unescaped even if they look like formulas.
         """
         path = Path(path).expanduser()
-        if file_format is None:
-            if path.suffix.lower() in (".gz", ".zst", ".zip", ".xls", ".xlsx", ".json"):
-                raise InvalidInputError(
-                    f"path is {path}, but only Parquet and uncompressed CSV can be written"
-                )
-            file_format = "parquet" if path.suffix.lower() in (".parquet", ".pq") else "csv"
+        file_format = file_format or infer_format(path)
         export = self._create_export(file_format, verbatim_ids)
-        with _open_atomically(path) as file:
+        with open_output(path) as file:
             if file_format == "csv":
                 self._write_csv(export, file)
             else:
@@ -149,22 +142,3 @@ class Rows:
 
     def _create_export(self, file_format: FileFormat, verbatim_ids: bool = False) -> dict[str, Any]:
         return {**self._filters, "format": file_format, "verbatim_ids": verbatim_ids}
-
-
-@contextmanager
-def _open_atomically(path: Path) -> Iterator[IO[bytes]]:
-    """Write under a temporary name, then sync and rename. A device or pipe is written directly."""
-    if path.exists() and not path.is_file():
-        with path.open("wb") as device:
-            yield device
-        return
-    path = path.resolve()
-    partial_path = path.with_name(f".{path.name[:50]}.{uuid.uuid4().hex}.partial")
-    try:
-        with partial_path.open("xb") as file:
-            yield file
-            file.flush()
-            os.fsync(file.fileno())
-        partial_path.replace(path)
-    finally:
-        partial_path.unlink(missing_ok=True)

@@ -1,5 +1,6 @@
 package io.deltaspan.cli;
 
+import io.deltaspan.client.OutputFiles;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +25,22 @@ record Console(OutputStream output, PrintStream error, boolean json) {
           json ? Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(document) : text;
       output.write((content + "\n").getBytes(StandardCharsets.UTF_8));
       output.flush();
+    } catch (IOException failure) {
+      throw describeOutputFailure(failure);
+    }
+  }
+
+  /** Writes {@code file}, and returns whether standard output is still free for a result. */
+  boolean writeFile(Path file, OutputFiles.ContentWriter writer) {
+    if (!OutputFiles.isStandardOutput(file)) {
+      OutputFiles.writeFile(file, writer);
+      return true;
+    }
+    BaseCommand.requireUsage(!json, "--json and the output " + file + " both use standard output");
+    try {
+      writer.writeContent(output);
+      output.flush();
+      return false;
     } catch (IOException failure) {
       throw describeOutputFailure(failure);
     }

@@ -5,12 +5,11 @@ import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,6 +29,14 @@ import picocli.CommandLine.Parameters;
 final class ExportCommand extends BaseCommand implements Runnable {
   static final String VERBATIM_IDS_DESCRIPTION =
       "In CSV, write text ids such as =A1 without the apostrophe that stops a spreadsheet from running them.";
+
+  static final Pattern PARQUET_NAME = Pattern.compile("(?i).*\\.(parquet|pq)");
+  static final Pattern UNSUPPORTED_NAME =
+      Pattern.compile("(?i).*\\.(gz|zst|xz|bz2|zip|xlsx?|json)");
+
+  /** An extension has a letter, so {@code run-1.5} has none. */
+  private static final Pattern UNKNOWN_EXTENSION =
+      Pattern.compile("(?i)[^/]\\.(?!(csv|parquet|pq)$)\\d*[a-z][a-z\\d]*$");
 
   @Parameters(paramLabel = "JOB", description = "A complete sssp or mst job.")
   String jobId;
@@ -51,7 +58,7 @@ final class ExportCommand extends BaseCommand implements Runnable {
       names = "--format",
       paramLabel = "csv|parquet",
       description =
-          "The format (default: parquet if the output ends in .parquet or .pq, else csv).")
+          "The format (default: by the extension .csv, .parquet or .pq; csv without one).")
   @Nullable String format;
 
   @Option(names = "--source", paramLabel = "ID", description = "Only this source. Repeatable.")
@@ -91,33 +98,26 @@ final class ExportCommand extends BaseCommand implements Runnable {
           createClient().exportOnServer(jobId, serverOutput, createRequest(serverOutput), listener);
       console.printResult(export, export.directory());
     } else if (outputFile != null) {
-      exportToClient(outputFile, createRequest(outputFile.toString()), listener);
-    }
-  }
-
-  private void exportToClient(Path file, ExportRequest request, ProgressListener listener) {
-    Console console = getConsole();
-    if (file.toString().equals("-")) {
-      requireUsage(!console.json(), "--json and --output - both use standard output");
-      try {
-        createClient().exportResult(jobId, request, console.output(), listener);
-      } catch (IOException failure) {
-        throw Console.describeOutputFailure(failure);
-      }
-    } else {
-      createClient().exportResult(jobId, request, file, listener);
-      if (console.json()) {
-        console.printResult(Map.of("output", file.toString()), "");
+      requireUsage(
+          format != null || !UNKNOWN_EXTENSION.matcher(outputFile.toString()).find(),
+          "the extension of "
+              + outputFile
+              + " names no format; end the name in .csv or .parquet, or pass --format");
+      ExportRequest request = createRequest(outputFile.toString());
+      DeltaspanClient client = createClient();
+      if (console.writeFile(
+              outputFile, output -> client.exportResult(jobId, request, output, listener))
+          && console.json()) {
+        console.printResult(Map.of("output", outputFile.toString()), "");
       }
     }
   }
 
   private ExportRequest createRequest(String outputName) {
-    String lowerCaseName = outputName.toLowerCase(Locale.ROOT);
     requireUsage(
-        !lowerCaseName.matches(".*\\.(gz|zst|zip|xlsx?|json)"),
+        !UNSUPPORTED_NAME.matcher(outputName).matches(),
         "the output is " + outputName + ", but only Parquet and uncompressed CSV can be written");
-    String impliedFormat = lowerCaseName.matches(".*\\.(parquet|pq)") ? "parquet" : "csv";
+    String impliedFormat = PARQUET_NAME.matcher(outputName).matches() ? "parquet" : "csv";
     List<String> sourceIds = collectVertexIds(sources, sourcesFile, this::fetchSnapshot);
     requireUsage(sourceIds == null || !sourceIds.isEmpty(), sourcesFile + " lists no source");
     return new ExportRequest(

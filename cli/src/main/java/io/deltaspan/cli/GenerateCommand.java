@@ -2,13 +2,14 @@ package io.deltaspan.cli;
 
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.client.LocalFiles;
 import io.deltaspan.tables.generate.GraphGenerator;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -53,16 +54,31 @@ final class GenerateCommand extends BaseCommand implements Runnable {
   public void run() {
     requireUsage((name == null) != (outputFile == null), "pass either --name or --output");
     GraphGenerator generator = GraphGenerator.create(model, scale, seed);
+    for (Path file : Stream.of(sourcesFile, outputFile).filter(Objects::nonNull).toList()) {
+      requireUsage(
+          Stream.of(ExportCommand.PARQUET_NAME, ExportCommand.UNSUPPORTED_NAME)
+              .noneMatch(pattern -> pattern.matcher(file.toString()).matches()),
+          "the output is " + file + ", but generate writes only uncompressed text");
+    }
+    Console console = getConsole();
+    boolean printsResult = true;
     if (sourcesFile != null) {
-      LocalFiles.writeAtomically(sourcesFile, file -> Files.write(file, drawDepots(generator)));
+      byte[] depots =
+          (String.join("\n", drawDepots(generator)) + "\n").getBytes(StandardCharsets.UTF_8);
+      printsResult = console.writeFile(sourcesFile, output -> output.write(depots));
     }
     if (outputFile != null) {
-      LocalFiles.writeAtomically(outputFile, generator::writeEdgeList);
-      getConsole().printResult(Map.of("output", outputFile.toString()), "wrote " + outputFile);
+      if (console.writeFile(outputFile, generator::writeEdgeList) && printsResult) {
+        console.printResult(Map.of("output", outputFile.toString()), "wrote " + outputFile);
+      }
     } else if (name != null) {
       DeltaspanClient client = createClient();
       awaitCompletion(client, client.submitGenerate(new GenerateRequest(name, model, scale, seed)));
-      reportSnapshot(client, name, waitForIndex);
+      if (printsResult) {
+        reportSnapshot(client, name, waitForIndex);
+      } else if (waitForIndex) {
+        client.awaitIndex(name, console.createProgressListener("index"));
+      }
     }
   }
 

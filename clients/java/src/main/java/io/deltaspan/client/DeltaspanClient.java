@@ -23,7 +23,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -243,13 +242,7 @@ public final class DeltaspanClient {
   /** Writes a result in the request's format; {@code file} appears only when it is whole. */
   public void exportResult(
       String jobId, ExportRequest request, Path file, ProgressListener listener) {
-    LocalFiles.writeAtomically(
-        file,
-        partialFile -> {
-          try (OutputStream output = Files.newOutputStream(partialFile)) {
-            exportResult(jobId, request, output, listener);
-          }
-        });
+    OutputFiles.writeFile(file, output -> exportResult(jobId, request, output, listener));
   }
 
   /** Has the nodes write part files in the directory {@code name} of their export directory. */

@@ -11,6 +11,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -85,7 +86,9 @@ class InputReaderTest extends LoadFixture {
   @Test
   void importsTheGraphThatItGenerates() throws IOException {
     Path file = importDirectory.resolve("graph.wel");
-    GraphGenerator.create("transport", 15, 3).writeEdgeList(file);
+    try (OutputStream output = Files.newOutputStream(file)) {
+      GraphGenerator.create("transport", 15, 3).writeEdgeList(output);
+    }
     Outcome generated =
         runWorkers(
             worker ->

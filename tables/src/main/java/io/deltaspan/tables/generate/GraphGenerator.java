@@ -11,8 +11,6 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -126,20 +124,18 @@ public final class GraphGenerator {
   }
 
   /** Writes all edges as {@code source target weight} lines, using every processor. */
-  public void writeEdgeList(Path file) throws IOException {
+  public void writeEdgeList(OutputStream output) throws IOException {
     int windowSize = 2 * Runtime.getRuntime().availableProcessors();
     Deque<CompletableFuture<byte[]>> window = new ArrayDeque<>();
-    try (OutputStream output = Files.newOutputStream(file)) {
-      for (int i = 0; i < getBlockCount(); i++) {
-        int blockIndex = i;
-        window.add(CompletableFuture.supplyAsync(() -> printBlock(blockIndex)));
-        if (window.size() == windowSize) {
-          output.write(window.remove().join());
-        }
-      }
-      while (!window.isEmpty()) {
+    for (int i = 0; i < getBlockCount(); i++) {
+      int blockIndex = i;
+      window.add(CompletableFuture.supplyAsync(() -> printBlock(blockIndex)));
+      if (window.size() == windowSize) {
         output.write(window.remove().join());
       }
+    }
+    while (!window.isEmpty()) {
+      output.write(window.remove().join());
     }
   }
 

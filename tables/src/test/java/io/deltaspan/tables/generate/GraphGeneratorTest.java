@@ -3,6 +3,7 @@ package io.deltaspan.tables.generate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,9 @@ class GraphGeneratorTest {
       String model, int scale, long seed, String digest, @TempDir Path directory) throws Exception {
     GraphGenerator generator = GraphGenerator.create(model, scale, seed);
     Path file = directory.resolve("edges");
-    generator.writeEdgeList(file);
+    try (OutputStream output = Files.newOutputStream(file)) {
+      generator.writeEdgeList(output);
+    }
     String depots =
         Arrays.stream(generator.drawDepots(500))
             .mapToObj(id -> id + "\n")
