@@ -71,6 +71,10 @@ class Client:
         id_type: Literal["auto", "integer", "text"] = "auto",
         weight_type: Literal["auto", "float64"] = "auto",
         weight_decimals: int | None = None,
+        decimal_separator: Literal[".", ","] | None = None,
+        default_weight: Weight | str | None = None,
+        skip_missing_weights: bool = False,
+        expected_edge_count: int | None = None,
         server_side: bool = False,
         wait_for_index: bool = False,
     ) -> Snapshot:
@@ -85,6 +89,10 @@ class Client:
             id_type: ``auto`` gives integer ids if all ids are plain digits, even in strings.
             weight_type: ``auto`` keeps weights exact where it can.
             weight_decimals: Rounds weights to this many decimals.
+            decimal_separator: The decimal mark of weights in text; the other separates thousands.
+            default_weight: The weight of rows that have none, and of data without a weight column.
+            skip_missing_weights: Skip the rows that have no weight.
+            expected_edge_count: Fail unless ``data`` has exactly this many data rows.
             server_side: Read the paths in ``data`` from the nodes' import directories.
             wait_for_index: Also wait for the index that accelerates shortest paths.
         """
@@ -97,6 +105,10 @@ class Client:
             "id_type": id_type,
             "weight_type": weight_type,
             "weight_decimals": weight_decimals,
+            "decimal_separator": decimal_separator,
+            "default_weight": format_weight(default_weight),
+            "skip_missing_weights": skip_missing_weights or None,
+            "expected_edge_count": expected_edge_count,
         }
         if server_side:
             files = [{"name": os.fspath(path)} for path in list_inputs(data)]

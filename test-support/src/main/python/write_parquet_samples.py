@@ -1,6 +1,7 @@
 """Writes the Parquet samples of the tests with the libraries that users write Parquet with.
 
-Needs pyarrow, pandas, duckdb, polars and pyspark. The samples are checked in, so tests need none.
+Needs pyarrow, pandas, fastparquet, duckdb, polars and pyspark. The samples are checked in, so tests
+need none.
 """
 
 import datetime
@@ -96,6 +97,47 @@ def write_duckdb_samples() -> None:
         duckdb.sql(f"copy ({query}) to '{DIRECTORY / name}.parquet'")
 
 
+def write_metadata_samples() -> None:
+    """Files whose edge ids or units are only in the key-value metadata."""
+    frame = pandas.DataFrame(ROWS, index=pandas.RangeIndex(11, 5, -2, name="edge_id"))
+    frame.to_parquet(DIRECTORY / "pandas-range-index.parquet", row_group_size=2)
+    frame.to_parquet(DIRECTORY / "fastparquet-range-index.parquet", engine="fastparquet")
+    pq.write_table(pa.table(frame).slice(1), DIRECTORY / "pandas-stale-index.parquet")
+    sources = frame.drop(columns="source").set_axis(pandas.RangeIndex(-1, 2, name="source"))
+    sources.to_parquet(DIRECTORY / "pandas-source-index.parquet")
+    minute = {"source": [1], "target": [2], "duration": [datetime.timedelta(seconds=60)]}
+    for unit in ["s", "ms", "ns"]:
+        durations = pandas.DataFrame(minute).astype({"duration": f"timedelta64[{unit}]"})
+        durations.to_parquet(DIRECTORY / f"pandas-duration-{unit}.parquet")
+    fraction = minute | {"duration": [datetime.timedelta(microseconds=1500)]}
+    polars.DataFrame(fraction).write_parquet(DIRECTORY / "polars-duration.parquet")
+
+
+def write_id_samples() -> None:
+    extremes = [-(2**63), -7, 2**63 - 1]
+    write_arrow("arrow-signed", {"source": extremes, "target": [-7.0, 2.0, -1.0]})
+    write_arrow("arrow-padded", {"source": ["Kiel  ", "Oslo  ", "Malmo "], "target": ["Oslo"] * 3})
+    nulls = pandas.DataFrame(ROWS | {"target": ["A", float("nan"), "B"]})
+    nulls.assign(target=nulls["target"].map(str)).to_parquet(DIRECTORY / "pandas-nan-id.parquet")
+
+
+def write_direction_samples() -> None:
+    """The rows of each are two-way, forward and backward, as far as its convention allows."""
+    rows = "(1, 2, 0.1, 7), (2, 30, 1200, null), (30, 1, -1, 2.25), (4, 5, null, -1)"
+    query = f"select * from (values {rows}) as ways(source, target, cost, reverse_cost)"
+    duckdb.sql(f"copy ({query}) to '{DIRECTORY}/duckdb-reverse-cost.parquet'")
+    write_arrow("arrow-reverse-weight", {"reverse_weight": [7.0, float("nan"), -2.5]})
+    write_arrow("arrow-direction", {"direction": pa.array([0, 1, -1], pa.int8())})
+    write_arrow("arrow-direction-float", {"direction": [0.0, 1.0, -1.0]})
+    links = polars.DataFrame(ROWS | {"directed": [False, True, True]})
+    links.write_parquet(DIRECTORY / "polars-directed.parquet")
+    ways = pandas.DataFrame(ROWS | {"oneway": pandas.Categorical([None, "yes", "-1"])})
+    ways.to_parquet(DIRECTORY / "pandas-oneway.parquet")
+    index = pandas.MultiIndex.from_tuples([(1, 2, 0), (2, 3, 0)], names=["u", "v", "key"])
+    edges = pandas.DataFrame({"osmid": [8, 9], "oneway": [False, True], "length": [5, 4]}, index)
+    edges.to_parquet(DIRECTORY / "pandas-osmnx.parquet")
+
+
 def write_spark_sample() -> None:
     spark = SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false")
     rows = "(1L, 2, 0.1), (2L, 30, 1200), (30L, 1, 2.25) as edges(src, dst, cost)"
@@ -109,4 +151,7 @@ if __name__ == "__main__":
     write_arrow_samples()
     write_frame_samples()
     write_duckdb_samples()
+    write_metadata_samples()
+    write_id_samples()
+    write_direction_samples()
     write_spark_sample()

@@ -1,6 +1,11 @@
 package io.deltaspan.api;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.deltaspan.common.Json;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param weightType auto (the default) or float64
  * @param weightDecimals rounds weights to this many decimals
  * @param idType auto (the default), integer or text
+ * @param decimalSeparator the decimal mark of weights in text, a point or a comma
+ * @param defaultWeight the weight of rows that have none, and of files without a weight column
+ * @param skipMissingWeights whether to skip the rows that have no weight
+ * @param expectedEdgeCount the load fails unless the files have this many data rows
  */
 public record LoadRequest(
     String name,
@@ -19,7 +28,30 @@ public record LoadRequest(
     @Nullable List<String> columns,
     @Nullable String weightType,
     @Nullable Integer weightDecimals,
-    @Nullable String idType) {
+    @Nullable String idType,
+    @Nullable String decimalSeparator,
+    @Nullable String defaultWeight,
+    @Nullable Boolean skipMissingWeights,
+    @Nullable Long expectedEdgeCount) {
+
+  /** Returns a request without files, whose other options have their defaults. */
+  public static LoadRequest create(String name) {
+    return Json.fromTree(Json.toTree(Map.of("name", name, "files", List.of())), LoadRequest.class);
+  }
+
+  /** Returns a copy in which the JSON field {@code fieldName} has {@code value}. */
+  public LoadRequest withField(String fieldName, @Nullable Object value) {
+    ObjectNode fields = Json.MAPPER.valueToTree(this);
+    fields.set(fieldName, Json.MAPPER.valueToTree(value));
+    try {
+      return Json.MAPPER
+          .readerFor(LoadRequest.class)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(fields);
+    } catch (IOException failure) {
+      throw new IllegalArgumentException("cannot set the field " + fieldName, failure);
+    }
+  }
 
   /**
    * One input file.

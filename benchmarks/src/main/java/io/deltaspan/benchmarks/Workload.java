@@ -96,7 +96,7 @@ final class Workload {
 
   Job loadSnapshot(DeltaspanClient client) throws IOException {
     if (edgesFile != null) {
-      LoadOptions options = new LoadOptions(SNAPSHOT, directed, null, weightType, null, null);
+      LoadOptions options = new LoadOptions(SNAPSHOT, directed).withWeightType(weightType);
       return client.loadFiles(List.of(edgesFile), options, ProgressListener.NONE);
     }
     if (findSkewedWorkload().isPresent()) {
@@ -105,7 +105,7 @@ final class Workload {
       try {
         graph.writeCsv(file);
         LoadOptions options =
-            new LoadOptions(SNAPSHOT, graph.directed(), null, weightType, null, null);
+            new LoadOptions(SNAPSHOT, graph.directed()).withWeightType(weightType);
         return client.loadFiles(List.of(file), options, ProgressListener.NONE);
       } finally {
         Files.delete(file);

@@ -65,6 +65,27 @@ final class LoadCommand extends BaseCommand implements Runnable {
   @Nullable String idType;
 
   @Option(
+      names = "--decimal-separator",
+      paramLabel = "CHARACTER",
+      description = "The decimal mark of weights, '.' or ','. The other one separates thousands.")
+  @Nullable String decimalSeparator;
+
+  @Option(
+      names = "--default-weight",
+      paramLabel = "W",
+      description = "The weight of rows that have none, and of files without a weight column.")
+  @Nullable String defaultWeight;
+
+  @Option(names = "--skip-missing-weights", description = "Skip the rows that have no weight.")
+  boolean skipMissingWeights;
+
+  @Option(
+      names = "--expected-edge-count",
+      paramLabel = "N",
+      description = "Fail unless the input has exactly N data rows.")
+  @Nullable Long expectedEdgeCount;
+
+  @Option(
       names = "--server-side",
       description = "The nodes read FILE from their import directories; nothing is uploaded.")
   boolean serverSide;
@@ -82,7 +103,15 @@ final class LoadCommand extends BaseCommand implements Runnable {
     requireUsage(!(directed && undirected), "pass only one of --directed and --undirected");
     Boolean direction = (directed || undirected) ? directed : null;
     LoadOptions options =
-        new LoadOptions(name, direction, columns, weightType, weightDecimals, idType);
+        new LoadOptions(name, direction)
+            .withColumns(columns)
+            .withWeightType(weightType)
+            .withWeightDecimals(weightDecimals)
+            .withIdType(idType)
+            .withDecimalSeparator(decimalSeparator)
+            .withDefaultWeight(defaultWeight)
+            .withSkipMissingWeights(skipMissingWeights)
+            .withExpectedEdgeCount(expectedEdgeCount);
     DeltaspanClient client = createClient();
     if (ifAbsent && awaitEarlierLoad(client)) {
       getConsole().printNote("note: snapshot '" + name + "' already exists; nothing was loaded");

@@ -45,7 +45,7 @@ final class RecordingClient {
   Event loadGraph(String name, GraphSpec spec) {
     TestGraph graph = spec.createGraph();
     String weightType = graph.weightFormat().float64() ? "float64" : "auto";
-    LoadOptions options = new LoadOptions(name, graph.directed(), null, weightType, null, null);
+    LoadOptions options = new LoadOptions(name, graph.directed()).withWeightType(weightType);
     Path file = inputDirectory.resolve(name + ".csv");
     return history.recordCall(
         actor,

@@ -4,21 +4,59 @@ import io.deltaspan.api.LoadRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How to read the files of a load; the components are those of {@link LoadRequest}. */
-public record LoadOptions(
-    String name,
-    @Nullable Boolean directed,
-    @Nullable List<String> columns,
-    @Nullable String weightType,
-    @Nullable Integer weightDecimals,
-    @Nullable String idType) {
-
+/**
+ * How to read the files of a load. Each method sets the {@link LoadRequest} component of its name;
+ * null and false restore the default.
+ *
+ * @param request the options, without files
+ */
+public record LoadOptions(LoadRequest request) {
   /** Detects the columns and the types of weights and ids. */
-  public LoadOptions(String name, boolean directed) {
-    this(name, directed, null, null, null, null);
+  public LoadOptions(String name, @Nullable Boolean directed) {
+    this(LoadRequest.create(name).withField("directed", directed));
+  }
+
+  public String name() {
+    return request.name();
+  }
+
+  public LoadOptions withColumns(@Nullable List<String> columns) {
+    return withField("columns", columns);
+  }
+
+  public LoadOptions withWeightType(@Nullable String type) {
+    return withField("weight_type", type);
+  }
+
+  public LoadOptions withWeightDecimals(@Nullable Integer decimalCount) {
+    return withField("weight_decimals", decimalCount);
+  }
+
+  public LoadOptions withIdType(@Nullable String type) {
+    return withField("id_type", type);
+  }
+
+  public LoadOptions withDecimalSeparator(@Nullable String separator) {
+    return withField("decimal_separator", separator);
+  }
+
+  public LoadOptions withDefaultWeight(@Nullable String weight) {
+    return withField("default_weight", weight);
+  }
+
+  public LoadOptions withSkipMissingWeights(boolean enabled) {
+    return withField("skip_missing_weights", enabled ? true : null);
+  }
+
+  public LoadOptions withExpectedEdgeCount(@Nullable Long rowCount) {
+    return withField("expected_edge_count", rowCount);
   }
 
   public LoadRequest createRequest(List<LoadRequest.InputFile> files) {
-    return new LoadRequest(name, directed, files, columns, weightType, weightDecimals, idType);
+    return request.withField("files", files);
+  }
+
+  private LoadOptions withField(String fieldName, @Nullable Object value) {
+    return new LoadOptions(request.withField(fieldName, value));
   }
 }

@@ -6,7 +6,7 @@ import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.ParquetReader;
 import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.WeightOptions;
+import io.deltaspan.tables.edges.ValueOptions;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +17,14 @@ final class ChunkReader implements AutoCloseable {
 
   private final InputPlan plan;
   private final FileInspector inspector;
-  private final WeightOptions options;
+  private final ValueOptions options;
 
   /** The Parquet file that was read last, whose footer the next row group probably needs. */
   private @Nullable ParquetReader parquet;
 
   private int parquetFileIndex;
 
-  ChunkReader(InputPlan plan, FileInspector inspector, WeightOptions options) {
+  ChunkReader(InputPlan plan, FileInspector inspector, ValueOptions options) {
     this.plan = plan;
     this.inspector = inspector;
     this.options = options;

@@ -13,7 +13,7 @@ import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.WeightOptions;
+import io.deltaspan.tables.edges.ValueOptions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -38,16 +38,18 @@ public final class InputReader {
   public static LoadedEdges readEdges(
       Worker worker, LoadRequest request, NodeContext context, LoadMemory memory) {
     Exchange exchange = worker.getExchange();
-    WeightOptions options = WeightOptions.parse(request.weightType(), request.weightDecimals());
+    ValueOptions options = LoadRequestValidator.parseValueOptions(request);
     ParsedInput input = parseFiles(worker, request, options, context, memory);
-    input.validateRows();
+    input.validateRows(request.expectedEdgeCount());
     memory.reserveCapacity(0, input.getRowCount());
     boolean directed = input.resolveDirected(request.directed());
     if (input.resolveHasEdgeIds()) {
       new EdgeIdValidator(exchange, input, input.getChunkCount()).validateUniqueness();
     }
     List<String> notes = input.listLayoutNotes(MAX_NOTED_FILE_COUNT);
-    WeightFormat format = new WeightFormatSelector(exchange, input, options).selectFormat(notes);
+    new NotationValidator(exchange, input, options).validateNotations(notes);
+    WeightFormat format =
+        new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
     NameDictionary names =
         new IdTypeSelector(exchange, input, IdType.parse(request.idType())).selectText(notes)
             ? NameDictionary.assignKeys(
@@ -57,19 +59,8 @@ public final class InputReader {
             : null;
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, notes);
-    List<EdgeChunk> chunks = new ArrayList<>();
-    input
-        .getOwnChunks()
-        .forEach(
-            (chunk, parsed) -> {
-              exchange.checkAborted();
-              if (parsed.getRowCount() > 0) {
-                chunks.add(
-                    EdgeChunk.storeBatch(
-                        memory.store(), parsed.takeBatch(format, input.getFirstRowIndex(chunk))));
-              }
-            });
-    input.getOwnChunks().clear();
+    List<EdgeChunk> chunks =
+        new ArcCollector(exchange, input).collectEdges(format, memory.store(), notes);
     EdgeBalancer.balanceEdges(exchange, chunks, memory.store());
     return new LoadedEdges(chunks, declaredVertices, format, directed, names, List.copyOf(notes));
   }
@@ -77,7 +68,7 @@ public final class InputReader {
   private static ParsedInput parseFiles(
       Worker worker,
       LoadRequest request,
-      WeightOptions options,
+      ValueOptions options,
       NodeContext context,
       LoadMemory memory) {
     List<FileContent> files =
@@ -85,7 +76,10 @@ public final class InputReader {
             .map(file -> file.openContent(context))
             .toList();
     try (FileInspector inspector =
-        new FileInspector(worker, context.uploadStore(), new ColumnResolver(request.columns()))) {
+        new FileInspector(
+            worker,
+            context.uploadStore(),
+            new ColumnResolver(request.columns(), options.defaultWeight() != null))) {
       InputPlan plan =
           new InputPlan(
               files, inspector.inspectFiles(files), context.nodeIdOfRank(), memory.budgetBytes());

@@ -6,6 +6,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightOptions;
 import java.util.List;
 import java.util.Objects;
@@ -38,12 +39,23 @@ public final class LoadRequestValidator {
     requireInput(
         request.columns() == null || request.columns().stream().allMatch(Objects::nonNull),
         "columns must not contain null");
-    var _ = new ColumnResolver(request.columns());
-    var _ = WeightOptions.parse(request.weightType(), request.weightDecimals());
+    var _ = new ColumnResolver(request.columns(), request.defaultWeight() != null);
+    var _ = parseValueOptions(request);
+    requireInput(
+        request.expectedEdgeCount() == null || request.expectedEdgeCount() >= 0,
+        "--expected-edge-count must not be negative");
     var _ = IdType.parse(request.idType());
     return SourceFile.listFiles(request, importDirectories).stream()
         .mapToLong(SourceFile::sizeBytes)
         .sum();
+  }
+
+  static ValueOptions parseValueOptions(LoadRequest request) {
+    return ValueOptions.parse(
+        WeightOptions.parse(request.weightType(), request.weightDecimals()),
+        request.decimalSeparator(),
+        request.defaultWeight(),
+        Boolean.TRUE.equals(request.skipMissingWeights()));
   }
 
   private static void requireInput(boolean condition, String message) {

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -75,6 +77,17 @@ final class ParsedInput {
     return Proposal.ofText(getFirstRowIndex(chunk) + row, describeLine(chunk, lineIndex));
   }
 
+  /**
+   * Names the first row that {@code finder} returns for a chunk of any worker. A collective call.
+   */
+  Optional<String> locateFirstRow(BiFunction<Chunk, ParsedChunk, OptionalInt> finder) {
+    List<Proposal> rows = new ArrayList<>();
+    ownChunks.forEach(
+        (chunk, parsed) ->
+            finder.apply(chunk, parsed).ifPresent(row -> rows.add(proposeRow(chunk, row))));
+    return agreement.selectFirst(rows).map(Proposal::getText);
+  }
+
   /** Names the file and the line, or the row of a Parquet file, at {@code lineIndex} of a chunk. */
   String describeLine(Chunk chunk, int lineIndex) {
     FileLayout layout = getLayout(chunk);
@@ -91,7 +104,7 @@ final class ParsedInput {
   }
 
   /** Throws, on all workers, for the first bad row or truncated file, or if there are no rows. */
-  void validateRows() {
+  void validateRows(@Nullable Long expectedRowCount) {
     ownChunks.forEach(
         (chunk, parsed) -> {
           if (parsed.getError() != null) {
@@ -119,6 +132,12 @@ final class ParsedInput {
                     layout.declaredEdgeCount(),
                     rowCount));
       }
+    }
+    if (expectedRowCount != null && expectedRowCount != getRowCount()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "the input has %d data rows, but --expected-edge-count is %d"
+              .formatted(getRowCount(), expectedRowCount));
     }
     if (getRowCount() == 0) {
       String name = plan.getFileCount() == 1 ? plan.getFile(0).getName() : "the input";

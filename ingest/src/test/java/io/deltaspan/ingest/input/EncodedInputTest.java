@@ -136,8 +136,7 @@ class EncodedInputTest extends LoadFixture {
                     1,
                     exchange ->
                         readEdges(
-                            new TestWorker(exchange, budgetBytes, List.of()),
-                            new LoadRequest("g", true, List.of(file), null, null, null, null))))
+                            new TestWorker(exchange, budgetBytes, List.of()), createRequest(file))))
         .hasMessageContaining("the decompressed input does not fit");
   }
 }

@@ -45,7 +45,7 @@ class InputReaderTest extends LoadFixture {
             "a",
             "u,v,w,note\n" + row.repeat(300),
             IntStream.range(1, 100).map(i -> 30_000 * i + 100).toArray());
-    LoadRequest request = new LoadRequest("g", true, List.of(file), null, null, null, null);
+    LoadRequest request = createRequest(file);
     Outcome outcome =
         runWorkers(
             worker -> {
@@ -138,7 +138,7 @@ class InputReaderTest extends LoadFixture {
         .singleElement()
         .asString()
         .contains("a, line 3: weight 0.30000000000000004", "shortcuts", "--weight-decimals");
-    Outcome rounded = load(new LoadRequest("g", true, List.of(file), null, null, 3, null));
+    Outcome rounded = load(createRequest(file).withField("weight_decimals", 3));
     assertThat(rounded.edges()).containsExactly("0:0>1:12.5", "1:1>2:0.3");
     assertThat(rounded.notes()).containsExactly("rounded 1 weight(s) to 3 decimal(s)");
   }
@@ -147,12 +147,10 @@ class InputReaderTest extends LoadFixture {
   void followsTheWeightOptions() {
     InputFile large = upload("a", "0,1,9000000000000000001\n");
     assertThat(load(large).edges()).containsExactly("0:0>1:9000000000000000001");
-    assertThat(
-            load(new LoadRequest("g", true, List.of(large), null, "float64", null, null)).format())
+    assertThat(load(createRequest(large).withField("weight_type", "float64")).format())
         .isEqualTo(WeightFormat.FLOAT64);
     assertThat(
-            load(new LoadRequest(
-                    "g", true, List.of(large, upload("b", "1,2,0.25")), null, null, 1, null))
+            load(createRequest(large, upload("b", "1,2,0.25")).withField("weight_decimals", 1))
                 .error())
         .contains("b, line 1: weight 0.3", "does not fit");
     assertThat(load(upload("a", "0,1,9223372036854775807\n")).format())
@@ -162,8 +160,7 @@ class InputReaderTest extends LoadFixture {
   @Test
   void takesTheDirectionFromTheFormat() {
     Function<String, Outcome> load =
-        text ->
-            load(new LoadRequest("g", null, List.of(upload("a", text)), null, null, null, null));
+        text -> load(createRequest(upload("a", text)).withField("directed", null));
     assertThat(load.apply("p sp 2 1\na 1 2 3\n").directed()).isTrue();
     assertThat(load.apply("%%MatrixMarket matrix coordinate integer symmetric\n2 2 1\n2 1 3\n"))
         .isEqualTo(new Outcome("", List.of("0:2>1:3"), WeightFormat.INTEGER, false, List.of()));
@@ -193,7 +190,7 @@ class InputReaderTest extends LoadFixture {
         runWorkers(
             worker -> {
               LoadedEdges edges =
-                  readEdges(worker, new LoadRequest("g", true, files, null, null, null, null));
+                  readEdges(worker, createRequest(files.toArray(LoadRequest.InputFile[]::new)));
               assertThat(edges.declaredVertices()).isEqualTo(new VertexRange(firstId, vertexCount));
               return edges;
             });

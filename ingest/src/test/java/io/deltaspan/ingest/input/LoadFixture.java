@@ -98,8 +98,12 @@ abstract class LoadFixture {
     return new InputFile(name, chunks);
   }
 
+  static LoadRequest createRequest(InputFile... files) {
+    return LoadRequest.create("g").withField("directed", true).withField("files", files);
+  }
+
   Outcome load(InputFile... files) {
-    return load(new LoadRequest("g", true, List.of(files), null, null, null, null));
+    return load(createRequest(files));
   }
 
   Outcome load(LoadRequest request) {

@@ -11,7 +11,7 @@ import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.ParquetReader;
 import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.WeightOptions;
+import io.deltaspan.tables.edges.ValueOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -83,7 +83,9 @@ class ParquetInputTest extends LoadFixture {
   void readsSlicesOfARowGroup(int maxRowCount) {
     assertThat(readSlices("duckdb", maxRowCount)).containsExactly("0.1", "1200", "2.25");
     assertThat(readSlices("pandas-category", maxRowCount)).containsExactly("0.1", "1200", "2.25");
-    assertThat(readSlices("bad-null", maxRowCount)).endsWith("weight is null", "source is null");
+    assertThat(readSlices("bad-null", maxRowCount))
+        .anyMatch(value -> value.startsWith("weight is null"))
+        .endsWith("source is null");
   }
 
   /** Returns the weights of each slice, or its error. */
@@ -94,7 +96,7 @@ class ParquetInputTest extends LoadFixture {
     try (ParquetReader reader = new ParquetReader(file)) {
       FileLayout layout = reader.detectLayout(new ColumnResolver(null));
       for (ParquetReader.Slice slice : reader.listSlices(maxRowCount)) {
-        ParsedChunk chunk = reader.readSlice(slice, layout, new WeightOptions(false, null));
+        ParsedChunk chunk = reader.readSlice(slice, layout, ValueOptions.DEFAULT);
         if (chunk.getError() != null) {
           values.add(chunk.getError());
         } else {
@@ -108,10 +110,24 @@ class ParquetInputTest extends LoadFixture {
   }
 
   @Test
+  void readsTheRangeIndexOfPandas() {
+    assertThat(loadSample("pandas-range-index").edges())
+        .containsExactly("7:30>1:2.25", "9:2>30:1200", "11:1>2:0.1");
+    assertThat(loadSample("fastparquet-range-index").edges())
+        .isEqualTo(loadSample("pandas-range-index").edges());
+    assertThat(loadSample("pandas-stale-index").edges())
+        .containsExactly("0:2>30:1200", "1:30>1:2.25");
+  }
+
+  @Test
   void selectsColumnsByName() {
     List<LoadRequest.InputFile> files = List.of(upload("a", readSample("duckdb")));
     List<String> columns = List.of("source=dst", "target=src");
-    assertThat(load(new LoadRequest("g", true, files, columns, null, 0, null)).edges())
+    assertThat(
+            load(createRequest(files.toArray(LoadRequest.InputFile[]::new))
+                    .withField("columns", columns)
+                    .withField("weight_decimals", 0))
+                .edges())
         .containsExactly("0:2>1:0", "1:30>2:1200", "2:1>30:2");
   }
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TextIdInputTest extends LoadFixture {
   private Outcome loadAs(String idType, String text) {
-    return load(new LoadRequest("g", true, List.of(upload("a", text)), null, null, null, idType));
+    return load(createRequest(upload("a", text)).withField("id_type", idType));
   }
 
   @Test
@@ -82,7 +82,10 @@ class TextIdInputTest extends LoadFixture {
   void notesAFirstRowThatIsTakenForAHeader() {
     List<LoadRequest.InputFile> files = List.of(upload("a", "AMS,RTM,n/a\nRTM,HAM,5\n"));
     List<String> columns = List.of("source", "target", "weight");
-    assertThat(load(new LoadRequest("g", true, files, columns, null, null, null)).notes())
+    assertThat(
+            load(createRequest(files.toArray(LoadRequest.InputFile[]::new))
+                    .withField("columns", columns))
+                .notes())
         .contains("a: skipped line 1, 'AMS,RTM,n/a', as the header");
   }
 

@@ -20,7 +20,7 @@ public final class ChunkParser {
   private final RecordParser recordParser;
 
   /** Prepares to parse {@code bytes}, which lie after the layout's data offset. */
-  public ChunkParser(byte[] bytes, boolean endsFile, FileLayout layout, WeightOptions options) {
+  public ChunkParser(byte[] bytes, boolean endsFile, FileLayout layout, ValueOptions options) {
     this.bytes = bytes;
     this.layout = layout;
     this.endsFile = endsFile;
@@ -41,7 +41,7 @@ public final class ChunkParser {
       output.setError(e.getMessage());
       guessRemainder();
     }
-    return output;
+    return output.finishRows();
   }
 
   /**

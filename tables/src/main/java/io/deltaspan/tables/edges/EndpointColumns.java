@@ -110,7 +110,7 @@ public final class EndpointColumns {
       return integer;
     }
     validateName(bytes, start, end, role);
-    hasMissingValue = hasMissingValue || NumberParser.isMissingValue(bytes, start, end);
+    hasMissingValue = hasMissingValue || NullMarkers.mayBeMissing(bytes, start, end);
     return appendName(bytes, start, end);
   }
 
@@ -121,7 +121,7 @@ public final class EndpointColumns {
 
   /** Returns the first name that programs print for a missing value, such as NULL. */
   public Optional<Name> findMissingValue() {
-    return hasMissingValue ? findName(NumberParser::isMissingValue) : Optional.empty();
+    return hasMissingValue ? findName(NullMarkers::mayBeMissing) : Optional.empty();
   }
 
   public Optional<Name> findName() {

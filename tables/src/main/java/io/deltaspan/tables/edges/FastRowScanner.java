@@ -3,7 +3,9 @@ package io.deltaspan.tables.edges;
 import static io.deltaspan.tables.edges.WeightColumn.POWERS_OF_TEN;
 
 import io.deltaspan.common.LittleEndian;
+import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * Reads plain rows straight from bytes, eight digits at a time. It accepts a subset of what {@link
@@ -27,6 +29,7 @@ final class FastRowScanner {
   private final boolean dimacs;
   private final boolean plainLayout;
   private final boolean allowsNames;
+  private final boolean hasWeights;
   private final byte decimalMark;
   private final ParsedChunk output;
 
@@ -36,8 +39,31 @@ final class FastRowScanner {
   private long source;
   private long target;
   private long edgeId;
-  private long mantissa;
-  private int decimalCount;
+  private final ScannedWeight weight;
+
+  /** The names of the columns. A line that repeats one may be a header. */
+  private final byte[][] header;
+
+  /** A weight of the current row, which is added once the whole row is accepted. */
+  private static final class ScannedWeight {
+    private final WeightReader reader;
+    private long mantissa;
+    private int decimalCount;
+    private Notation notation = Notation.INTEGER;
+
+    ScannedWeight(WeightReader reader) {
+      this.reader = reader;
+    }
+
+    void addToColumn() {
+      if (mantissa == WeightColumn.NO_ARC) {
+        reader.getColumn().addNoArc();
+      } else {
+        reader.markNotation(notation);
+        reader.getColumn().addWeight(mantissa, decimalCount);
+      }
+    }
+  }
 
   FastRowScanner(byte[] bytes, FileLayout layout, ParsedChunk output) {
     this.bytes = bytes;
@@ -48,7 +74,13 @@ final class FastRowScanner {
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
     allowsNames = !layout.isGraphFormat();
     plainLayout = !dimacs && layout.roles().equals(ColumnResolver.DEFAULT_ROLES);
-    decimalMark = (byte) (layout.decimalComma() ? ',' : '.');
+    hasWeights = layout.hasColumn(ColumnRole.WEIGHT);
+    weight = new ScannedWeight(output.getWeightReader());
+    decimalMark = (byte) (weight.reader.hasDecimalComma() ? ',' : '.');
+    header =
+        layout.header().stream()
+            .map(name -> name.getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
   }
 
   static int countLineFeeds(byte[] bytes) {
@@ -72,7 +104,9 @@ final class FastRowScanner {
           return offset;
         }
         output.addRow(source, target, edgeId);
-        output.getWeights().addWeight(mantissa, decimalCount);
+        if (hasWeights) {
+          weight.addToColumn();
+        }
         offset = next;
       }
     }
@@ -83,6 +117,7 @@ final class FastRowScanner {
    * no branch that depends on a length, it is the fastest path; see journal/edge-list-parsing.md.
    */
   private int scanPlainRows(int start) {
+    WeightColumn weights = output.getWeights();
     int offset = start;
     while (offset < bytes.length - 4 * Long.BYTES) {
       long sourceDigits = readDigits(offset);
@@ -105,8 +140,11 @@ final class FastRowScanner {
       }
       output.addRow(
           combineDigits(sourceDigits, sourceLength), combineDigits(targetDigits, targetLength), 0);
-      output.getWeights().addWeight(combineDigits(weightDigits, weightLength), 0);
+      weights.addWeight(combineDigits(weightDigits, weightLength), 0);
       offset = end + 1;
+    }
+    if (offset > start) {
+      weight.reader.markNotation(Notation.INTEGER);
     }
     return offset;
   }
@@ -124,7 +162,7 @@ final class FastRowScanner {
       offset++;
     }
     for (int column = 0; ; column++) {
-      offset = scanField(skipPadding(offset), roles[column]);
+      offset = scanField(skipPadding(offset), column);
       if (offset == DECLINED) {
         return DECLINED;
       }
@@ -142,18 +180,19 @@ final class FastRowScanner {
     return getByte(offset) == '\n' ? offset + 1 : DECLINED;
   }
 
-  private int scanField(int start, ColumnRole role) {
+  private int scanField(int start, int column) {
+    ColumnRole role = roles[column];
     boolean quoted = getByte(start) == '"';
     if (quoted && separator == '\t' && start > 0 && bytes[start - 1] == ' ') {
       return DECLINED;
     }
     int offset = quoted ? start + 1 : start;
     if (role == ColumnRole.WEIGHT) {
-      offset = scanWeight(offset, quoted || decimalMark != separator);
+      offset = scanWeight(offset, quoted, weight);
     } else if (role == ColumnRole.IGNORED) {
       offset = skipText(offset, quoted);
     } else {
-      offset = scanId(offset, role, quoted);
+      offset = scanId(offset, column, quoted);
     }
     if (quoted && offset != DECLINED) {
       boolean closed = getByte(offset) == '"' && getByte(offset + 1) != ' ';
@@ -162,14 +201,15 @@ final class FastRowScanner {
     return offset;
   }
 
-  private int scanId(int start, ColumnRole role, boolean quoted) {
+  private int scanId(int start, int column, boolean quoted) {
+    ColumnRole role = roles[column];
     value = 0;
     int end = scanDigits(start);
     int digitCount = end - start;
     int next = getByte(end);
     boolean endsField = next == '"' || (next >= 0 && next < ' ') || (next == separator && !quoted);
     if (!endsField || !isValidId(start, digitCount) || digitCount > MAX_DIGIT_COUNT || value < 0) {
-      end = allowsNames && role != ColumnRole.EDGE_ID ? scanName(start, role, quoted) : DECLINED;
+      end = allowsNames && role != ColumnRole.EDGE_ID ? scanName(start, column, quoted) : DECLINED;
     }
     if (role == ColumnRole.SOURCE) {
       source = value;
@@ -182,13 +222,16 @@ final class FastRowScanner {
   }
 
   /** Sets {@link #value} to the encoding of a vertex id that need not be an integer. */
-  private int scanName(int start, ColumnRole role, boolean quoted) {
+  private int scanName(int start, int column, boolean quoted) {
     int end = skipText(start, quoted);
     int last = end - 1;
     while (last >= start && bytes[last] == ' ') {
       last--;
     }
-    if (last < start || bytes[start] == ' ') {
+    if (last < start
+        || bytes[start] == ' '
+        || (column < header.length
+            && Arrays.equals(bytes, start, last + 1, header[column], 0, header[column].length))) {
       return DECLINED;
     }
     if (bytes[start] < 0 || bytes[last] < 0) {
@@ -198,47 +241,82 @@ final class FastRowScanner {
       }
     }
     try {
-      value = output.getEndpoints().encodeId(bytes, start, last + 1, role);
+      value = output.getEndpoints().encodeId(bytes, start, last + 1, roles[column]);
       return end;
     } catch (InvalidRowException _) {
       return DECLINED;
     }
   }
 
-  private int scanWeight(int start, boolean markAllowed) {
+  private int scanWeight(int start, boolean quoted, ScannedWeight result) {
+    boolean negative = getByte(start) == '-';
+    int digitStart = negative ? start + 1 : start;
     value = 0;
-    int end = scanDigits(start);
-    int integerDigitCount = end - start;
-    decimalCount = 0;
-    if (getByte(end) == decimalMark && markAllowed) {
+    int end = scanDigits(digitStart);
+    int integerDigitCount = end - digitStart;
+    if (integerDigitCount == 0) {
+      result.mantissa = WeightColumn.NO_ARC;
+      return result.reader.skipsMissing() ? scanNull(start, quoted) : DECLINED;
+    }
+    int decimalCount = 0;
+    result.notation = Notation.INTEGER;
+    if (getByte(end) == decimalMark && (quoted || decimalMark != separator)) {
       int fractionStart = end + 1;
       end = scanDigits(fractionStart);
       decimalCount = end - fractionStart;
+      if (decimalMark == '.') {
+        result.notation =
+            decimalCount == 3
+                    && integerDigitCount <= 3
+                    && bytes[digitStart] != '0'
+                    && !isExponent(end)
+                ? (bytes[end - 1] == '0' ? Notation.AMBIGUOUS_WITH_ZERO : Notation.AMBIGUOUS)
+                : Notation.DECIMAL;
+      }
     }
-    mantissa = value;
-    if (integerDigitCount == 0 || integerDigitCount + decimalCount > MAX_DIGIT_COUNT || value < 0) {
+    if (integerDigitCount + decimalCount > MAX_DIGIT_COUNT || value < 0) {
       return DECLINED;
     }
-    return getByte(end) == 'e' || getByte(end) == 'E' ? scanExponent(end + 1) : end;
+    result.mantissa = value;
+    result.decimalCount = decimalCount;
+    end = isExponent(end) ? scanExponent(end + 1, result) : end;
+    if (negative && result.mantissa > 0) {
+      result.mantissa = WeightColumn.NO_ARC;
+      return result.reader.allowsNegative() ? end : DECLINED;
+    }
+    return negative ? DECLINED : end;
   }
 
-  private int scanExponent(int start) {
+  private int scanNull(int start, boolean quoted) {
+    int end = skipText(start, quoted);
+    return end == DECLINED
+            || end == start
+            || NullMarkers.isNull(new String(bytes, start, end - start, StandardCharsets.US_ASCII))
+        ? end
+        : DECLINED;
+  }
+
+  private boolean isExponent(int offset) {
+    return getByte(offset) == 'e' || getByte(offset) == 'E';
+  }
+
+  private int scanExponent(int start, ScannedWeight result) {
     int sign = getByte(start);
     int digitStart = sign == '-' || sign == '+' ? start + 1 : start;
     value = 0;
     int end = scanDigits(digitStart);
-    long scale = sign == '-' ? decimalCount + value : decimalCount - value;
+    long scale = sign == '-' ? result.decimalCount + value : result.decimalCount - value;
     if (end == digitStart
         || end > digitStart + 2
         || Math.abs(scale) > WeightColumn.MAX_DECIMAL_COUNT) {
       return DECLINED;
     }
-    decimalCount = (int) Math.max(0, scale);
-    long factor = POWERS_OF_TEN[(int) (decimalCount - scale)];
-    if (mantissa > Long.MAX_VALUE / factor) {
+    result.decimalCount = (int) Math.max(0, scale);
+    long factor = POWERS_OF_TEN[(int) (result.decimalCount - scale)];
+    if (result.mantissa > Long.MAX_VALUE / factor) {
       return DECLINED;
     }
-    mantissa *= factor;
+    result.mantissa *= factor;
     return end;
   }
 

@@ -3,7 +3,6 @@ package io.deltaspan.tables.edges;
 import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
@@ -21,42 +20,21 @@ public final class NumberParser {
   private static final Pattern AMBIGUOUS = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
 
   private static final Pattern COMMA_DECIMAL =
-      Pattern.compile("[0-9. '\u00a0\u202f]*,[0-9]+([eE][-+]?[0-9]+)?");
+      Pattern.compile("-?[0-9. '\u00a0\u202f]*,[0-9]+([eE][-+]?[0-9]+)?");
   private static final Pattern GROUPED =
-      Pattern.compile("[1-9][0-9]{0,2}([, '\u00a0\u202f][0-9]{3}){1,9}(\\.[0-9]*)?");
-
-  /** How programs print a missing value or a failed lookup. */
-  private static final Pattern MISSING_VALUE =
-      Pattern.compile("(?i)n/?a|<na>|nan|null|none|nil|\\\\N|[-?]|#[A-Z/0]+[!?]?");
+      Pattern.compile("-?[1-9][0-9]{0,2}([, '\u00a0\u202f][0-9]{3}){1,9}(\\.[0-9]*)?");
 
   private static final Pattern PRINTED_DOUBLE = Pattern.compile("(0|[1-9][0-9]{0,14})\\.0");
   private static final Pattern PLAIN_INTEGER = Pattern.compile("-?[0-9]+");
 
-  /** What the values of {@link #MISSING_VALUE} start with, and the length of the longest. */
-  private static final String MISSING_VALUE_INITIALS = "nN<\\-?#";
-
-  private static final int MAX_MISSING_VALUE_BYTES = "#DIV/0!".length();
-
   private NumberParser() {}
-
-  static boolean isMissingValue(String name) {
-    return MISSING_VALUE.matcher(name).matches();
-  }
-
-  /** Runs on every text id, so it rejects most of them without decoding. The range is not empty. */
-  static boolean isMissingValue(byte[] bytes, int start, int end) {
-    return end - start <= MAX_MISSING_VALUE_BYTES
-        && MISSING_VALUE_INITIALS.indexOf(bytes[start]) >= 0
-        && !Character.isDigit(bytes[end - 1])
-        && isMissingValue(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
-  }
 
   /**
    * Returns whether the vertex id {@code name} could be a missing value or a reformatted integer.
    */
   static boolean isAmbiguousId(String name) {
     return PRINTED_DOUBLE.matcher(name).matches()
-        || isMissingValue(name)
+        || NullMarkers.mayBeMissing(name)
         || (!PLAIN_INTEGER.matcher(name).matches()
             && (DECIMAL.matcher(name).matches() || GROUPED.matcher(name).matches()));
   }
@@ -124,49 +102,52 @@ public final class NumberParser {
     }
   }
 
-  /** Returns the exact, non-negative value of {@code field}, which is finite as a double. */
-  static BigDecimal parseWeight(String field, boolean decimalComma) {
-    if (field.isEmpty()) {
-      throw new InvalidRowException("weight is empty");
-    }
+  /**
+   * Returns the exact value of {@code field}, which is finite as a double. An error starts with the
+   * quoted field. Only if {@code isMarkGiven} by the user is a single thousands separator accepted.
+   */
+  static BigDecimal parseNumber(String field, boolean decimalComma, boolean isMarkGiven) {
     if (field.length() > MAX_WEIGHT_LENGTH) {
-      throw createWeightError(field, "is longer than " + MAX_WEIGHT_LENGTH + " characters");
+      throw new InvalidRowException(
+          quoteText(field) + " is longer than " + MAX_WEIGHT_LENGTH + " characters");
     }
     String text = decimalComma ? swapPointAndComma(field) : field;
     if (!DECIMAL.matcher(text).matches()) {
-      if (!GROUPED.matcher(text).matches() || isAmbiguous(text)) {
-        throw createWeightError(field, explainSyntax(text, decimalComma));
+      if (!GROUPED.matcher(text).matches() || (isAmbiguous(text) && !isMarkGiven)) {
+        throw new InvalidRowException(
+            isMarkGiven
+                ? "%s is not a number with the --decimal-separator '%s'"
+                    .formatted(quoteText(field), decimalComma ? "," : ".")
+                : explainSyntax(field, decimalComma));
       }
-      text = text.replaceAll("[^0-9.]", "");
+      text = text.replaceAll("[^-0-9.]", "");
     }
-    BigDecimal weight = new BigDecimal(text);
-    if (weight.signum() < 0) {
-      throw createWeightError(
-          field,
-          "is negative; if a negative cost means that the edge does not exist, as in pgRouting, remove the row");
+    BigDecimal number = new BigDecimal(text);
+    double nearest = number.doubleValue();
+    if (Double.isInfinite(nearest) || (nearest == 0 && number.signum() != 0)) {
+      throw new InvalidRowException(quoteText(field) + " is outside the range of float64");
     }
-    double nearest = weight.doubleValue();
-    if (Double.isInfinite(nearest) || (nearest == 0 && weight.signum() != 0)) {
-      throw createWeightError(field, "is outside the range of float64");
-    }
-    return weight;
+    return number;
   }
 
-  private static String explainSyntax(String text, boolean decimalComma) {
+  /** Quotes {@code field}, and says why it is not a number. */
+  static String explainSyntax(String field, boolean decimalComma) {
+    String text = decimalComma ? swapPointAndComma(field) : field;
+    String cause = "is not a number";
     if (NOT_FINITE.matcher(text).matches()) {
-      return "is not a finite number";
+      cause = "is not a finite number";
+    } else if (isAmbiguous(text)) {
+      cause =
+          "is ambiguous: the %s may be a decimal mark or a thousands separator; name the decimal mark with --decimal-separator"
+              .formatted(decimalComma ? "point" : "comma");
+    } else if (COMMA_DECIMAL.matcher(text).matches()
+        || GROUPED.matcher(swapPointAndComma(text)).matches()) {
+      cause =
+          decimalComma
+              ? "has a decimal point, but other rows have a decimal comma"
+              : "needs a decimal comma, but the first rows of the file have none; pass --decimal-separator ','";
     }
-    if (isAmbiguous(text)) {
-      return "is ambiguous: the "
-          + (decimalComma ? "point" : "comma")
-          + " may be a decimal mark or a thousands separator; write weights with a decimal point and without thousands separators";
-    }
-    if (COMMA_DECIMAL.matcher(text).matches()) {
-      return decimalComma
-          ? "has a decimal point, but other rows have a decimal comma"
-          : "has a decimal comma, but the first rows of the file have none";
-    }
-    return "is not a number";
+    return quoteText(field) + " " + cause;
   }
 
   private static String swapPointAndComma(String field) {
@@ -180,9 +161,5 @@ public final class NumberParser {
           };
     }
     return new String(characters);
-  }
-
-  private static InvalidRowException createWeightError(String field, String cause) {
-    return new InvalidRowException("weight " + quoteText(field) + " " + cause);
   }
 }

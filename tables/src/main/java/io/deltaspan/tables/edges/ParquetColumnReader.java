@@ -33,30 +33,26 @@ final class ParquetColumnReader {
     UNSUPPORTED
   }
 
-  private final ColumnReader values;
   private final ColumnRole role;
   private final ParsedChunk output;
-  private final PhysicalType type;
-  private final Kind kind;
-  private final int scale;
-  private final boolean unsigned;
+  private final boolean isWeight;
   private final LongArrayList ids;
+  private final WeightReader weightReader;
   private final WeightColumn weights;
+  private Kind kind = Kind.SCALED;
+  private int scale;
+  private boolean unsigned;
 
   /** The encoded id of each entry of the row group's dictionary that has been used; else 0. */
   private final LongArrayList idOfEntry = new LongArrayList();
 
-  ParquetColumnReader(ColumnReader values, ColumnRole role, ParsedChunk output) {
-    this.values = values;
+  ParquetColumnReader(ColumnRole role, ParsedChunk output) {
     this.role = role;
     this.output = output;
-    ColumnSchema schema = values.getColumnSchema();
-    type = schema.type();
-    kind = classifyType(schema);
-    scale = schema.logicalType() instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
-    unsigned = schema.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned();
+    isWeight = role == ColumnRole.WEIGHT;
     ids = role == ColumnRole.EDGE_ID ? output.getEdgeIds() : output.getEndpoints().getColumn(role);
-    weights = output.getWeights();
+    weightReader = output.getWeightReader();
+    weights = weightReader.getColumn();
   }
 
   static String getName(ColumnSchema schema) {
@@ -95,7 +91,9 @@ final class ParquetColumnReader {
   }
 
   /** Appends the values of a range of rows, up to the first bad one, and returns their count. */
-  int readValues(int firstRow, int rowCount) throws IOException {
+  int readValues(ColumnReader values, ParquetMetadata metadata, int firstRow, int rowCount)
+      throws IOException {
+    selectType(values.getColumnSchema(), metadata);
     try {
       for (long row = 0;
           getCount() < rowCount && values.nextBatch();
@@ -103,27 +101,70 @@ final class ParquetColumnReader {
         int start = Math.clamp(firstRow - row, 0, values.getValueCount());
         int end = Math.clamp(firstRow + rowCount - row, 0, values.getValueCount());
         Validity validity = values.getLeafValidity();
-        int firstNull = start < end && validity.hasNulls() ? validity.nextNull(start, end) : -1;
-        addBatch(start, firstNull < 0 ? end : firstNull);
-        if (firstNull >= 0) {
-          throw new InvalidRowException(role.getName() + " is null");
+        while (start < end) {
+          int nextNull = validity.hasNulls() ? validity.nextNull(start, end) : -1;
+          addBatch(values, start, nextNull < 0 ? end : nextNull);
+          if (nextNull < 0) {
+            break;
+          }
+          addNull();
+          start = nextNull + 1;
         }
       }
     } catch (InvalidRowException e) {
-      if (getCount() < output.getLineCount()) {
-        output.setLineCount(getCount());
-        output.setError(e.getMessage());
-      }
+      reportError(e);
     }
     return getCount();
   }
 
-  private int getCount() {
-    return role == ColumnRole.WEIGHT ? weights.getCount() : ids.size();
+  /** Like {@link #readValues}, for a range index; {@code firstRow} counts from the file's start. */
+  int readRange(ParquetMetadata.RangeIndex index, long firstRow, int rowCount) {
+    try {
+      for (long row = firstRow; row < firstRow + rowCount; row++) {
+        addScaled(index.start() + row * index.step());
+      }
+    } catch (InvalidRowException e) {
+      reportError(e);
+    }
+    return getCount();
   }
 
-  private void addBatch(int start, int end) {
-    switch (type) {
+  private void selectType(ColumnSchema schema, ParquetMetadata metadata) {
+    kind = classifyType(schema);
+    scale = schema.logicalType() instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
+    unsigned = schema.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned();
+    if (isWeight && schema.type() == PhysicalType.INT64) {
+      metadata
+          .findDurationScale(schema.fieldPath().elements())
+          .ifPresent(
+              durationScale -> {
+                scale = durationScale;
+                weightReader.markNotation(WeightReader.Notation.DURATION);
+              });
+    }
+  }
+
+  /** Keeps the error of the first row, whichever column it is in. */
+  private void reportError(InvalidRowException error) {
+    if (getCount() < output.getLineCount()) {
+      output.setLineCount(getCount());
+      output.setError(error.getMessage());
+    }
+  }
+
+  private int getCount() {
+    return isWeight ? weights.getCount() : ids.size();
+  }
+
+  private void addNull() {
+    if (!isWeight) {
+      throw new InvalidRowException(role.getName() + " is null");
+    }
+    weightReader.addMissing("is null");
+  }
+
+  private void addBatch(ColumnReader values, int start, int end) {
+    switch (values.getColumnSchema().type()) {
       case INT32 -> {
         int[] batch = values.getInts();
         for (int index = start; index < end; index++) {
@@ -148,12 +189,12 @@ final class ParquetColumnReader {
           addFloating(batch[index], false);
         }
       }
-      default -> addBinaries(start, end);
+      default -> addBinaries(values, start, end);
     }
   }
 
   private void addScaled(long unscaled) {
-    if (unscaled >= 0 && role == ColumnRole.WEIGHT && scale <= WeightColumn.MAX_DECIMAL_COUNT) {
+    if (unscaled >= 0 && isWeight && scale <= WeightColumn.MAX_DECIMAL_COUNT) {
       weights.addWeight(unscaled, scale);
     } else if (unscaled >= 0 && scale == 0) {
       ids.add(unscaled);
@@ -165,21 +206,22 @@ final class ParquetColumnReader {
   }
 
   private void addDecimal(BigDecimal value) {
-    if (role == ColumnRole.WEIGHT && value.signum() >= 0) {
+    if (isWeight && value.signum() >= 0) {
       weights.addWeight(value);
+    } else if (isWeight) {
+      weightReader.addNegative(value);
     } else {
       addText(value.stripTrailingZeros().toPlainString());
     }
   }
 
   private void addFloating(double value, boolean isFloat) {
-    if (role == ColumnRole.WEIGHT && value >= 0 && Double.isFinite(value)) {
+    if (isWeight && !Double.isFinite(value)) {
+      addText(Double.toString(value));
+    } else if (isWeight && value >= 0) {
       weights.addShortestDecimal(value, isFloat);
-      return;
-    }
-    String text = isFloat ? Float.toString((float) value) : null;
-    if (role == ColumnRole.WEIGHT) {
-      addText(Objects.requireNonNullElseGet(text, () -> Double.toString(value)));
+    } else if (isWeight) {
+      weightReader.addNegative(value);
     } else if (value == Math.rint(value)
         && Math.abs(value) < (isFloat ? FLOAT_ID_LIMIT : DOUBLE_ID_LIMIT)) {
       addScaled((long) value);
@@ -192,11 +234,11 @@ final class ParquetColumnReader {
     }
   }
 
-  private void addBinaries(int start, int end) {
+  private void addBinaries(ColumnReader values, int start, int end) {
     byte[] bytes = values.getBinaryValues();
     int[] starts = values.getBinaryStarts();
     int[] ends = values.getBinaryEnds();
-    int[] entries = role == ColumnRole.WEIGHT ? null : values.getDictionaryIds();
+    int[] entries = isWeight ? null : values.getDictionaryIds();
     for (int index = start; index < end; index++) {
       if (entries == null) {
         addBinary(bytes, starts[index], ends[index]);
@@ -235,7 +277,7 @@ final class ParquetColumnReader {
 
   private void addText(String text) {
     switch (role) {
-      case WEIGHT -> weights.addWeight(NumberParser.parseWeight(text, false));
+      case WEIGHT -> weightReader.addText(text);
       case EDGE_ID -> ids.add(NumberParser.parseId(text, role));
       default -> ids.add(output.getEndpoints().encodeId(text, role));
     }

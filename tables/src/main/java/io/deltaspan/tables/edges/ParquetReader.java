@@ -13,8 +13,10 @@ import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,6 +50,7 @@ public final class ParquetReader implements AutoCloseable {
   private final HardwoodContext context = HardwoodContext.create(1);
   private final ParquetInput input;
   private final ParquetFileReader reader;
+  private final ParquetMetadata metadata;
 
   /** Reads the footer of {@code file}. */
   public ParquetReader(FileContent file) {
@@ -59,6 +62,7 @@ public final class ParquetReader implements AutoCloseable {
       context.close();
       throw failure;
     }
+    metadata = new ParquetMetadata(reader.getFileMetaData().keyValueMetadata());
   }
 
   /** Returns whether a file that starts with {@code head} is Parquet; text may start with PAR1. */
@@ -72,15 +76,21 @@ public final class ParquetReader implements AutoCloseable {
     return translateFailures(
         () -> {
           List<ColumnSchema> schemas = reader.getFileSchema().getColumns();
-          List<String> names = schemas.stream().map(ParquetColumnReader::getName).toList();
+          List<String> names =
+              new ArrayList<>(schemas.stream().map(ParquetColumnReader::getName).toList());
           boolean unnamed =
               names.stream().allMatch(GENERATED_NAME.asMatchPredicate())
                   && !columns.recognizesHeader(names);
+          // A range index is a last column that has no pages.
+          findRangeIndex()
+              .map(ParquetMetadata.RangeIndex::name)
+              .filter(name -> !unnamed && !names.contains(name))
+              .ifPresent(names::add);
           List<ColumnRole> roles = columns.resolveRoles(unnamed ? List.of() : names, names.size());
           if (roles.size() > names.size()) {
             throw new InvalidRowException("the weight column is missing");
           }
-          for (int column = 0; column < roles.size(); column++) {
+          for (int column = 0; column < schemas.size(); column++) {
             if (roles.get(column) != ColumnRole.IGNORED && reader.getFileMetaData().numRows() > 0) {
               ParquetColumnReader.validateType(schemas.get(column), roles.get(column));
               validateChunks(column);
@@ -90,7 +100,7 @@ public final class ParquetReader implements AutoCloseable {
               FileLayout.Dialect.PARQUET,
               Separator.COMMA,
               roles,
-              List.of(),
+              unnamed ? List.of() : names,
               false,
               0,
               0,
@@ -113,7 +123,7 @@ public final class ParquetReader implements AutoCloseable {
   }
 
   /** Reads {@code slice}, up to the first bad value of each column. */
-  public ParsedChunk readSlice(Slice slice, FileLayout layout, WeightOptions options) {
+  public ParsedChunk readSlice(Slice slice, FileLayout layout, ValueOptions options) {
     ParsedChunk output = new ParsedChunk(layout, options, slice.rowCount());
     output.setLineCount(slice.rowCount());
     for (int column = 0; column < layout.roles().size(); column++) {
@@ -126,12 +136,24 @@ public final class ParquetReader implements AutoCloseable {
         throw createError("a column has other than the rows of its row group", null);
       }
     }
-    return output;
+    return output.finishRows();
+  }
+
+  private Optional<ParquetMetadata.RangeIndex> findRangeIndex() throws IOException {
+    return metadata.findRangeIndex(reader.getFileMetaData().numRows());
   }
 
   private int readColumn(Slice slice, int columnIndex, ColumnRole role, ParsedChunk output)
       throws IOException {
-    RowGroup group = reader.getFileMetaData().rowGroups().get(slice.groupIndex());
+    List<RowGroup> groups = reader.getFileMetaData().rowGroups();
+    if (columnIndex == reader.getFileSchema().getColumns().size()) {
+      long firstRow =
+          slice.firstRow()
+              + groups.stream().limit(slice.groupIndex()).mapToLong(RowGroup::numRows).sum();
+      return new ParquetColumnReader(role, output)
+          .readRange(findRangeIndex().orElseThrow(), firstRow, slice.rowCount());
+    }
+    RowGroup group = groups.get(slice.groupIndex());
     ColumnChunk column = group.columns().get(columnIndex);
     if (column.metaData().numValues() != group.numRows()) {
       return 0;
@@ -140,8 +162,8 @@ public final class ParquetReader implements AutoCloseable {
     RowGroupPredicate range =
         RowGroupPredicate.byteRange(getOffset(group), getOffset(group) + measureBytes(group));
     try (ColumnReader values = reader.buildColumnReader(columnIndex).filter(range).build()) {
-      return new ParquetColumnReader(values, role, output)
-          .readValues(slice.firstRow(), slice.rowCount());
+      return new ParquetColumnReader(role, output)
+          .readValues(values, metadata, slice.firstRow(), slice.rowCount());
     }
   }
 

@@ -6,6 +6,7 @@ import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ public final class ParsedChunk {
   private final LongArrayList sources;
   private final LongArrayList targets;
   private final LongColumn edgeIds;
-  private final WeightColumn weights;
+  private final WeightReader weights;
+  private final boolean hasWeights;
   private final boolean hasEdgeIds;
 
   /** The rows that follow lines without an edge, and the total of such lines before each. */
@@ -28,13 +30,14 @@ public final class ParsedChunk {
   private byte[] remainder = new byte[0];
   private @Nullable String error;
 
-  ParsedChunk(FileLayout layout, WeightOptions options, int capacity) {
+  ParsedChunk(FileLayout layout, ValueOptions options, int capacity) {
+    hasWeights = layout.hasColumn(ColumnRole.WEIGHT);
     hasEdgeIds = layout.hasEdgeIds();
     endpoints = new EndpointColumns(capacity);
     sources = endpoints.getColumn(ColumnRole.SOURCE);
     targets = endpoints.getColumn(ColumnRole.TARGET);
     edgeIds = new LongColumn(hasEdgeIds ? capacity : 0);
-    weights = new WeightColumn(options, capacity);
+    weights = new WeightReader(ColumnRole.WEIGHT, layout, options, capacity);
   }
 
   public int getRowCount() {
@@ -72,6 +75,15 @@ public final class ParsedChunk {
   }
 
   public WeightColumn getWeights() {
+    return weights.getColumn();
+  }
+
+  /** Returns the readers of the chunk's weight columns. */
+  public List<WeightReader> getWeightReaders() {
+    return List.of(weights);
+  }
+
+  WeightReader getWeightReader() {
     return weights;
   }
 
@@ -84,18 +96,21 @@ public final class ParsedChunk {
   public void moveToStore(SpillStore store) {
     storedRowCount = getRowCount();
     endpoints.moveToStore(store);
-    weights.moveToStore(store);
+    getWeightReaders().forEach(reader -> reader.getColumn().moveToStore(store));
     edgeIds.moveToStore(store);
   }
 
   /** Releases the columns in the store. */
   public void discardRows() {
     endpoints.discardRows();
-    weights.discardRows();
+    getWeightReaders().forEach(reader -> reader.getColumn().discardRows());
     var _ = edgeIds.takeValues();
   }
 
-  /** Moves the rows into a batch, numbering them from {@code firstRowIndex} if they have no ids. */
+  /**
+   * Moves the rows into a batch, numbering them from {@code firstRowIndex} if they have no ids. A
+   * weight may be {@link WeightColumn#NO_ARC}.
+   */
   public EdgeBatch takeBatch(WeightFormat format, long firstRowIndex) {
     long[] ids = hasEdgeIds ? edgeIds.takeValues() : new long[getRowCount()];
     for (int row = 0; !hasEdgeIds && row < ids.length; row++) {
@@ -104,7 +119,7 @@ public final class ParsedChunk {
     return new EdgeBatch(
         endpoints.takeColumn(ColumnRole.SOURCE),
         endpoints.takeColumn(ColumnRole.TARGET),
-        weights.encodeWeights(format),
+        getWeights().encodeWeights(format),
         ids);
   }
 
@@ -116,6 +131,14 @@ public final class ParsedChunk {
       edgeIds.getValues().add(edgeId);
     }
     lineCount++;
+  }
+
+  /** Completes the columns after the last row, and returns this chunk. */
+  ParsedChunk finishRows() {
+    if (!hasWeights) {
+      weights.addDefaults(getRowCount());
+    }
+    return this;
   }
 
   /** Counts a line that starts no row. */

@@ -9,9 +9,13 @@ final class RecordParser {
   private final ParsedChunk output;
   private final boolean dimacs;
 
+  /** Negative if the file has no weight column. */
+  private final int weightIndex;
+
   RecordParser(FileLayout layout, ParsedChunk output) {
     this.layout = layout;
     this.output = output;
+    weightIndex = layout.roles().indexOf(ColumnRole.WEIGHT);
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
   }
 
@@ -28,6 +32,7 @@ final class RecordParser {
     List<String> fields = layout.separator().splitLeniently(line);
     return ColumnResolver.DEFAULT_ROLES.stream()
         .map(layout.roles()::indexOf)
+        .filter(index -> index >= 0)
         .anyMatch(index -> index >= fields.size() || !NumberParser.isNumeric(fields.get(index)));
   }
 
@@ -37,13 +42,13 @@ final class RecordParser {
     return !layout.isGraphFormat()
         && fields.size() == layout.roles().size()
         && Lines.isAmbiguousComment(comment)
-        && NumberParser.isNumeric(fields.get(layout.roles().indexOf(ColumnRole.WEIGHT)));
+        && (weightIndex < 0 || NumberParser.isNumeric(fields.get(weightIndex)));
   }
 
   /** Adds the edge in {@code record}. Returns false for an empty row or a repeated header. */
   boolean parseRecord(String record) {
     List<String> fields = layout.separator().splitRecord(record);
-    if (fields.stream().allMatch(String::isEmpty) || fields.equals(layout.header())) {
+    if (fields.stream().allMatch(String::isEmpty) || isRepeatedHeader(fields)) {
       return false;
     }
     if (dimacs && !fields.removeFirst().equalsIgnoreCase("a")) {
@@ -55,10 +60,16 @@ final class RecordParser {
     long source = parseId(fields, ColumnRole.SOURCE);
     long target = parseId(fields, ColumnRole.TARGET);
     long edgeId = layout.hasEdgeIds() ? parseId(fields, ColumnRole.EDGE_ID) : 0;
-    String weight = fields.get(layout.roles().indexOf(ColumnRole.WEIGHT));
-    output.getWeights().addWeight(NumberParser.parseWeight(weight, layout.decimalComma()));
+    if (weightIndex >= 0) {
+      output.getWeightReader().addText(fields.get(weightIndex));
+    }
     output.addRow(source, target, edgeId);
     return true;
+  }
+
+  /** A header of numbers, such as 0,1,2, cannot be told from a row, so it is not repeated. */
+  private boolean isRepeatedHeader(List<String> fields) {
+    return fields.equals(layout.header()) && !fields.stream().allMatch(NumberParser::isNumeric);
   }
 
   private void checkFieldCount(List<String> fields, String record) {

@@ -27,6 +27,9 @@ public final class WeightColumn {
   /** The largest mantissa of a decimal count that no weight has. */
   public static final long ABSENT = -1;
 
+  /** The mantissa, and the encoded weight, of a row whose arc does not exist. */
+  public static final long NO_ARC = -1;
+
   static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(MAX_DECIMAL_COUNT + 1).toArray();
 
@@ -123,6 +126,22 @@ public final class WeightColumn {
         !rounding && decimalCount > 0 && mantissas.topLong() > WeightRange.MAX_SCALED_DECIMAL;
   }
 
+  /** Adds a row whose arc does not exist. */
+  void addNoArc() {
+    append(NO_ARC, 0);
+  }
+
+  /** Fills an empty column with {@code rowCount} copies of {@code weight}. */
+  void fillWeights(BigDecimal weight, int rowCount) {
+    if (rowCount > 0) {
+      addWeight(weight);
+      roundedCount *= rowCount;
+    }
+    while (getCount() < rowCount) {
+      append(mantissas.getLong(0), decimalCounts.getArray()[0]);
+    }
+  }
+
   int getCount() {
     return mantissas.size();
   }
@@ -170,6 +189,9 @@ public final class WeightColumn {
     IntUnaryOperator decimalCountOfRow = takeDecimalCounts();
     if (!format.equals(WeightFormat.INTEGER)) {
       for (int row = 0; row < weights.length; row++) {
+        if (weights[row] == NO_ARC) {
+          continue;
+        }
         int decimalCount = decimalCountOfRow.applyAsInt(row);
         weights[row] =
             format.float64()

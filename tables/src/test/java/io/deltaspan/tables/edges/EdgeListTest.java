@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EdgeListTest {
-  private static final WeightOptions AUTO = new WeightOptions(false, null);
+  private static final ValueOptions AUTO = ValueOptions.DEFAULT;
   private static final String EXPECTED = "1>2:0.5 2>30:1200";
 
   @ParameterizedTest
@@ -217,8 +217,12 @@ class EdgeListTest {
       for (int i = random.nextInt(3); i > 0; i--) {
         line.insert(random.nextInt(line.length() + 1), noise[random.nextInt(noise.length)]);
       }
-      WeightOptions options =
-          new WeightOptions(false, random.nextBoolean() ? null : random.nextInt(4));
+      ValueOptions options =
+          ValueOptions.parse(
+              new WeightOptions(false, random.nextBoolean() ? null : random.nextInt(4)),
+              null,
+              null,
+              random.nextBoolean());
       ParsedChunk fast =
           new ChunkParser(
                   (line + "\n".repeat(trial % 2 == 0 ? 1 : 40)).getBytes(UTF_8),

@@ -1,0 +1,91 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.edges.FileLayout;
+import io.deltaspan.tables.edges.Separator;
+import io.deltaspan.tables.edges.ValueOptions;
+import io.deltaspan.tables.edges.WeightReader.Notation;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Refuses weights whose notation, over the whole input, leaves their values open. */
+record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions options) {
+  /**
+   * A point may separate thousands in the files that {@code files} selects if no weight in them
+   * proves it a decimal mark, and they have one notation of each set in {@code evidence}.
+   */
+  private record ThousandsRule(Predicate<FileLayout> files, List<Set<Notation>> evidence) {}
+
+  /**
+   * Semicolons suggest a locale with a decimal comma. With commas or spaces between the fields, a
+   * point is a decimal mark. Elsewhere the evidence is 1.250 beside 400, which no decimal format
+   * prints.
+   */
+  private static final List<ThousandsRule> THOUSANDS_RULES =
+      List.of(
+          new ThousandsRule(
+              layout -> layout.separator() == Separator.SEMICOLON,
+              List.of(Set.of(Notation.AMBIGUOUS, Notation.AMBIGUOUS_WITH_ZERO))),
+          new ThousandsRule(
+              layout ->
+                  layout.separator() == Separator.TAB
+                      || layout.separator() == Separator.PIPE
+                      || layout.dialect() == FileLayout.Dialect.PARQUET,
+              List.of(Set.of(Notation.AMBIGUOUS_WITH_ZERO), Set.of(Notation.INTEGER))));
+
+  /** A collective call. */
+  void validateNotations(List<String> notes) {
+    if (options.decimalComma() == null) {
+      THOUSANDS_RULES.forEach(this::refuseThousandsPoints);
+    }
+    Optional<String> duration = locateNotation(_ -> true, Set.of(Notation.DURATION));
+    if (duration.isEmpty()) {
+      return;
+    }
+    Optional<String> number =
+        input.locateFirstRow(
+            (_, parsed) ->
+                parsed.getRowCount() > 0
+                        && parsed.getWeightReaders().stream()
+                            .anyMatch(reader -> reader.findFirstRow(Notation.DURATION).isEmpty())
+                    ? OptionalInt.of(0)
+                    : OptionalInt.empty());
+    if (number.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "%s has a weight of the type duration, but %s has one without a unit; write all weight columns as durations, or all as numbers"
+              .formatted(duration.get(), number.get()));
+    }
+    notes.add("the weights are durations, and were converted to seconds");
+  }
+
+  private void refuseThousandsPoints(ThousandsRule rule) {
+    Optional<String> row = locateNotation(rule.files(), rule.evidence().getFirst());
+    if (row.isPresent()
+        && locateNotation(rule.files(), Set.of(Notation.DECIMAL)).isEmpty()
+        && rule.evidence().stream()
+            .skip(1)
+            .allMatch(notations -> locateNotation(rule.files(), notations).isPresent())) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          row.get()
+              + ": the weight is ambiguous, because three digits follow every point in the weights; pass"
+              + " --decimal-separator ',' if 1.250 means 1250, or --decimal-separator '.' if it means 1.25");
+    }
+  }
+
+  private Optional<String> locateNotation(Predicate<FileLayout> files, Set<Notation> notations) {
+    return input.locateFirstRow(
+        (chunk, parsed) ->
+            parsed.getWeightReaders().stream()
+                .filter(_ -> files.test(input.getLayout(chunk)))
+                .flatMap(reader -> notations.stream().map(reader::findFirstRow))
+                .flatMapToInt(OptionalInt::stream)
+                .min());
+  }
+}

@@ -1,0 +1,48 @@
+package io.deltaspan.tables.edges;
+
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
+
+/** What programs print instead of a value that they do not have. */
+final class NullMarkers {
+  /** Databases, R, pandas, Hive and Snowflake. */
+  private static final Pattern NULL =
+      Pattern.compile(
+          "NaT|(?i)n/?a|<na>|nan|null|[(<\\[]null[)>\\]]|none|nil|undefined|\\\\{1,2}N");
+
+  /** Placeholders, SAS's missing value, and the errors of spreadsheets. */
+  private static final Pattern PLACEHOLDER = Pattern.compile("[-?.]|--|#N/A|#NV|#[A-Z/0]+[!?]");
+
+  /** Markers that are also codes and names: Namibia, Nadi airport, a town in Thailand. */
+  private static final Pattern LIKELY_NAME = Pattern.compile("NA|Na|na|NAN|Nan|NIL|Nil");
+
+  /** What the markers start with, and the length of the longest. */
+  private static final String INITIALS = "nNuU<([\\-?.#";
+
+  private static final int MAX_MARKER_BYTES = "undefined".length();
+
+  private NullMarkers() {}
+
+  /** Returns whether {@code field} says that a row has no weight or no direction. */
+  static boolean isNull(String field) {
+    return field.isEmpty() || NULL.matcher(field).matches();
+  }
+
+  /** Returns whether the vertex id {@code name} may stand for a missing value. */
+  static boolean mayBeMissing(String name) {
+    return isNull(name) || PLACEHOLDER.matcher(name).matches();
+  }
+
+  /** Runs on every text id, so it rejects most of them without decoding. The range is not empty. */
+  static boolean mayBeMissing(byte[] bytes, int start, int end) {
+    return end - start <= MAX_MARKER_BYTES
+        && INITIALS.indexOf(bytes[start]) >= 0
+        && !Character.isDigit(bytes[end - 1])
+        && mayBeMissing(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+  }
+
+  /** Returns whether the vertex id {@code name} is more likely a missing value than a name. */
+  static boolean isLikelyMissing(String name) {
+    return mayBeMissing(name) && !LIKELY_NAME.matcher(name).matches();
+  }
+}

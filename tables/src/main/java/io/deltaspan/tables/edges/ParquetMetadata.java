@@ -1,0 +1,82 @@
+package io.deltaspan.tables.edges;
+
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.Json;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.apache.arrow.flatbuf.Duration;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Type;
+import org.jspecify.annotations.Nullable;
+
+/** What Arrow and pandas state about a Parquet file's columns only in its key-value metadata. */
+record ParquetMetadata(Map<String, String> entries) {
+  /** Arrow's units are seconds, milliseconds, microseconds and nanoseconds, in this order. */
+  private static final int DECIMALS_PER_TIME_UNIT = 3;
+
+  private static final int IPC_CONTINUATION_MARKER = -1;
+
+  /** A named index of evenly spaced integers, for which pandas writes no column. */
+  record RangeIndex(String name, long start, long step) {}
+
+  /** Returns the decimals of a second that a column counts, if its Arrow type is a duration. */
+  OptionalInt findDurationScale(List<String> fieldPath) {
+    String encoded = entries.get("ARROW:schema");
+    if (encoded == null) {
+      return OptionalInt.empty();
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(encoded));
+    // The message follows its length, which since Arrow 0.15 follows the marker.
+    bytes.position(bytes.getInt(0) == IPC_CONTINUATION_MARKER ? 2 * Integer.BYTES : Integer.BYTES);
+    Schema schema = (Schema) Message.getRootAsMessage(bytes).header(new Schema());
+    Optional<Field> field = findField(schema.fieldsVector(), fieldPath.getFirst());
+    for (String name : fieldPath.subList(1, fieldPath.size())) {
+      field = field.flatMap(parent -> findField(parent.childrenVector(), name));
+    }
+    return field.stream()
+        .filter(leaf -> leaf.typeType() == Type.Duration)
+        .mapToInt(leaf -> DECIMALS_PER_TIME_UNIT * ((Duration) leaf.type(new Duration())).unit())
+        .findFirst();
+  }
+
+  /**
+   * Returns the named range index. Like pandas, it ignores one whose length is not {@code
+   * rowCount}, because Arrow keeps the metadata of a table that it filters.
+   */
+  Optional<RangeIndex> findRangeIndex(long rowCount) throws IOException {
+    JsonNode index =
+        Json.MAPPER
+            .reader()
+            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .readTree(entries.getOrDefault("pandas", "{}"))
+            .at("/index_columns/0");
+    long start = index.path("start").asLong();
+    long step = index.path("step").asLong();
+    boolean isUsable =
+        index.path("kind").asText().equals("range")
+            && index.path("name").isTextual()
+            && step != 0
+            && Math.ceilDiv(index.path("stop").asLong() - start, step) == rowCount;
+    return isUsable
+        ? Optional.of(new RangeIndex(index.path("name").asText(), start, step))
+        : Optional.empty();
+  }
+
+  private static Optional<Field> findField(Field.@Nullable Vector fields, String name) {
+    return fields == null
+        ? Optional.empty()
+        : IntStream.range(0, fields.length())
+            .mapToObj(fields::get)
+            .filter(field -> name.equals(field.name()))
+            .findFirst();
+  }
+}

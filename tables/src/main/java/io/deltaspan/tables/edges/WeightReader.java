@@ -1,0 +1,127 @@
+package io.deltaspan.tables.edges;
+
+import java.math.BigDecimal;
+import java.util.EnumMap;
+import java.util.Objects;
+import java.util.OptionalInt;
+
+/** Applies the rules for missing, negative and ambiguous values to one weight column of a chunk. */
+public final class WeightReader {
+  /** The forms in which weights were written. The forms of a whole load decide on its errors. */
+  public enum Notation {
+    /** Text without a point. */
+    INTEGER,
+    /** Text whose point can only be a decimal mark. */
+    DECIMAL,
+    /** Text such as 1.234, whose point may separate thousands. */
+    AMBIGUOUS,
+    /** Ambiguous text that ends with a zero, such as 1.250. */
+    AMBIGUOUS_WITH_ZERO,
+    /** An Arrow duration, which was converted to seconds. */
+    DURATION
+  }
+
+  private static final String MISSING_WEIGHT_HINT =
+      "; pass --skip-missing-weights to skip the rows without a weight, or --default-weight W to give them one";
+
+  private final ColumnRole role;
+  private final ValueOptions options;
+  private final boolean decimalComma;
+  private final boolean hasReverseWeights;
+  private final WeightColumn column;
+  private final EnumMap<Notation, Integer> firstRowOfNotation = new EnumMap<>(Notation.class);
+
+  WeightReader(ColumnRole role, FileLayout layout, ValueOptions options, int capacity) {
+    this.role = role;
+    this.options = options;
+    decimalComma = Objects.requireNonNullElse(options.decimalComma(), layout.decimalComma());
+    hasReverseWeights = false;
+    column = new WeightColumn(options.weights(), capacity);
+  }
+
+  public WeightColumn getColumn() {
+    return column;
+  }
+
+  public OptionalInt findFirstRow(Notation notation) {
+    Integer row = firstRowOfNotation.get(notation);
+    return row == null ? OptionalInt.empty() : OptionalInt.of(row);
+  }
+
+  boolean hasDecimalComma() {
+    return decimalComma;
+  }
+
+  /** Returns whether a negative weight means that the arc does not exist. */
+  boolean allowsNegative() {
+    return hasReverseWeights;
+  }
+
+  /** Returns whether a missing weight means that the arc does not exist. */
+  boolean skipsMissing() {
+    return hasReverseWeights || options.skipsMissingWeights();
+  }
+
+  /** Records the form of the next weight. */
+  void markNotation(Notation notation) {
+    if (!firstRowOfNotation.containsKey(notation)) {
+      firstRowOfNotation.put(notation, column.getCount());
+    }
+  }
+
+  void addText(String field) {
+    if (NullMarkers.isNull(field)) {
+      addMissing(field.isEmpty() ? "is empty" : NumberParser.explainSyntax(field, false));
+      return;
+    }
+    BigDecimal weight;
+    try {
+      weight = NumberParser.parseNumber(field, decimalComma, options.decimalComma() != null);
+    } catch (InvalidRowException e) {
+      throw new InvalidRowException(role.getName() + " " + e.getMessage());
+    }
+    if (weight.signum() < 0) {
+      addNegative(field);
+      return;
+    }
+    if (decimalComma || field.indexOf('.') < 0) {
+      markNotation(Notation.INTEGER);
+    } else if (NumberParser.isAmbiguous(field)) {
+      markNotation(field.endsWith("0") ? Notation.AMBIGUOUS_WITH_ZERO : Notation.AMBIGUOUS);
+    } else {
+      markNotation(Notation.DECIMAL);
+    }
+    column.addWeight(weight);
+  }
+
+  void addNegative(Object value) {
+    if (!allowsNegative()) {
+      throw new InvalidRowException(
+          "weight '%s' is negative; if that means that the arc does not exist, as in pgRouting, name the cost of the other direction with --columns weight=NAME,reverse_weight=NAME"
+              .formatted(value));
+    }
+    column.addNoArc();
+  }
+
+  /** Adds a row without a weight; {@code cause} completes the error after the column's role. */
+  void addMissing(String cause) {
+    if (hasReverseWeights && options.defaultWeight() != null) {
+      throw new InvalidRowException(
+          role.getName()
+              + " "
+              + cause
+              + ", which beside a reverse_weight column means that the arc does not exist; omit --default-weight");
+    } else if (skipsMissing()) {
+      column.addNoArc();
+    } else if (options.defaultWeight() != null) {
+      column.addWeight(options.defaultWeight());
+    } else {
+      throw new InvalidRowException(role.getName() + " " + cause + MISSING_WEIGHT_HINT);
+    }
+  }
+
+  /** Gives the default weight to all rows of a chunk that has no weight column. */
+  void addDefaults(int rowCount) {
+    column.fillWeights(Objects.requireNonNull(options.defaultWeight()), rowCount);
+  }
+}
