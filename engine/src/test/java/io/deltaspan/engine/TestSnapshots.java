@@ -42,7 +42,7 @@ public final class TestSnapshots {
     }
 
     public Cell getCell(int cellIndex) {
-      return parts.getDecoded(cellIndex, PartSource.CELL);
+      return parts.getDecoded(cellIndex, PartSource.CELL_ROWS);
     }
   }
 
@@ -196,6 +196,7 @@ public final class TestSnapshots {
         select.apply(edges.sources()).mapToInt(localIndexes::get).toArray(),
         select.apply(edges.targets()).mapToInt(localIndexes::get).toArray(),
         select.apply(edges.weights()).toArray(),
-        select.apply(edges.edgeIds()).toArray());
+        select.apply(edges.edgeIds()).toArray(),
+        edges.arcCodes() == null ? null : select.apply(edges.arcCodes()).toArray());
   }
 }

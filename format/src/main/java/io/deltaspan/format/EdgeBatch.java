@@ -1,7 +1,81 @@
 package io.deltaspan.format;
 
-/** Input edges in columns, with the user's vertex ids and encoded weights. */
-public record EdgeBatch(long[] sources, long[] targets, long[] weights, long[] edgeIds) {
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The edge schema, in columns: one row per edge id, with the user's signed vertex ids in the
+ * orientation of the input, and encoded weights.
+ *
+ * @param weights the weight of each row; of a row with two arcs, the smaller one
+ * @param arcCodes the rows' {@link ArcCodes}; null stands for zeros
+ */
+public record EdgeBatch(
+    long[] sources, long[] targets, long[] weights, long[] edgeIds, long @Nullable [] arcCodes) {
+  /** The weight of a direction in which a row cannot be traveled. */
+  public static final long NO_ARC = -1;
+
+  /** The columns that every batch has. */
+  public static final int REQUIRED_COLUMN_COUNT = 4;
+
+  /** Creates rows with one weight each. */
+  public EdgeBatch(long[] sources, long[] targets, long[] weights, long[] edgeIds) {
+    this(sources, targets, weights, edgeIds, null);
+  }
+
+  /** Creates rows of a directed graph. One of each row's weights may be {@link #NO_ARC}. */
+  public static EdgeBatch fromTwoWayRows(
+      long[] sources,
+      long[] targets,
+      long[] forwardWeights,
+      long[] reverseWeights,
+      long[] edgeIds) {
+    long[] weights = new long[sources.length];
+    long[] arcCodes = new long[sources.length];
+    for (int row = 0; row < sources.length; row++) {
+      long forward = forwardWeights[row];
+      long reverse = reverseWeights[row];
+      weights[row] = Long.compareUnsigned(forward, reverse) < 0 ? forward : reverse;
+      if (weights[row] == NO_ARC) {
+        throw new IllegalArgumentException("edge " + edgeIds[row] + " has no arc");
+      }
+      arcCodes[row] = ArcCodes.encode(forward, reverse);
+    }
+    return new EdgeBatch(sources, targets, weights, edgeIds, arcCodes);
+  }
+
+  /** The inverse of {@link #listColumns}. */
+  public static EdgeBatch fromColumns(List<long[]> columns) {
+    return new EdgeBatch(
+        columns.get(0),
+        columns.get(1),
+        columns.get(2),
+        columns.get(3),
+        columns.size() > REQUIRED_COLUMN_COUNT ? columns.get(REQUIRED_COLUMN_COUNT) : null);
+  }
+
+  /** Returns the required columns, and then the optional ones that this batch has. */
+  public List<long[]> listColumns() {
+    return arcCodes == null
+        ? List.of(sources, targets, weights, edgeIds)
+        : List.of(sources, targets, weights, edgeIds, arcCodes);
+  }
+
+  /** Applies {@code function} to every column, for example to select rows. */
+  public EdgeBatch mapColumns(UnaryOperator<long[]> function) {
+    return fromColumns(listColumns().stream().map(function).toList());
+  }
+
+  public EdgeBatch copyRange(int start, int end) {
+    return mapColumns(column -> Arrays.copyOfRange(column, start, end));
+  }
+
+  public EdgeBatch withEndpoints(long[] newSources, long[] newTargets) {
+    return new EdgeBatch(newSources, newTargets, weights, edgeIds, arcCodes);
+  }
+
   public int getEdgeCount() {
     return sources.length;
   }

@@ -15,7 +15,9 @@ public interface PartSource {
   @SuppressWarnings("UnusedTypeParameter")
   interface DerivedKey<T> {}
 
-  Decoder<Cell> CELL = new Decoder<>(Cell::decode, Cell::getMemoryBytes);
+  Decoder<Cell> CELL_ROWS = new Decoder<>(Cell::decodeRows, Cell::getMemoryBytes);
+
+  Decoder<Cell> CELL_ARCS = new Decoder<>(Cell::decodeArcs, Cell::getMemoryBytes);
 
   Decoder<PackedCell> PACKED_CELL = new Decoder<>(PackedCell::open, PackedCell::memoryBytes);
 

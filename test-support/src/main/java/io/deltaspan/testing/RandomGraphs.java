@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 
 /** Seeded random graphs that mix the shapes, weights and ids on which algorithms go wrong. */
 public final class RandomGraphs {
@@ -36,6 +37,44 @@ public final class RandomGraphs {
     EdgeBatch edges = new EdgeBatch(sources, targets, weights, drawDistinctIds(random, edgeCount));
     WeightFormat format = new WeightFormat(float64, float64 ? 0 : random.nextInt(2) * 2);
     return new TestGraph(edges, random.nextBoolean(), format);
+  }
+
+  /**
+   * Returns {@link #createGraph}, half of the time with negative ids among the others and, if it is
+   * directed, with forward, backward and two-way rows.
+   */
+  public static TestGraph createMixedGraph(long seed, int maxVertexCount) {
+    TestGraph graph = createGraph(seed, maxVertexCount);
+    SplittableRandom random = new SplittableRandom(~seed);
+    if (random.nextBoolean()) {
+      return graph;
+    }
+    UnaryOperator<long[]> negateOddIds =
+        ids -> Arrays.stream(ids).map(id -> id % 2 == 0 ? id : ~id).toArray();
+    EdgeBatch edges = graph.edges();
+    edges =
+        edges.withEndpoints(
+            negateOddIds.apply(edges.sources()), negateOddIds.apply(edges.targets()));
+    return new TestGraph(
+        graph.directed() ? drawDirections(random, edges) : edges,
+        graph.directed(),
+        graph.weightFormat());
+  }
+
+  /** Makes each row forward, backward, or two-way with the same or another weight. */
+  public static EdgeBatch drawDirections(SplittableRandom random, EdgeBatch edges) {
+    long[] forward = edges.weights().clone();
+    long[] reverse = edges.weights().clone();
+    for (int row = 0; row < forward.length; row++) {
+      switch (random.nextInt(4)) {
+        case 0 -> forward[row] = EdgeBatch.NO_ARC;
+        case 1 -> reverse[row] = EdgeBatch.NO_ARC;
+        case 2 -> reverse[row] = edges.weights()[random.nextInt(forward.length)];
+        default -> {}
+      }
+    }
+    return EdgeBatch.fromTwoWayRows(
+        edges.sources(), edges.targets(), forward, reverse, edges.edgeIds());
   }
 
   private static IntArrayList drawEndpoints(SplittableRandom random, int vertexCount) {

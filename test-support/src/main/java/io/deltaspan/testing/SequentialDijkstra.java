@@ -18,7 +18,8 @@ public final class SequentialDijkstra {
   private final int[] arcTargets;
   private final long[] arcWeights;
 
-  public SequentialDijkstra(TestGraph graph) {
+  public SequentialDijkstra(TestGraph input) {
+    TestGraph graph = input.splitTwoWayRows();
     float64 = graph.weightFormat().float64();
     vertexIds = graph.listVertexIds();
     int[] sources = findIndexes(vertexIds, graph.edges().sources());
@@ -72,6 +73,10 @@ public final class SequentialDijkstra {
   /** Distinct ids grow by at least 1 per index, so few absent ids leave a short range to search. */
   private static int findIndex(long[] sortedIds, long id) {
     int last = sortedIds.length - 1;
+    if (sortedIds[last] - sortedIds[0] < 0) {
+      // The range exceeds 63 bits.
+      return Arrays.binarySearch(sortedIds, id);
+    }
     int from = (int) Math.max(0, last - (sortedIds[last] - id));
     int to = (int) Math.min(last, id - sortedIds[0]);
     return Arrays.binarySearch(sortedIds, from, to + 1, id);

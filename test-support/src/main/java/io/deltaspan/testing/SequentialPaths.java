@@ -27,7 +27,7 @@ public final class SequentialPaths {
     SequentialDijkstra dijkstra = new SequentialDijkstra(graph);
     long[] distances = dijkstra.computeDistances(sourceId);
     Map<Long, List<Step>> levelSteps = new HashMap<>();
-    EdgeBatch edges = graph.edges();
+    EdgeBatch edges = graph.splitTwoWayRows().edges();
     for (int row = 0; row < edges.getEdgeCount(); row++) {
       for (int side = 0; side < (graph.directed() ? 1 : 2); side++) {
         long tail = side == 0 ? edges.sources()[row] : edges.targets()[row];

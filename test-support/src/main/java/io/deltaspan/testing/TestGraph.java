@@ -1,10 +1,12 @@
 package io.deltaspan.testing;
 
+import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -70,27 +72,55 @@ public record TestGraph(EdgeBatch edges, boolean directed, WeightFormat weightFo
 
   /** Returns every {@code shareCount}-th edge, starting at {@code shareIndex}. */
   public EdgeBatch selectShare(int shareIndex, int shareCount) {
-    Function<long[], long[]> select =
+    return edges.mapColumns(
         column ->
             IntStream.iterate(shareIndex, row -> row < column.length, row -> row + shareCount)
                 .mapToLong(row -> column[row])
-                .toArray();
-    return new EdgeBatch(
-        select.apply(edges.sources()),
-        select.apply(edges.targets()),
-        select.apply(edges.weights()),
-        select.apply(edges.edgeIds()));
+                .toArray());
   }
 
-  /** Writes the graph as CSV with the header {@code edge_id,source,target,weight}. */
+  /** Returns the same graph with one row per arc, whose two rows share their edge id. */
+  public TestGraph splitTwoWayRows() {
+    if (edges.arcCodes() == null) {
+      return this;
+    }
+    List<long[]> rows = new ArrayList<>();
+    for (int row = 0; row < edges.getEdgeCount(); row++) {
+      long source = edges.sources()[row];
+      long target = edges.targets()[row];
+      rows.add(new long[] {source, target, getWeight(row, false), edges.edgeIds()[row]});
+      rows.add(new long[] {target, source, getWeight(row, true), edges.edgeIds()[row]});
+    }
+    rows.removeIf(row -> row[2] == EdgeBatch.NO_ARC);
+    List<long[]> columns =
+        IntStream.range(0, EdgeBatch.REQUIRED_COLUMN_COUNT)
+            .mapToObj(column -> rows.stream().mapToLong(row -> row[column]).toArray())
+            .toList();
+    return new TestGraph(EdgeBatch.fromColumns(columns), true, weightFormat);
+  }
+
+  /**
+   * Writes the graph as CSV with the header {@code edge_id,source,target,weight}, and with {@code
+   * reverse_weight} if it has two-way rows.
+   */
   public void writeCsv(Path file) throws IOException {
+    boolean twoWay = edges.arcCodes() != null;
     try (java.io.Writer output = Files.newBufferedWriter(file)) {
-      output.write("edge_id,source,target,weight\n");
+      output.write("edge_id,source,target,weight" + (twoWay ? ",reverse_weight\n" : "\n"));
       for (int row = 0; row < edges.getEdgeCount(); row++) {
         output.write(
             edges.edgeIds()[row] + "," + edges.sources()[row] + "," + edges.targets()[row]);
-        output.write("," + weightFormat.format(edges.weights()[row]) + "\n");
+        for (int side = 0; side < (twoWay ? 2 : 1); side++) {
+          long weight = getWeight(row, side == 1);
+          output.write("," + (weight == EdgeBatch.NO_ARC ? "-1" : weightFormat.format(weight)));
+        }
+        output.write("\n");
       }
     }
+  }
+
+  private long getWeight(int row, boolean reverse) {
+    long code = edges.arcCodes() == null ? 0 : edges.arcCodes()[row];
+    return ArcCodes.decodeWeight(edges.weights()[row], code, reverse);
   }
 }

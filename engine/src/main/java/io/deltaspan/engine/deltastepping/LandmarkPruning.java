@@ -94,7 +94,7 @@ final class LandmarkPruning {
     List<PackedCell> cells = new ArrayList<>();
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       exchange.checkAborted();
-      cells.add(PackedCell.open(snapshot.parts().readPart(cellIndex)));
+      cells.add(PackedCell.openArcs(snapshot.parts().readPart(cellIndex)));
     }
     if (!lacksLocality(exchange, cells)) {
       return NOT_PRUNED;

@@ -181,7 +181,7 @@ public final class SearchGraph {
   private static PartSource.Decoder<SearchGraph> createDecoder(boolean directed) {
     return new PartSource.Decoder<>(
         content -> {
-          Cell cell = Cell.decode(content);
+          Cell cell = Cell.decodeArcs(content);
           return build(
               cell.layout(), directed, cell.edgeSources(), cell.edgeTargets(), cell.weights());
         },

@@ -34,7 +34,7 @@ record IncomingEdges(Cell cell, int[] starts, int[] edgeIndexes) {
       boolean directed, boolean hubsOnly) {
     return new PartSource.Decoder<>(
         content -> {
-          Cell cell = Cell.decode(content);
+          Cell cell = Cell.decodeArcs(content);
           return indexEdges(hubsOnly ? selectHubEdges(cell) : cell, directed);
         },
         edges ->

@@ -73,7 +73,7 @@ final class DistanceBatch {
   }
 
   private Cell getCell(int slot) {
-    return snapshot.parts().getDecoded(layouts.get(slot).cellIndex(), PartSource.CELL);
+    return snapshot.parts().getDecoded(layouts.get(slot).cellIndex(), PartSource.CELL_ARCS);
   }
 
   private void readLane(StoredDistances stored, int slot, int lane, long sourceAddress) {

@@ -40,7 +40,7 @@ public final class DistanceVerifier {
     Exchange exchange = worker.getExchange();
     List<CellLayout> layouts =
         Arrays.stream(snapshot.getCellsOfRank(exchange.getRank()))
-            .mapToObj(cell -> snapshot.parts().getDecoded(cell, PartSource.CELL).layout())
+            .mapToObj(cell -> snapshot.parts().getDecoded(cell, PartSource.CELL_ARCS).layout())
             .toList();
     CopyLinks links = new CopyLinks(exchange, snapshot.rankOfCell(), layouts);
     int batchSize = chooseBatchSize(worker, layouts);

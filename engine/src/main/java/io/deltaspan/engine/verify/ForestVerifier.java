@@ -70,7 +70,7 @@ public final class ForestVerifier {
       ForestVerifier verifier = new ForestVerifier(worker, snapshot, forestParts, violations, pass);
       for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
         exchange.checkAborted();
-        verifier.checkCell(snapshot.parts().getDecoded(cellIndex, PartSource.CELL));
+        verifier.checkCell(snapshot.parts().getDecoded(cellIndex, PartSource.CELL_ROWS));
       }
       verifier.crossCellCheck.checkEdges();
       long[] counts = {

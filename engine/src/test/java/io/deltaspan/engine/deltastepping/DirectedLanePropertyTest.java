@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Lanes on sparse directed graphs, where many vertices do not reach the landmark, are not reached
@@ -18,12 +20,13 @@ import org.junit.jupiter.api.Test;
 class DirectedLanePropertyTest {
   private static final int WORKER_COUNT = 3;
 
-  @Test
-  void matchesDijkstraWithManyDetachedVertices() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchesDijkstraWithManyDetachedVertices(boolean twoWay) {
     long[] seeds = TestSnapshots.listSeeds().filter(seed -> seed % 5 == 0).toArray();
     int laneRunCount = 0;
     for (long seed : seeds) {
-      TestGraph graph = createGraph(new SplittableRandom(seed));
+      TestGraph graph = createGraph(new SplittableRandom(seed), twoWay);
       TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 6, 9, 2 * seed + 1);
       TestJobs.runAndVerifyJob(graph, snapshot, graph.listVertexIds(), WORKER_COUNT, 0, seed);
       LandmarkPruning.Result cached =
@@ -39,7 +42,7 @@ class DirectedLanePropertyTest {
     assertThat(laneRunCount).isGreaterThan(seeds.length / 2);
   }
 
-  private static TestGraph createGraph(SplittableRandom random) {
+  private static TestGraph createGraph(SplittableRandom random, boolean twoWay) {
     int vertexCount = random.nextInt(60, 140);
     long weightBound = 2L << (random.nextInt(3) * random.nextInt(25));
     LongStream.Builder triples = LongStream.builder();
@@ -48,6 +51,10 @@ class DirectedLanePropertyTest {
       triples.add(random.nextInt(1 + random.nextInt(vertexCount)));
       triples.add(random.nextLong(weightBound));
     }
-    return TestGraph.fromTriples(true, triples.build().toArray());
+    TestGraph graph = TestGraph.fromTriples(true, triples.build().toArray());
+    return twoWay
+        ? new TestGraph(
+            RandomGraphs.drawDirections(random, graph.edges()), true, graph.weightFormat())
+        : graph;
   }
 }

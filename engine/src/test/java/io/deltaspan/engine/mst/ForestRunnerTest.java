@@ -28,7 +28,7 @@ class ForestRunnerTest {
   void equalsKruskalOnRandomGraphs() {
     for (long seed = 0; seed < 150; seed++) {
       SplittableRandom random = new SplittableRandom(~seed);
-      TestGraph graph = RandomGraphs.createGraph(seed, seed % 3 == 0 ? 20 : 600);
+      TestGraph graph = RandomGraphs.createMixedGraph(seed, seed % 3 == 0 ? 20 : 600);
       int hubDegree = new int[] {1, 6, 20, NO_HUBS}[random.nextInt(4)];
       TestSnapshot snapshot =
           TestSnapshots.createSnapshot(graph, random.nextInt(1, 14), hubDegree, seed);

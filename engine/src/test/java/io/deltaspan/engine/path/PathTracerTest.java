@@ -146,7 +146,7 @@ class PathTracerTest {
   void matchesOracleForAnyCellsAndHubs() {
     for (int seed = 0; seed < 400; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      TestGraph graph = RandomGraphs.createGraph(seed, 300);
+      TestGraph graph = RandomGraphs.createMixedGraph(seed, 300);
       // Half of the graphs get regions of zero weight; in float64, of weights that sums absorb.
       long[] weights = graph.edges().weights();
       for (int edge = 0; seed % 4 < 2 && edge < weights.length; edge++) {

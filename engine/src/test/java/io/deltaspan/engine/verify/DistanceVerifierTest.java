@@ -53,7 +53,7 @@ class DistanceVerifierTest {
   void acceptsDijkstrasDistancesAndRejectsEveryPlantedChange() {
     for (long seed = 0; seed < 60; seed++) {
       SplittableRandom random = new SplittableRandom(~seed);
-      TestGraph graph = RandomGraphs.createGraph(seed, 200);
+      TestGraph graph = RandomGraphs.createMixedGraph(seed, 200);
       int hubDegree = new int[] {1, 6, 20, Integer.MAX_VALUE}[random.nextInt(4)];
       TestSnapshot snapshot =
           TestSnapshots.createSnapshot(graph, random.nextInt(1, 9), hubDegree, seed);

@@ -37,7 +37,7 @@ class ForestVerifierTest {
   void acceptsKruskalsForestAndRejectsEveryPlantedChange() {
     for (long seed = 0; seed < 40; seed++) {
       SplittableRandom random = new SplittableRandom(~seed);
-      TestGraph graph = RandomGraphs.createGraph(seed, seed % 2 == 0 ? 15 : 150);
+      TestGraph graph = RandomGraphs.createMixedGraph(seed, seed % 2 == 0 ? 15 : 150);
       int hubDegree = new int[] {1, 6, 20, Integer.MAX_VALUE}[random.nextInt(4)];
       TestSnapshot snapshot =
           TestSnapshots.createSnapshot(graph, random.nextInt(1, 9), hubDegree, seed / 2);

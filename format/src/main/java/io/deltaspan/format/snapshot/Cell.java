@@ -1,9 +1,13 @@
 package io.deltaspan.format.snapshot;
 
 import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.FormatVersion;
+import io.deltaspan.common.RadixSort;
+import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.EdgeBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cluster of vertices with its edges: the unit of storage, placement and cache blocking.
@@ -16,6 +20,7 @@ import java.util.Arrays;
  * @param vertexIds the user's id of every local index, mirrors and ghosts included
  * @param edgeSources local index of each edge's source
  * @param edgeTargets local index of each edge's target
+ * @param arcCodes as in {@link EdgeBatch}. Only a tree may ignore them; see {@link #decodeArcs}
  */
 public record Cell(
     CellLayout layout,
@@ -23,44 +28,92 @@ public record Cell(
     int[] edgeSources,
     int[] edgeTargets,
     long[] weights,
-    long[] edgeIds) {
+    long[] edgeIds,
+    long @Nullable [] arcCodes) {
 
-  static final int FORMAT_VERSION = 1;
+  /** Creates a cell whose edges have one weight each. */
+  public Cell(
+      CellLayout layout,
+      long[] vertexIds,
+      int[] edgeSources,
+      int[] edgeTargets,
+      long[] weights,
+      long[] edgeIds) {
+    this(layout, vertexIds, edgeSources, edgeTargets, weights, edgeIds, null);
+  }
 
   public int getEdgeCount() {
     return edgeSources.length;
   }
 
   public long getMemoryBytes() {
-    return 8L * (vertexIds.length + layout.ghostAddresses().length) + 24L * getEdgeCount();
+    return 8L * (vertexIds.length + layout.ghostAddresses().length)
+        + (arcCodes == null ? 24L : 32L) * getEdgeCount();
   }
 
   public byte[] encode() {
-    ByteWriter output = new ByteWriter(64 + 10 * getEdgeCount()).putByte(FORMAT_VERSION);
-    layout.write(output);
-    output.putPackedLongs(vertexIds).putPackedInts(edgeSources).putPackedInts(edgeTargets);
-    return output.putPackedLongs(weights).putPackedLongs(edgeIds).toByteArray();
+    return CellSections.encodeCell(this);
   }
 
-  public static Cell decode(byte[] content) {
-    ByteReader input = FormatVersion.openPart(content, "cell", FORMAT_VERSION);
+  /** Returns the cell with one edge per row of the input. */
+  public static Cell decodeRows(byte[] content) {
+    CellSections sections = CellSections.open(content);
+    ByteReader edges = sections.edges();
     return new Cell(
-        CellLayout.read(input),
-        input.getPackedLongs(),
-        input.getPackedInts(),
-        input.getPackedInts(),
-        input.getPackedLongs(),
-        input.getPackedLongs());
+        sections.layout(),
+        sections.vertexIds().getPackedLongs(),
+        edges.getPackedInts(),
+        edges.getPackedInts(),
+        edges.getPackedLongs(),
+        edges.getPackedLongs(),
+        sections.arcCodes() == null ? null : sections.arcCodes().getPackedLongs());
+  }
+
+  /**
+   * Returns the cell as a search needs it: without arc codes, and with an edge for each direction
+   * of a row that had one. Both edges have the row's id.
+   */
+  public static Cell decodeArcs(byte[] content) {
+    Cell rows = decodeRows(content);
+    return rows.arcCodes == null ? rows : rows.expandRows(rows.arcCodes);
   }
 
   public static CellLayout decodeLayout(byte[] content) {
-    return CellLayout.read(FormatVersion.openPart(content, "cell", FORMAT_VERSION));
+    return CellSections.open(content).layout();
   }
 
   /** Decodes only the ids of the owned vertices. */
   public static long[] decodeOwnedIds(byte[] content) {
-    ByteReader input = FormatVersion.openPart(content, "cell", FORMAT_VERSION);
-    int ownedCount = CellLayout.read(input).ownedCount();
-    return Arrays.copyOf(input.getPackedLongs(), ownedCount);
+    CellSections sections = CellSections.open(content);
+    return Arrays.copyOf(sections.vertexIds().getPackedLongs(), sections.layout().ownedCount());
+  }
+
+  private Cell expandRows(long[] codes) {
+    // An arc is twice its row, plus 1 if it leads from the target to the source.
+    IntArrayList arcs = new IntArrayList(2 * codes.length);
+    LongArrayList arcWeights = new LongArrayList(2 * codes.length);
+    for (int arc = 0; arc < 2 * codes.length; arc++) {
+      long weight = ArcCodes.decodeWeight(weights[arc / 2], codes[arc / 2], arc % 2 == 1);
+      if (weight != EdgeBatch.NO_ARC) {
+        arcs.add(arc);
+        arcWeights.add(weight);
+      }
+    }
+    long[] arcIds = arcs.intStream().mapToLong(arc -> edgeIds[arc / 2]).toArray();
+    int[] order = RadixSort.sortRows(arcWeights.toLongArray(), arcIds);
+    int[] sources = new int[order.length];
+    int[] targets = new int[order.length];
+    for (int position = 0; position < order.length; position++) {
+      int arc = arcs.getInt(order[position]);
+      sources[position] = (arc % 2 == 0 ? edgeSources : edgeTargets)[arc / 2];
+      targets[position] = (arc % 2 == 0 ? edgeTargets : edgeSources)[arc / 2];
+    }
+    return new Cell(
+        layout,
+        vertexIds,
+        sources,
+        targets,
+        RadixSort.permute(arcWeights.elements(), order),
+        RadixSort.permute(arcIds, order));
   }
 }

@@ -1,12 +1,11 @@
 package io.deltaspan.format.snapshot;
 
 import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.PackedColumn;
 
 /**
- * The edges of an encoded {@link Cell}, read in place. It takes about a third of a decoded cell's
- * memory, and suits a single scan in edge order.
+ * The rows of an encoded {@link Cell}, read in place and without their direction. It takes about a
+ * third of a decoded cell's memory, and suits a single scan in edge order.
  */
 public record PackedCell(
     CellLayout layout,
@@ -17,16 +16,22 @@ public record PackedCell(
     long memoryBytes) {
 
   public static PackedCell open(byte[] content) {
-    ByteReader input = FormatVersion.openPart(content, "cell", Cell.FORMAT_VERSION);
-    CellLayout layout = CellLayout.read(input);
-    var _ = input.getPackedView(); // The vertex ids.
+    CellSections sections = CellSections.open(content);
+    CellLayout layout = sections.layout();
+    ByteReader edges = sections.edges();
     return new PackedCell(
         layout,
-        input.getPackedView(),
-        input.getPackedView(),
-        input.getPackedView(),
-        input.getPackedView(),
+        edges.getPackedView(),
+        edges.getPackedView(),
+        edges.getPackedView(),
+        edges.getPackedView(),
         content.length + 4L * layout.hubIndexes().length + 8L * layout.ghostAddresses().length);
+  }
+
+  /** Returns the packed form of {@link Cell#decodeArcs}. */
+  public static PackedCell openArcs(byte[] content) {
+    boolean expanded = CellSections.open(content).arcCodes() == null;
+    return open(expanded ? content : Cell.decodeArcs(content).encode());
   }
 
   public int getEdgeCount() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Evens out the workers' edges after parsing. A Parquet file may have fewer row groups than there
@@ -55,16 +56,11 @@ final class EdgeBalancer {
         },
         (senderRank, records) -> {
           while (records.hasRemaining()) {
+            List<long[]> columns =
+                Stream.generate(records::getPackedLongs).limit(records.getByte()).toList();
             received.add(
                 new Received(
-                    senderRank,
-                    EdgeChunk.storeBatch(
-                        store,
-                        new EdgeBatch(
-                            records.getPackedLongs(),
-                            records.getPackedLongs(),
-                            records.getPackedLongs(),
-                            records.getPackedLongs()))));
+                    senderRank, EdgeChunk.storeBatch(store, EdgeBatch.fromColumns(columns))));
           }
         });
     received.sort(Comparator.comparingInt(Received::senderRank));
@@ -82,26 +78,15 @@ final class EdgeBalancer {
       int keptCount = (int) Math.max(0, batch.getEdgeCount() - remaining);
       remaining -= batch.getEdgeCount() - keptCount;
       for (int start = keptCount; start < batch.getEdgeCount(); start += EDGES_PER_RECORD) {
-        EdgeBatch part =
-            copyRange(batch, start, Math.min(start + EDGES_PER_RECORD, batch.getEdgeCount()));
-        outbox
-            .beginRecord(receiver)
-            .putPackedLongs(part.sources())
-            .putPackedLongs(part.targets())
-            .putPackedLongs(part.weights())
-            .putPackedLongs(part.edgeIds());
+        List<long[]> columns =
+            batch
+                .copyRange(start, Math.min(start + EDGES_PER_RECORD, batch.getEdgeCount()))
+                .listColumns();
+        columns.forEach(outbox.beginRecord(receiver).putByte(columns.size())::putPackedLongs);
       }
       if (keptCount > 0) {
-        chunks.add(EdgeChunk.storeBatch(store, copyRange(batch, 0, keptCount)));
+        chunks.add(EdgeChunk.storeBatch(store, batch.copyRange(0, keptCount)));
       }
     }
-  }
-
-  private static EdgeBatch copyRange(EdgeBatch batch, int start, int end) {
-    return new EdgeBatch(
-        Arrays.copyOfRange(batch.sources(), start, end),
-        Arrays.copyOfRange(batch.targets(), start, end),
-        Arrays.copyOfRange(batch.weights(), start, end),
-        Arrays.copyOfRange(batch.edgeIds(), start, end));
   }
 }

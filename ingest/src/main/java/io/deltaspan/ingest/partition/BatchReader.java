@@ -4,6 +4,7 @@ import io.deltaspan.format.EdgeBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads input chunks in slices of any length, and releases each chunk when it is reached. */
 final class BatchReader {
@@ -11,9 +12,14 @@ final class BatchReader {
   private EdgeBatch batch = new EdgeBatch(new long[0], new long[0], new long[0], new long[0]);
   private int consumedCount;
   private long remainingCount;
+  private final int columnCount;
 
-  /** Takes over the elements of {@code input} and clears it. */
-  BatchReader(List<EdgeChunk> input) {
+  /**
+   * Takes over the elements of {@code input} and clears it. Every slice has {@code columnCount}
+   * columns, with zeros where a chunk lacks one.
+   */
+  BatchReader(List<EdgeChunk> input, int columnCount) {
+    this.columnCount = columnCount;
     chunks = new ArrayDeque<>(input);
     remainingCount = input.stream().mapToLong(EdgeChunk::edgeCount).sum();
     input.clear();
@@ -26,22 +32,21 @@ final class BatchReader {
   /** Returns the next {@code maxEdgeCount} edges, or all that remain. */
   EdgeBatch readSlice(int maxEdgeCount) {
     int count = (int) Math.min(maxEdgeCount, remainingCount);
-    EdgeBatch slice =
-        new EdgeBatch(new long[count], new long[count], new long[count], new long[count]);
+    List<long[]> slice = Stream.generate(() -> new long[count]).limit(columnCount).toList();
     for (int filled = 0; filled < count; ) {
       if (consumedCount == batch.getEdgeCount()) {
         batch = chunks.removeFirst().takeBatch();
         consumedCount = 0;
       }
       int length = Math.min(count - filled, batch.getEdgeCount() - consumedCount);
-      System.arraycopy(batch.sources(), consumedCount, slice.sources(), filled, length);
-      System.arraycopy(batch.targets(), consumedCount, slice.targets(), filled, length);
-      System.arraycopy(batch.weights(), consumedCount, slice.weights(), filled, length);
-      System.arraycopy(batch.edgeIds(), consumedCount, slice.edgeIds(), filled, length);
+      List<long[]> columns = batch.listColumns();
+      for (int column = 0; column < columns.size(); column++) {
+        System.arraycopy(columns.get(column), consumedCount, slice.get(column), filled, length);
+      }
       filled += length;
       consumedCount += length;
     }
     remainingCount -= count;
-    return slice;
+    return EdgeBatch.fromColumns(slice);
   }
 }

@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.partition;
 
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

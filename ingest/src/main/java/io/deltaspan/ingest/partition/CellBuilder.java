@@ -1,8 +1,10 @@
 package io.deltaspan.ingest.partition;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,12 +32,14 @@ final class CellBuilder {
     int[] targets;
     long[] weights;
     long[] edgeIds;
+    long @Nullable [] arcCodes;
 
-    Edges(int count) {
+    Edges(int count, int columnCount) {
       sources = new int[count];
       targets = new int[count];
       weights = new long[count];
       edgeIds = new long[count];
+      arcCodes = columnCount > EdgeBatch.REQUIRED_COLUMN_COUNT ? new long[count] : null;
     }
 
     void sortByWeight() {
@@ -44,13 +48,13 @@ final class CellBuilder {
       targets = RadixSort.permute(targets, order);
       weights = RadixSort.permute(weights, order);
       edgeIds = RadixSort.permute(edgeIds, order);
+      arcCodes = arcCodes == null ? null : RadixSort.permute(arcCodes, order);
     }
   }
 
-  private static final int VALUES_PER_EDGE = 4;
-
   private final int cellIndex;
   private final int cellCount;
+  private final int columnCount;
   private final SpillStore store;
   private final LongArrayList vertexIds = new LongArrayList();
   private final SpillBuffer uncutEdges;
@@ -64,9 +68,10 @@ final class CellBuilder {
   private int edgeCount;
   private int cutEdgeCount;
 
-  CellBuilder(int cellIndex, int cellCount, SpillStore store) {
+  CellBuilder(int cellIndex, int cellCount, int columnCount, SpillStore store) {
     this.cellIndex = cellIndex;
     this.cellCount = cellCount;
+    this.columnCount = columnCount;
     this.store = store;
     uncutEdges = store.createBuffer();
     cutEdges = store.createBuffer();
@@ -88,8 +93,8 @@ final class CellBuilder {
       // The last byte of a variable-length integer is the only non-negative one.
       valueCount += ~group >>> 31;
     }
-    edgeCount = Math.addExact(edgeCount, valueCount / VALUES_PER_EDGE);
-    cutEdgeCount += cut ? valueCount / VALUES_PER_EDGE : 0;
+    edgeCount = Math.addExact(edgeCount, valueCount / columnCount);
+    cutEdgeCount += cut ? valueCount / columnCount : 0;
     (cut ? cutEdges : uncutEdges).appendBytes(block, 0, block.length);
   }
 
@@ -176,7 +181,8 @@ final class CellBuilder {
     }
     long[] ghostIds = stored.ids().takeLongs();
     System.arraycopy(ghostIds, 0, ids, layout.getFirstGhost(), ghostIds.length);
-    return new Cell(layout, ids, edges.sources, edges.targets, edges.weights, edges.edgeIds);
+    return new Cell(
+        layout, ids, edges.sources, edges.targets, edges.weights, edges.edgeIds, edges.arcCodes);
   }
 
   /** Passes the value of each cut edge's end that has {@code kind} to {@code action}. */
@@ -186,9 +192,9 @@ final class CellBuilder {
       long target = input.getVarLong();
       long reference = (source & CellRouter.KIND_MASK) == kind ? source : target;
       action.accept(reference >>> CellRouter.KIND_BITS);
-      // The weight and the edge id.
-      var _ = input.getVarLong();
-      var _ = input.getVarLong();
+      for (int column = 2; column < columnCount; column++) {
+        var _ = input.getVarLong();
+      }
     }
   }
 
@@ -198,7 +204,7 @@ final class CellBuilder {
     for (int position = 0; position < ghostHandles.length; position++) {
       ghostPositions.put(ghostHandles[position], position);
     }
-    Edges edges = new Edges(edgeCount);
+    Edges edges = new Edges(edgeCount, columnCount);
     int edge = 0;
     for (SpillBuffer buffer : List.of(uncutEdges, cutEdges)) {
       for (ByteReader input = new ByteReader(buffer.takeBytes()); input.hasRemaining(); edge++) {
@@ -206,6 +212,9 @@ final class CellBuilder {
         edges.targets[edge] = narrowReference(input.getVarLong(), ghostPositions);
         edges.weights[edge] = input.getVarLong();
         edges.edgeIds[edge] = input.getVarLong();
+        if (edges.arcCodes != null) {
+          edges.arcCodes[edge] = input.getVarLong();
+        }
       }
     }
     return edges;

@@ -31,7 +31,7 @@ final class CellRouter {
   private final int maxRequestCount;
   private final List<CellBuilder> builders;
 
-  CellRouter(Exchange exchange, int cellCount, LoadMemory memory) {
+  CellRouter(Exchange exchange, int cellCount, int columnCount, LoadMemory memory) {
     maxRequestCount = memory.getMaxRequestCount();
     this.exchange = exchange;
     this.cellCount = cellCount;
@@ -39,7 +39,7 @@ final class CellRouter {
     firstCell = getFirstCell(exchange.getRank());
     builders =
         IntStream.range(firstCell, getFirstCell(exchange.getRank() + 1))
-            .mapToObj(cell -> new CellBuilder(cell, cellCount, memory.store()))
+            .mapToObj(cell -> new CellBuilder(cell, cellCount, columnCount, memory.store()))
             .toList();
   }
 
@@ -95,18 +95,15 @@ final class CellRouter {
 
   /** Collective: sends each edge of {@code chunk} to the one or two cells that store it. */
   void routeEdges(EdgeChunk chunk, long[] references) {
-    EndpointKeys endpoints =
-        new EndpointKeys(chunk.sources().takeLongs(), chunk.targets().takeLongs());
+    EdgeBatch edges = chunk.takeBatch();
+    EndpointKeys endpoints = new EndpointKeys(edges.sources(), edges.targets());
     long[] keyReferences =
         Collectives.fetchValues(
             exchange, endpoints.getKeys(), endpoints.getKeyCount(), vertex -> references[vertex]);
     ByteWriter[] blocks =
         encodeBlocks(
-            new EdgeBatch(
-                endpoints.mapSources(keyReferences),
-                endpoints.mapTargets(keyReferences),
-                chunk.weights().takeLongs(),
-                chunk.edgeIds().takeLongs()));
+            edges.withEndpoints(
+                endpoints.mapSources(keyReferences), endpoints.mapTargets(keyReferences)));
     exchange.exchangeRecords(
         outbox -> {
           for (int step = 0; step < blocks.length; step++) {
@@ -196,6 +193,9 @@ final class CellRouter {
         .putVarLong(localizeReference(edges.targets()[edge], blockIndex / 2))
         .putVarLong(edges.weights()[edge])
         .putVarLong(edges.edgeIds()[edge]);
+    if (edges.arcCodes() != null) {
+      blocks[blockIndex].putVarLong(edges.arcCodes()[edge]);
+    }
   }
 
   private long localizeReference(long reference, int cell) {

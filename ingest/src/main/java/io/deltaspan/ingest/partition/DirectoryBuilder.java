@@ -3,6 +3,7 @@ package io.deltaspan.ingest.partition;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.Cell;

@@ -1,6 +1,7 @@
 package io.deltaspan.ingest.partition;
 
 import io.deltaspan.common.Hashing;
+import io.deltaspan.common.RadixSort;
 
 /**
  * The endpoints of a chunk of edges, with frequent ones combined by a direct-mapped cache. So a

@@ -14,6 +14,7 @@ import java.util.function.DoubleConsumer;
 /**
  * The input after the dictionary pass.
  *
+ * @param columnCount the columns of every chunk on every worker
  * @param chunks this worker's edges; every worker has the same number of chunks
  * @param vertexIds the user's id of each vertex that this worker owns, bit-packed
  * @param degrees the number of edge ends at each of those vertices, from 1, for an isolated one, to
@@ -22,6 +23,7 @@ import java.util.function.DoubleConsumer;
 record InputGraph(
     long vertexCount,
     long edgeCount,
+    int columnCount,
     Deque<EdgeChunk> chunks,
     SpillBuffer vertexIds,
     int[] degrees) {
@@ -35,7 +37,11 @@ record InputGraph(
       VertexRange declaredVertices,
       LoadMemory memory,
       DoubleConsumer progress) {
-    BatchReader reader = new BatchReader(input);
+    long[] ownColumnCount = {
+      input.stream().mapToInt(chunk -> chunk.columns().size()).max().orElse(0)
+    };
+    int columnCount = (int) exchange.allReduce(ownColumnCount, Exchange.Reducer.MAX)[0];
+    BatchReader reader = new BatchReader(input, columnCount);
     long[] share = {reader.getRemainingCount()};
     long edgeCount = exchange.allReduce(share, Exchange.Reducer.SUM)[0];
     if (edgeCount == 0) {
@@ -62,6 +68,6 @@ record InputGraph(
     int[] degrees = new int[vertexIds.length];
     table.takeVertices(vertexIds, degrees);
     return new InputGraph(
-        vertexCount, edgeCount, chunks, memory.store().storeLongs(vertexIds), degrees);
+        vertexCount, edgeCount, columnCount, chunks, memory.store().storeLongs(vertexIds), degrees);
   }
 }

@@ -134,7 +134,8 @@ public final class SnapshotBuilder {
     CellAssignment assignment =
         Partitioner.assignCells(exchange, input, hubs, weightFormat, options, memory);
     worker.reportProgress("moving edges", 0.65);
-    CellRouter router = new CellRouter(exchange, assignment.cellCount(), memory);
+    CellRouter router =
+        new CellRouter(exchange, assignment.cellCount(), input.columnCount(), memory);
     long[] references =
         router.routeVertices(input.vertexIds().takeLongs(), assignment.cellOfVertex(), hubs);
     for (int chunk = 0, chunkCount = input.chunks().size(); chunk < chunkCount; chunk++) {

@@ -35,11 +35,7 @@ final class VertexDictionary {
     for (int key = 0; key < handles.length; key++) {
       handles[key] = codec.pack(Hashing.selectBucket(ids[key], workerCount), (int) handles[key]);
     }
-    return new EdgeBatch(
-        endpoints.mapSources(handles),
-        endpoints.mapTargets(handles),
-        edges.weights(),
-        edges.edgeIds());
+    return edges.withEndpoints(endpoints.mapSources(handles), endpoints.mapTargets(handles));
   }
 
   /** Collective, after all edges: adds the missing ids of {@code range}, in chunks per worker. */
@@ -64,10 +60,12 @@ final class VertexDictionary {
     return table;
   }
 
+  /** Writes a negative id as its complement. Only such an id or a repeated one has a suffix. */
   private static void writeRequest(ByteWriter output, long id, int multiplicity) {
-    output.putVarLong(id << 1 | (multiplicity == 1 ? 0 : 1));
-    if (multiplicity != 1) {
-      output.putVarLong(multiplicity);
+    boolean hasSuffix = multiplicity != 1 || id < 0;
+    output.putVarLong((id ^ id >> 63) << 1 | (hasSuffix ? 1 : 0));
+    if (hasSuffix) {
+      output.putVarLong((long) multiplicity << 1 | id >>> 63);
     }
   }
 
@@ -75,8 +73,9 @@ final class VertexDictionary {
     int count = 0;
     for (; count < indexes.length && requests.hasRemaining(); count++) {
       long flaggedId = requests.getVarLong();
-      requestedIds[count] = flaggedId >>> 1;
-      multiplicities[count] = (flaggedId & 1) == 0 ? 1 : requests.getVarInt();
+      long suffix = (flaggedId & 1) == 0 ? 1 << 1 : requests.getVarLong();
+      requestedIds[count] = (flaggedId >>> 1) ^ -(suffix & 1);
+      multiplicities[count] = (int) (suffix >>> 1);
     }
     table.addVertices(requestedIds, multiplicities, count, indexes);
     return count;

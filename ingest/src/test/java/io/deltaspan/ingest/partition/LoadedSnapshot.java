@@ -82,7 +82,7 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
   }
 
   private Cell getCell(int cellIndex) {
-    return parts.getDecoded(cellIndex, PartSource.CELL);
+    return parts.getDecoded(cellIndex, PartSource.CELL_ROWS);
   }
 
   /** Every vertex has one owner, and the directory holds exactly the owners' addresses. */
@@ -184,7 +184,10 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
         assertTrue(
             cell.vertexIds()[source] == input.sources()[row]
                 && cell.vertexIds()[target] == input.targets()[row]
-                && cell.weights()[edge] == input.weights()[row],
+                && cell.weights()[edge] == input.weights()[row]
+                && (input.arcCodes() == null
+                    ? cell.arcCodes() == null
+                    : cell.arcCodes()[edge] == input.arcCodes()[row]),
             "stored edge equals the input edge");
         (source < firstGhost ? primaryCounts : ghostSourceCounts)[row]++;
         ghostTargetCounts[row] += target < firstGhost ? 0 : 1;

@@ -28,7 +28,7 @@ class SnapshotBuilderTest {
   @org.junit.jupiter.params.provider.MethodSource("listSeeds")
   void randomGraphsKeepEveryInvariant(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    TestGraph graph = RandomGraphs.createGraph(seed, seed % 8 == 0 ? 12_000 : 400);
+    TestGraph graph = RandomGraphs.createMixedGraph(seed, seed % 8 == 0 ? 12_000 : 400);
     long[] thresholds = {PartitionOptions.AUTOMATIC, PartitionOptions.NO_HUBS, 1, 5, 20};
     int[] cellSizes = seed % 8 == 0 ? new int[] {300, 3000} : new int[] {0, 1, 2, 7, 40, 150};
     PartitionOptions options =

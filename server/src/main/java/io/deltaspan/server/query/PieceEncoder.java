@@ -187,7 +187,7 @@ final class PieceEncoder {
   private void writeForest(RowWriter rows) {
     PartSource forest = artifacts.openArtifact(result.getBlobId(piece.cell()).artifactId());
     BitSet chosen = ForestPart.decode(forest.readPart(piece.cell()));
-    Cell cell = result.cells().getDecoded(piece.cell(), PartSource.CELL);
+    Cell cell = result.cells().getDecoded(piece.cell(), PartSource.CELL_ROWS);
     IdWriter vertexIds = createVertexWriter(cell::vertexIds);
     for (int edge = chosen.nextSetBit(0); edge >= 0; edge = chosen.nextSetBit(edge + 1)) {
       rows.addId(cell.edgeIds()[edge]);

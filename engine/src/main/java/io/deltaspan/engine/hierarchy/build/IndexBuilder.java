@@ -103,7 +103,7 @@ public final class IndexBuilder {
     List<CoreCell> cores = new ArrayList<>();
     for (int cellIndex : cellIndexes) {
       // Bypasses the cache: indexed jobs do not read the cell again.
-      Cell cell = Cell.decode(snapshot.parts().readPart(cellIndex));
+      Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
       CellIndex index =
           CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
       int cellCount = snapshot.layout().countCells();

@@ -37,7 +37,7 @@ class IndexedWaveRunnerTest {
   @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
   void matchesDijkstraOnRandomGraphs(long seed) {
     SplittableRandom random = new SplittableRandom(~seed);
-    TestGraph original = RandomGraphs.createGraph(seed, seed % 5 == 0 ? 1500 : 200);
+    TestGraph original = RandomGraphs.createMixedGraph(seed, seed % 5 == 0 ? 1500 : 200);
     TestGraph graph =
         original.weightFormat().float64() ? scaleWeights(original, 1, random) : original;
     int hubDegree = new int[] {4, 8, 40, NO_HUBS}[random.nextInt(4)];

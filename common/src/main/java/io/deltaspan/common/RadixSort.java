@@ -1,15 +1,15 @@
-package io.deltaspan.ingest.partition;
+package io.deltaspan.common;
 
 import java.util.Arrays;
 
 /** Stable least-significant-digit radix sort of indexes by 64-bit keys. */
-final class RadixSort {
+public final class RadixSort {
   private static final int MAX_DIGIT_BITS = 11;
 
   private RadixSort() {}
 
   /** Returns the indexes of {@code columns}' rows in lexicographic order of the signed values. */
-  static int[] sortRows(long[]... columns) {
+  public static int[] sortRows(long[]... columns) {
     int[] order = new int[columns[0].length];
     Arrays.setAll(order, index -> index);
     for (int column = columns.length - 1; column >= 0; column--) {
@@ -18,7 +18,7 @@ final class RadixSort {
     return order;
   }
 
-  static long[] permute(long[] values, int[] order) {
+  public static long[] permute(long[] values, int[] order) {
     long[] permuted = new long[order.length];
     for (int index = 0; index < order.length; index++) {
       permuted[index] = values[order[index]];
@@ -26,7 +26,7 @@ final class RadixSort {
     return permuted;
   }
 
-  static int[] permute(int[] values, int[] order) {
+  public static int[] permute(int[] values, int[] order) {
     int[] permuted = new int[order.length];
     for (int index = 0; index < order.length; index++) {
       permuted[index] = values[order[index]];
@@ -69,7 +69,9 @@ final class RadixSort {
       for (long word : input) {
         cursors[((int) (word >>> shift) & mask) + 1]++;
       }
-      Grouping.accumulateCounts(cursors);
+      for (int digit = 0; digit <= mask; digit++) {
+        cursors[digit + 1] += cursors[digit];
+      }
       for (long word : input) {
         output[cursors[(int) (word >>> shift) & mask]++] = word;
       }
