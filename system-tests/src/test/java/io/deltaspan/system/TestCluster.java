@@ -43,16 +43,21 @@ final class TestCluster implements AutoCloseable {
 
   /** Starts five nodes; {@code options} are added to {@code cluster start}. */
   TestCluster(String name, Object... options) {
-    directory = Path.of("target", "clusters", name).toAbsolutePath();
+    this(Path.of("target", "clusters", name).toAbsolutePath());
     TemporaryCluster.deleteRecursively(directory);
     getImportDirectory().toFile().mkdirs();
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     List<Object> defaults =
         new ArrayList<>(List.of("--threads-per-node=2", "--import-dir", getImportDirectory()));
     if (Stream.of(options).noneMatch(option -> option.toString().startsWith("--memory-per-node"))) {
       defaults.add("--memory-per-node=768m");
     }
     startNodes(concatenate(defaults, options));
+  }
+
+  /** Uses {@code directory} as it is, and starts no node. */
+  TestCluster(Path directory) {
+    this.directory = directory;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
   /** Returns the cluster of this JVM's tests that do not disturb nodes. */
