@@ -93,11 +93,13 @@ class Job(Model):
 class Node(Model):
     id: int
     machine: str
+    zone: str
     state: str
     voter: bool
     leader: bool
     pid: int
     http_address: str
+    disk_bytes: int
 
 
 class ClusterStatus(Model):

@@ -13,11 +13,13 @@ public record ClusterStatus(
 
   /**
    * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out
-   * after a failure. {@code memoryBytes} is the budget of its jobs and caches.
+   * after a failure. {@code memoryBytes} is the budget of its jobs and caches, and {@code
+   * diskBytes} the size of its file system. {@code zone} is the machine's name if none was given.
    */
   public record Node(
       int id,
       String machine,
+      String zone,
       String state,
       boolean voter,
       boolean leader,
@@ -26,5 +28,6 @@ public record ClusterStatus(
       String address,
       String httpAddress,
       int threadCount,
-      long memoryBytes) {}
+      long memoryBytes,
+      long diskBytes) {}
 }

@@ -53,6 +53,12 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
   @Nullable String machine;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "The rack or availability zone (default: a zone for each machine).")
+  @Nullable String zone;
+
+  @Option(
       names = "--join",
       split = ",",
       paramLabel = "HOST:PORT",
@@ -139,12 +145,14 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
         credentials
             + " does not exist: copy it from the node on which 'deltaspan cluster init' ran, or pass --credentials");
     ClusterBootstrap.checkFaultTolerance(faultTolerance);
+    requireUsage(zone == null || !zone.isBlank(), "--zone must not be empty");
     requireUsage(timeoutScale >= 1, "--timeout-scale must be at least 1, but is " + timeoutScale);
     return new NodeConfig(
         dataDirectory.toAbsolutePath(),
         listen.toString(),
         advertised.toString(),
         machine != null ? machine : HostAndPort.getLocalHostName(),
+        zone,
         joinAddresses.stream().map(address -> HostAndPort.parse(address).toString()).toList(),
         credentials,
         resources.threadCount(),

@@ -91,12 +91,13 @@ final class TextFormats {
   static String formatCluster(ClusterStatus status) {
     TextTable table =
         new TextTable()
-            .addRow("id", "machine", "state", "role", "address", "pid", "data_directory");
+            .addRow("id", "machine", "zone", "state", "role", "address", "pid", "data_directory");
     for (ClusterStatus.Node node : status.nodes()) {
       String role = node.leader() ? "leader" : node.voter() ? "voter" : "worker";
       table.addRow(
           node.id(),
           node.machine(),
+          node.zone().equals(node.machine()) ? "-" : node.zone(),
           node.state(),
           role,
           node.address(),

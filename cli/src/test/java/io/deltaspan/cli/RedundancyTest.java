@@ -24,7 +24,19 @@ class RedundancyTest {
             .mapToObj(
                 id ->
                     new ClusterStatus.Node(
-                        id, "machine-" + id, states[id], id < 5, id == 0, id, "", "", "", 1, 1))
+                        id,
+                        "machine-" + id,
+                        "zone",
+                        states[id],
+                        id < 5,
+                        id == 0,
+                        id,
+                        "",
+                        "",
+                        "",
+                        1,
+                        1,
+                        1))
             .toList();
     return new ClusterStatus(nodes, 3, underReplicatedCount, null);
   }

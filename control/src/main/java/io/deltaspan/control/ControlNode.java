@@ -19,6 +19,7 @@ import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's share of the control plane: an agent that registers the node and serves the leader,
@@ -28,6 +29,7 @@ public final class ControlNode implements AutoCloseable {
   /**
    * The settings of one node.
    *
+   * @param zone the rack or availability zone
    * @param joinAddresses addresses of any other nodes
    * @param processorCount the processors of the machine, which other nodes may share
    * @param faultTolerance machines that may be lost; used when the cluster is first formed
@@ -35,6 +37,7 @@ public final class ControlNode implements AutoCloseable {
   public record Settings(
       Path dataDirectory,
       String machine,
+      @Nullable String zone,
       String httpAddress,
       List<String> joinAddresses,
       int threadCount,
@@ -65,11 +68,13 @@ public final class ControlNode implements AutoCloseable {
             identity.getDiskId(),
             UUID.randomUUID().toString(),
             settings.machine(),
+            settings.zone(),
             endpoint.getAddress(),
             settings.httpAddress(),
             settings.threadCount(),
             settings.processorCount(),
             settings.memoryBytes(),
+            store.getDiskBytes(),
             ProcessHandle.current().pid(),
             settings.dataDirectory().toAbsolutePath().toString());
     LeaderClient leader =

@@ -158,7 +158,7 @@ class FaultToleranceTest {
     cluster.waitUntilDisksMatch(listArtifactIds(snapshot, job));
 
     cluster.killNode(2);
-    store.deleteArtifact(snapshot.load().artifactId());
+    store.deleteArtifacts(snapshot.load().artifactId(), snapshot.load().artifactId());
     BlobId unknown = new BlobId(5, 0);
     store.writeBlob(unknown, new byte[1]);
     cluster.getControlPlane().deleteJob(job.jobId());

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -57,6 +58,7 @@ final class TestCluster implements AutoCloseable {
   private final int faultTolerance;
   private final ControlTimings timings;
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
+  private final Map<Integer, String> zones = new ConcurrentHashMap<>();
   private volatile FakeStepDriver.Hook hook = (_, _, _) -> {};
 
   TestCluster(Path directory, int faultTolerance, ControlTimings timings) {
@@ -97,6 +99,11 @@ final class TestCluster implements AutoCloseable {
     hook = newHook;
   }
 
+  /** Sets the zone with which the node starts next. */
+  void setZone(int index, String zone) {
+    zones.put(index, zone);
+  }
+
   Path getDirectory(int index) {
     return directory.resolve("node" + index);
   }
@@ -122,6 +129,7 @@ final class TestCluster implements AutoCloseable {
         new ControlNode.Settings(
             getDirectory(index),
             "machine" + index,
+            zones.get(index),
             "http",
             List.of(getAddress(0), getAddress(1), getAddress(2)),
             1,

@@ -20,7 +20,7 @@ public final class TestRequests {
   public static NodeEntry.Registration createRegistration(
       String diskId, String machine, String address) {
     return new NodeEntry.Registration(
-        diskId, "process-" + diskId, machine, address, "http", 1, 1, 1000, 0, "/data");
+        diskId, "process-" + diskId, machine, null, address, "http", 1, 1, 1000, 0, 0, "/data");
   }
 
   public static JobRequest createLoad(String name, @Nullable JobRequest followUp) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listenAddress {@code HOST:PORT} for other nodes; HTTP is served on the next port
  * @param advertisedAddress the address at which others reach {@code listenAddress}
+ * @param zone the rack or availability zone
  * @param joinAddresses addresses of any other nodes
  * @param credentialsFile the cluster's secret, client token and TLS key
  * @param processorCount the processors of the machine, which other nodes may share
@@ -23,6 +24,7 @@ public record NodeConfig(
     String listenAddress,
     String advertisedAddress,
     String machine,
+    @Nullable String zone,
     List<String> joinAddresses,
     Path credentialsFile,
     int threadCount,

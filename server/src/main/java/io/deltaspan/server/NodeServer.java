@@ -114,6 +114,7 @@ public final class NodeServer implements AutoCloseable {
         new ControlNode.Settings(
             directory,
             config.machine(),
+            config.zone(),
             toHttpAddress(config.advertisedAddress()),
             config.joinAddresses(),
             config.threadCount(),

@@ -4,13 +4,13 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,18 +20,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's blobs, one file each. A copy that turns out damaged, missing or unreadable leaves the
- * listing, so that the repairer replaces it. Thread-safe.
+ * listing, so that it is replaced. Thread-safe.
  */
 public final class BlobStore {
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
-  private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,9})\\.blob");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(\\d{1,18})-(\\d{1,9})\\.blob(\\.damaged)?");
   private static final String DAMAGED_SUFFIX = ".damaged";
 
   private final Path directory;
-  private final Set<BlobId> blobs = ConcurrentHashMap.newKeySet();
+  private final BlobIndex blobs = new BlobIndex();
 
   /** Copies that left the listing because of I/O errors, and return if the disk recovers. */
-  private final Set<BlobId> unreadableBlobs = ConcurrentHashMap.newKeySet();
+  private final BlobIndex unreadableBlobs = new BlobIndex();
+
+  /** Other copies that left the listing, and whose files are deleted with their artifact. */
+  private final BlobIndex damagedBlobs = new BlobIndex();
 
   private final AtomicLong lossCount = new AtomicLong();
 
@@ -42,14 +46,8 @@ public final class BlobStore {
       DurableFiles.createDirectories(directory);
       // A killed process may have renamed a file without syncing the directory.
       DurableFiles.syncDirectory(directory);
-      for (Path file : listFiles("*")) {
-        String name = String.valueOf(file.getFileName());
-        Matcher match = FILE_NAME.matcher(name);
-        if (match.matches()) {
-          blobs.add(new BlobId(Long.parseLong(match.group(1)), Integer.parseInt(match.group(2))));
-        } else if (name.endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
-          Files.delete(file);
-        }
+      for (Path file : scanDirectory(blobs, damagedBlobs)) {
+        Files.delete(file);
       }
     } catch (IOException failure) {
       throw describeFailure("open", failure);
@@ -63,9 +61,11 @@ public final class BlobStore {
         DurableFiles.createDirectories(directory);
       }
       BlobFile.writeBlob(resolveFile(id, ""), id, content);
-      unreadableBlobs.remove(id);
-      blobs.add(id);
-      Files.deleteIfExists(resolveFile(id, DAMAGED_SUFFIX));
+      unreadableBlobs.removeBlob(id);
+      blobs.addBlob(id);
+      if (damagedBlobs.removeBlob(id)) {
+        Files.deleteIfExists(resolveFile(id, DAMAGED_SUFFIX));
+      }
     } catch (IOException failure) {
       throw describeFailure("write " + id + " to", failure);
     }
@@ -80,7 +80,8 @@ public final class BlobStore {
       if (!(failure instanceof BlobFile.DamagedException) && !Files.notExists(file)) {
         throw describeFailure("read " + id + " from", failure);
       }
-      if (blobs.remove(id) || unreadableBlobs.remove(id)) {
+      if (blobs.removeBlob(id) || unreadableBlobs.removeBlob(id)) {
+        damagedBlobs.addBlob(id);
         boolean retained = file.toFile().renameTo(resolveFile(id, DAMAGED_SUFFIX).toFile());
         LOG.warn("lost the copy of {} (file retained: {}): {}", id, retained, failure.getMessage());
         lossCount.incrementAndGet();
@@ -91,8 +92,8 @@ public final class BlobStore {
 
   /** Removes a copy from the listing after repeated I/O errors. Its file stays unchanged. */
   void markUnreadable(BlobId id, String reason) {
-    if (blobs.remove(id)) {
-      unreadableBlobs.add(id);
+    if (blobs.removeBlob(id)) {
+      unreadableBlobs.addBlob(id);
       LOG.warn("the copy of {} is unreadable: {}", id, reason);
       lossCount.incrementAndGet();
     }
@@ -100,38 +101,49 @@ public final class BlobStore {
 
   /** Returns an unreadable copy to the listing, after all its content was verified. */
   void markReadable(BlobId id) {
-    if (unreadableBlobs.remove(id)) {
-      blobs.add(id);
+    if (unreadableBlobs.removeBlob(id)) {
+      blobs.addBlob(id);
     }
   }
 
   /** Returns the listed copies and the unreadable ones. */
-  List<BlobId> listBlobsToScrub() {
-    return Stream.concat(blobs.stream(), unreadableBlobs.stream()).toList();
+  List<Iterable<BlobId>> listBlobsToScrub() {
+    return List.of(blobs.iterateBlobs(), unreadableBlobs.iterateBlobs());
   }
 
-  public boolean containsBlob(BlobId id) {
-    return blobs.contains(id);
-  }
-
-  public List<BlobId> listBlobs() {
-    return List.copyOf(blobs);
-  }
-
-  /** Returns the artifacts that have files here, including copies that have left the listing. */
-  public List<Long> listStoredArtifactIds() {
+  /** Removes from the listing the copies whose files have been deleted by another program. */
+  void findDeletedFiles() {
+    BlobIndex files = new BlobIndex();
     try {
-      return Stream.concat(
-              blobs.stream().map(BlobId::artifactId),
-              listFiles("*").stream()
-                  .map(file -> FILE_NAME.matcher(String.valueOf(file.getFileName())))
-                  .filter(Matcher::lookingAt)
-                  .map(match -> Long.parseLong(match.group(1))))
-          .distinct()
-          .toList();
+      scanDirectory(files, new BlobIndex());
+    } catch (NoSuchFileException _) {
+      LOG.debug("{} does not exist", directory);
     } catch (IOException failure) {
       throw describeFailure("list", failure);
     }
+    long deletedCount = 0;
+    for (BlobId id : blobs.iterateBlobs()) {
+      if (!files.containsBlob(id) && Files.notExists(resolveFile(id, "")) && blobs.removeBlob(id)) {
+        deletedCount++;
+      }
+    }
+    if (deletedCount > 0) {
+      LOG.warn("lost {} copies: their files were deleted from {}", deletedCount, directory);
+      lossCount.addAndGet(deletedCount);
+    }
+  }
+
+  public boolean containsBlob(BlobId id) {
+    return blobs.containsBlob(id);
+  }
+
+  /** Streams the listed copies of the artifacts from {@code firstId} on, lazily and by id. */
+  public Stream<StoredParts> streamArtifacts(long firstId) {
+    return blobs.streamArtifacts(firstId);
+  }
+
+  public List<BlobId> listBlobs() {
+    return streamArtifacts(0).flatMap(StoredParts::streamBlobIds).toList();
   }
 
   /**
@@ -142,24 +154,23 @@ public final class BlobStore {
   }
 
   public void deleteBlob(BlobId id) {
-    blobs.remove(id);
-    unreadableBlobs.remove(id);
+    blobs.removeBlob(id);
+    unreadableBlobs.removeBlob(id);
     try {
       Files.deleteIfExists(resolveFile(id, ""));
+      if (damagedBlobs.removeBlob(id)) {
+        Files.deleteIfExists(resolveFile(id, DAMAGED_SUFFIX));
+      }
     } catch (IOException failure) {
+      damagedBlobs.addBlob(id);
       throw describeFailure("delete " + id + " from", failure);
     }
   }
 
-  public void deleteArtifact(long artifactId) {
-    blobs.removeIf(id -> id.artifactId() == artifactId);
-    unreadableBlobs.removeIf(id -> id.artifactId() == artifactId);
-    try {
-      for (Path file : listFiles(artifactId + "-*")) {
-        Files.deleteIfExists(file);
-      }
-    } catch (IOException failure) {
-      throw describeFailure("delete artifact " + artifactId + " from", failure);
+  /** Deletes all files of the artifacts from {@code firstId} to {@code lastId}, inclusive. */
+  public void deleteArtifacts(long firstId, long lastId) {
+    for (BlobIndex index : List.of(blobs, unreadableBlobs, damagedBlobs)) {
+      index.iterateBlobs(firstId, lastId).forEach(this::deleteBlob);
     }
   }
 
@@ -167,12 +178,30 @@ public final class BlobStore {
     return directory.toFile().getUsableSpace();
   }
 
-  private List<Path> listFiles(String glob) throws IOException {
-    List<Path> files = new ArrayList<>();
-    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, glob)) {
-      entries.forEach(files::add);
+  /** Returns the size of the file system that holds the store. */
+  public long getDiskBytes() {
+    return directory.toFile().getTotalSpace();
+  }
+
+  /** Adds each blob file to one of the indexes, and returns the files of unfinished writes. */
+  private List<Path> scanDirectory(BlobIndex intact, BlobIndex damaged) throws IOException {
+    List<Path> temporaryFiles = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        String name = String.valueOf(file.getFileName());
+        Matcher match = FILE_NAME.matcher(name);
+        if (match.matches()) {
+          (match.group(3) == null ? intact : damaged)
+              .addBlob(
+                  new BlobId(Long.parseLong(match.group(1)), Integer.parseInt(match.group(2))));
+        } else if (name.endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
+          temporaryFiles.add(file);
+        }
+      }
+    } catch (DirectoryIteratorException failure) {
+      throw failure.getCause();
     }
-    return files;
+    return temporaryFiles;
   }
 
   private Path resolveFile(BlobId id, String suffix) {

@@ -4,65 +4,103 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.transport.ScalingRules;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Chooses the nodes of a blob's replicas, by machine. */
+/** Chooses the nodes of a new blob's replicas, by machine, zone and disk size. */
 public final class ReplicaSelector {
   private static final int PARTNERS_PER_COPY = 8;
 
   private ReplicaSelector() {}
 
   /**
-   * Returns the preferred nodes of a new part: its writer and, in a large cluster, two of the
-   * writer's 16 partners. That bounds the connections of every step that writes beside these parts.
-   * Partners lie at fixed strides in {@code candidates}, so every node has equally many writers.
+   * Returns the preferred nodes of a new part: its writer and, in a large cluster, the writer's 16
+   * partners. That bounds the connections of every step that writes beside these parts. Partners
+   * lie at fixed strides in {@code candidates}, so every node has equally many writers. A node with
+   * a small disk is left out for a corresponding share of the parts.
    */
   public static int[] listPreferredIds(List<StorageNode> candidates, int writerId, int partIndex) {
     int nodeCount = candidates.size();
-    if (ScalingRules.allowsFullMesh(nodeCount)) {
-      return new int[] {writerId};
-    }
     int writerIndex = candidates.stream().map(StorageNode::id).toList().indexOf(writerId);
     int stride = (int) Math.ceil(Math.sqrt(nodeCount));
     int choice = Hashing.selectBucket(partIndex, PARTNERS_PER_COPY * PARTNERS_PER_COPY);
-    int firstOffset = 1 + choice % PARTNERS_PER_COPY;
-    int secondOffset = 1 + PARTNERS_PER_COPY + choice / PARTNERS_PER_COPY;
-    return IntStream.of(0, firstOffset, secondOffset)
-        .map(offset -> candidates.get((writerIndex + offset * stride) % nodeCount).id())
+    IntStream partnerOffsets =
+        IntStream.range(0, ScalingRules.allowsFullMesh(nodeCount) ? 0 : PARTNERS_PER_COPY)
+            .flatMap(
+                shift ->
+                    IntStream.of(
+                        1 + (choice + shift) % PARTNERS_PER_COPY,
+                        1
+                            + PARTNERS_PER_COPY
+                            + (choice / PARTNERS_PER_COPY + shift) % PARTNERS_PER_COPY));
+    DiskWeights weights = weighDisks(candidates);
+    return IntStream.concat(IntStream.of(0), partnerOffsets)
+        .mapToObj(offset -> candidates.get((writerIndex + offset * stride) % nodeCount))
+        .filter(node -> drawUniform(~partIndex, node) <= weights.getWeight(node.diskBytes()))
+        .mapToInt(StorageNode::id)
         .toArray();
   }
 
   /**
-   * Returns {@code replicaCount} of {@code candidates} on distinct machines: first those in {@code
-   * preferredIds}, in that order, then others by rendezvous hashing of {@code key}, which spreads a
-   * lost machine's share over all survivors.
+   * Returns {@code replicaCount} of {@code candidates} on distinct machines, and in distinct zones
+   * if they have that many: first those in {@code preferredIds}, in that order, then others by
+   * weighted rendezvous hashing of {@code key}, which spreads a lost machine's share over all
+   * survivors.
    */
   public static List<StorageNode> selectNodes(
       List<StorageNode> candidates, int[] preferredIds, long key, int replicaCount) {
-    Map<String, StorageNode> nodeOfMachine = new LinkedHashMap<>();
+    boolean separatesZones = hasEnoughZones(candidates.stream(), replicaCount);
+    List<StorageNode> selected = new ArrayList<>();
+    Predicate<StorageNode> isOnNewMachine =
+        node -> selected.stream().noneMatch(other -> other.machine().equals(node.machine()));
+    Predicate<StorageNode> sharesZone =
+        node ->
+            separatesZones && selected.stream().anyMatch(other -> other.zone().equals(node.zone()));
     for (int nodeId : preferredIds) {
-      candidates.stream()
-          .filter(node -> node.id() == nodeId)
-          .findFirst()
-          .ifPresent(node -> nodeOfMachine.putIfAbsent(node.machine(), node));
+      if (selected.size() < replicaCount) {
+        candidates.stream()
+            .filter(node -> node.id() == nodeId)
+            .findFirst()
+            .filter(isOnNewMachine.and(sharesZone.negate()))
+            .ifPresent(selected::add);
+      }
     }
-    long seed = Hashing.mixBits(key);
-    for (int count = nodeOfMachine.size(); count < replicaCount; count++) {
-      candidates.stream()
-          .filter(node -> !nodeOfMachine.containsKey(node.machine()))
-          .min(Comparator.comparingLong(node -> Hashing.mixBits(seed + node.id())))
-          .ifPresent(node -> nodeOfMachine.put(node.machine(), node));
+    while (selected.size() < replicaCount) {
+      DiskWeights weights = weighDisks(candidates);
+      selected.add(
+          candidates.stream()
+              .filter(isOnNewMachine)
+              .min(
+                  Comparator.<StorageNode, Boolean>comparing(sharesZone::test)
+                      .thenComparingDouble(
+                          node ->
+                              -Math.log(drawUniform(key, node))
+                                  / weights.getWeight(node.diskBytes())))
+              .orElseThrow(
+                  () ->
+                      new DeltaspanException(
+                          ErrorCode.UNAVAILABLE,
+                          "%d replicas need as many machines, but %d are live"
+                              .formatted(replicaCount, selected.size()))));
     }
-    if (nodeOfMachine.size() < replicaCount) {
-      throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE,
-          "%d replicas need as many machines, but %d are live"
-              .formatted(replicaCount, nodeOfMachine.size()));
-    }
-    return nodeOfMachine.values().stream().limit(replicaCount).toList();
+    return selected;
+  }
+
+  /** Returns whether {@code nodes} can hold each of {@code replicaCount} copies in its own zone. */
+  public static boolean hasEnoughZones(Stream<StorageNode> nodes, int replicaCount) {
+    return nodes.map(StorageNode::zone).distinct().limit(replicaCount).count() == replicaCount;
+  }
+
+  private static DiskWeights weighDisks(List<StorageNode> nodes) {
+    return DiskWeights.fromSizes(nodes.stream().mapToLong(StorageNode::diskBytes));
+  }
+
+  /** Returns a pseudorandom number in (0, 1] that depends only on its arguments. */
+  private static double drawUniform(long key, StorageNode node) {
+    return ((Hashing.mixBits(Hashing.mixBits(key) + node.id()) >>> 11) + 1) * 0x1p-53;
   }
 }

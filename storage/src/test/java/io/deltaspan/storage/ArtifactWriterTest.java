@@ -35,7 +35,8 @@ class ArtifactWriterTest {
           _ -> {
             throw new DeltaspanException(writeCode, "injected");
           });
-      List<StorageNode> nodes = List.of(new StorageNode(1, "machine", endpoint.getAddress()));
+      List<StorageNode> nodes =
+          List.of(new StorageNode(1, "machine", "zone", endpoint.getAddress(), 0));
       ArtifactWriter writer = new ArtifactWriter(client, 7, _ -> nodes, 1024);
       writer.writePart(0, new byte[10]);
       assertThatThrownBy(writer::awaitDurable)

@@ -9,7 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,14 +110,48 @@ class BlobStoreTest {
   }
 
   @Test
+  void findsDeletedFilesAndADeletedDirectoryWithoutReadingBlobs() throws IOException {
+    Path blobDirectory = directory.resolve("blobs");
+    BlobStore store = new BlobStore(blobDirectory);
+    store.writeBlob(ID, createContent(10));
+    store.writeBlob(new BlobId(7, 1), createContent(10));
+    Files.delete(blobDirectory.resolve("7-1.blob"));
+    store.findDeletedFiles();
+    assertThat(store.listBlobs()).containsExactly(ID);
+
+    Files.move(blobDirectory, directory.resolve("moved"));
+    store.findDeletedFiles();
+    assertThat(store.listBlobs()).isEmpty();
+    assertThat(store.getLossCount()).isEqualTo(2);
+  }
+
+  @Test
+  void indexAgreesWithASortedSet() {
+    BlobIndex index = new BlobIndex();
+    Set<BlobId> expected =
+        new TreeSet<>(
+            Comparator.comparingLong(BlobId::artifactId).thenComparingInt(BlobId::partIndex));
+    SplittableRandom random = new SplittableRandom(1);
+    for (int trial = 0; trial < 2000; trial++) {
+      BlobId id = new BlobId(random.nextInt(6), random.nextInt(4));
+      if (random.nextBoolean()) {
+        index.addBlob(id);
+        expected.add(id);
+      } else {
+        assertThat(index.removeBlob(id)).isEqualTo(expected.remove(id));
+      }
+      assertThat(index.iterateBlobs()).containsExactlyElementsOf(expected);
+    }
+  }
+
+  @Test
   void damagedCopyRemainsCollectable() throws IOException {
     BlobStore store = new BlobStore(directory);
     store.writeBlob(ID, createContent(10));
     Files.write(directory.resolve("7-3.blob"), createContent(30));
     assertThatThrownBy(() -> store.readRange(ID, 0, 10)).hasMessageStartingWith("no intact copy");
     assertThat(store.listBlobs()).isEmpty();
-    assertThat(store.listStoredArtifactIds()).containsExactly(7L);
-    store.deleteArtifact(7);
+    new BlobStore(directory).deleteArtifacts(7, 7);
     assertThat(directory).isEmptyDirectory();
   }
 
@@ -123,7 +160,7 @@ class BlobStoreTest {
     BlobStore store = new BlobStore(directory);
     store.writeBlob(ID, createContent(10));
     store.writeBlob(new BlobId(77, 3), createContent(10));
-    store.deleteArtifact(7);
+    store.deleteArtifacts(0, 76);
     assertThat(new BlobStore(directory).listBlobs()).containsExactly(new BlobId(77, 3));
   }
 }

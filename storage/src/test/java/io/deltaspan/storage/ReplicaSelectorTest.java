@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaSelectorTest {
   private static final List<StorageNode> NODES =
-      IntStream.range(0, 8).mapToObj(id -> new StorageNode(id, "m" + id / 2, "a" + id)).toList();
+      IntStream.range(0, 8).mapToObj(id -> createNode(id, id / 2, id / 2, 100)).toList();
 
   @Test
   void livePreferredNodesComeFirstAndMachinesAreDistinct() {
@@ -23,13 +25,14 @@ class ReplicaSelectorTest {
   @Test
   void aWriterInALargeClusterHasSixteenPartnersAndEveryNodeAsManyWriters() {
     List<StorageNode> nodes =
-        IntStream.range(0, 399).mapToObj(id -> new StorageNode(id, "m" + id, "a" + id)).toList();
+        IntStream.range(0, 399).mapToObj(id -> createNode(id, id, id, 100)).toList();
     int[] writerCounts = new int[nodes.size()];
     for (StorageNode writer : nodes) {
       int[] holderIds =
           IntStream.range(0, 200)
               .flatMap(
-                  part -> IntStream.of(ReplicaSelector.listPreferredIds(nodes, writer.id(), part)))
+                  part ->
+                      selectForLoad(nodes, writer.id(), part).stream().mapToInt(StorageNode::id))
               .distinct()
               .toArray();
       assertThat(holderIds).hasSize(17).startsWith(writer.id());
@@ -37,6 +40,44 @@ class ReplicaSelectorTest {
     }
     assertThat(writerCounts).containsOnly(17);
     assertThat(ReplicaSelector.listPreferredIds(NODES, 3, 0)).containsExactly(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 399})
+  void copiesAreInDistinctZonesIfThereAreThree(int nodeCount) {
+    List<StorageNode> nodes =
+        IntStream.range(0, nodeCount).mapToObj(id -> createNode(id, id, id % 3, 100)).toList();
+    List<StorageNode> twoZones = nodes.stream().filter(node -> node.id() % 3 > 0).toList();
+    for (int part = 0; part < 500; part++) {
+      assertThat(selectForLoad(nodes, part % nodeCount, part))
+          .extracting(StorageNode::zone)
+          .containsExactlyInAnyOrder("z0", "z1", "z2");
+      assertThat(ReplicaSelector.selectNodes(twoZones, new int[] {1, 4, 7}, part, 3))
+          .extracting(StorageNode::id)
+          .containsExactly(1, 4, 7);
+    }
+  }
+
+  @Test
+  void aSmallDiskGetsFewerCopiesAndALargeOneNoMore() {
+    long[] diskSizes = {10, 100, 100, 100, 95, 100, 100, 1000};
+    List<StorageNode> nodes =
+        IntStream.range(0, 8).mapToObj(id -> createNode(id, id, id, diskSizes[id])).toList();
+    int[] copyCounts = new int[nodes.size()];
+    for (int part = 0; part < 8000; part++) {
+      selectForLoad(nodes, part % 8, part).forEach(node -> copyCounts[node.id()]++);
+    }
+    assertThat(copyCounts[0]).isBetween(300, 600);
+    assertThat(IntStream.of(copyCounts).skip(1)).allMatch(count -> count > 3200 && count < 3550);
+  }
+
+  private static List<StorageNode> selectForLoad(List<StorageNode> nodes, int writerId, int part) {
+    return ReplicaSelector.selectNodes(
+        nodes, ReplicaSelector.listPreferredIds(nodes, writerId, part), part, 3);
+  }
+
+  private static StorageNode createNode(int id, int machine, int zone, long diskBytes) {
+    return new StorageNode(id, "m" + machine, "z" + zone, "a" + id, diskBytes);
   }
 
   @Test

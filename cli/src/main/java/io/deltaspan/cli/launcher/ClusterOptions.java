@@ -17,6 +17,12 @@ public final class ClusterOptions {
   @Nullable Integer machineCount;
 
   @Option(
+      names = "--zones",
+      paramLabel = "Z",
+      description = "Simulated zones, which the machines join in turn (default: M).")
+  @Nullable Integer zoneCount;
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
       description = "First of 2N consecutive ports (default: a free range).")
@@ -64,6 +70,11 @@ public final class ClusterOptions {
 
   public ClusterOptions setMachineCount(int value) {
     machineCount = value;
+    return this;
+  }
+
+  public ClusterOptions setZoneCount(int value) {
+    zoneCount = value;
     return this;
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  * The content of a local cluster's {@code cluster.json}.
  *
  * @param machines the simulated machine of each node
+ * @param zoneCount the number of simulated zones, or null for a zone per machine
  * @param basePort node i listens on {@code basePort + 2i}, and serves HTTP on the next port
  */
 record ClusterSettings(
     int formatVersion,
     List<String> machines,
+    @Nullable Integer zoneCount,
     int basePort,
     NodeResources resources,
     int faultTolerance,
@@ -46,6 +49,7 @@ record ClusterSettings(
     return new ClusterSettings(
             FORMAT_VERSION,
             machines,
+            null,
             options.basePort != null
                 ? options.basePort
                 : LoopbackPorts.findFreeRange(2 * nodeCount),
@@ -70,6 +74,9 @@ record ClusterSettings(
     requireOption(
         basePort > 0 && basePort <= 65536 - 2 * nodeCount,
         "--base-port %d leaves no room for %d ports".formatted(basePort, 2 * nodeCount));
+    requireOption(
+        options.zoneCount == null || options.zoneCount >= 1,
+        "--zones must be at least 1, but is " + options.zoneCount);
     Integer machineCount = options.machineCount;
     if (machineCount == null && Set.copyOf(machines).size() < machines.size()) {
       machineCount = Set.copyOf(machines).size();
@@ -77,6 +84,7 @@ record ClusterSettings(
     return new ClusterSettings(
         FORMAT_VERSION,
         assignMachines(machines, nodeCount, machineCount),
+        options.zoneCount != null ? options.zoneCount : zoneCount,
         basePort,
         resources.override(options.heapBytes, options.threadCount),
         faultTolerance,
@@ -89,6 +97,12 @@ record ClusterSettings(
         options.exportDirectory == null
             ? exportDirectory
             : options.exportDirectory.toAbsolutePath().toString());
+  }
+
+  /** Returns the simulated zone of {@code machine}, if the cluster has zones. */
+  Optional<String> findZone(String machine) {
+    int machineIndex = machines.stream().distinct().toList().indexOf(machine);
+    return Optional.ofNullable(zoneCount).map(count -> "zone-" + machineIndex % count);
   }
 
   int countWorkers() {

@@ -57,6 +57,7 @@ record NodeCommandLine(
         "--fault-tolerance=" + settings.faultTolerance(),
         "--timeout-scale=" + computeTimeoutScale(),
         settings.tls() ? "--tls" : "--no-tls");
+    settings.findZone(node.getMachine()).ifPresent(zone -> arguments.add("--zone=" + zone));
     settings.importDirectories().forEach(path -> arguments.add("--import-dir=" + path));
     arguments.add(
         "--export-dir="

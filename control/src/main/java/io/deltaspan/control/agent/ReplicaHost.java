@@ -10,6 +10,7 @@ import io.deltaspan.control.protocol.NodeProtocol.RepairFence;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
+import io.deltaspan.storage.StoredParts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,10 +71,10 @@ public final class ReplicaHost {
 
   /** Deletes the local artifacts for which the leader has a committed tombstone. */
   void collectGarbage(LeaderClient leader) {
-    Long[] artifactIds = store.listStoredArtifactIds().toArray(Long[]::new);
+    Long[] artifactIds = store.streamArtifacts(0).map(StoredParts::artifactId).toArray(Long[]::new);
     if (artifactIds.length > 0) {
       List.of(leader.callLeader(LeaderProtocol.FIND_TOMBSTONES, artifactIds))
-          .forEach(store::deleteArtifact);
+          .forEach(id -> store.deleteArtifacts(id, id));
     }
   }
 

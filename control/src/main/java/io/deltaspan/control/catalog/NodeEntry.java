@@ -1,9 +1,12 @@
 package io.deltaspan.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.storage.StorageNode;
 import java.util.Collection;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A node in the catalog. An id belongs to one disk forever. */
 @JsonIncludeProperties({"id", "registration", "lifecycle"})
@@ -13,17 +16,21 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
    *
    * @param diskId random, and stored in the data directory
    * @param incarnation random, and drawn at each process start
+   * @param zone the rack or availability zone, if one was given
    * @param processorCount the processors of the machine, which other nodes may share
+   * @param diskBytes the size of the data directory's file system; 0 in entries of version 1
    */
   public record Registration(
       String diskId,
       String incarnation,
       String machine,
+      @Nullable String zone,
       String address,
       String httpAddress,
       int threadCount,
       int processorCount,
       long memoryBytes,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long diskBytes,
       long pid,
       String dataDirectory) {}
 
@@ -44,12 +51,17 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
     return registration.machine();
   }
 
+  /** Returns the zone. A machine that was given none is a zone of its own. */
+  public String getZone() {
+    return Objects.requireNonNullElse(registration.zone(), getMachine());
+  }
+
   public boolean isActive() {
     return lifecycle == Lifecycle.ACTIVE;
   }
 
   public StorageNode toStorageNode() {
-    return new StorageNode(id, getMachine(), getAddress());
+    return new StorageNode(id, getMachine(), getZone(), getAddress(), registration.diskBytes());
   }
 
   public NodeRecord toRecord(boolean live) {

@@ -56,6 +56,7 @@ public final class CatalogViews {
     return new ClusterStatus.Node(
         node.id(),
         node.machine(),
+        node.zone(),
         record.state() == NodeRecord.State.UP && view.excludedNodeIds().contains(node.id())
             ? "excluded"
             : record.state().name().toLowerCase(Locale.ROOT),
@@ -66,6 +67,7 @@ public final class CatalogViews {
         node.address(),
         record.httpAddress(),
         record.threadCount(),
-        record.memoryBytes());
+        record.memoryBytes(),
+        node.diskBytes());
   }
 }

@@ -50,7 +50,7 @@ class UploadServiceTest {
 
   /** Nodes 0 and 1 share a machine. */
   private static StorageNode describeNode(int id) {
-    return new StorageNode(id, "machine" + Math.max(1, id), "node" + id);
+    return new StorageNode(id, "machine" + Math.max(1, id), "zone", "node" + id, 0);
   }
 
   private UploadedChunk upload(
