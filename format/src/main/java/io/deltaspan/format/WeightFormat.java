@@ -18,18 +18,8 @@ public record WeightFormat(boolean float64, int decimalCount) {
    */
   public static final long OVERFLOW = Long.MAX_VALUE - 1;
 
-  private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
-
-  /** Adds two values of at most {@link #OVERFLOW}, saturating there. */
-  public long add(long distance, long weight) {
-    if (float64) {
-      long bits =
-          Double.doubleToRawLongBits(
-              Double.longBitsToDouble(distance) + Double.longBitsToDouble(weight));
-      return bits < 0 || bits >= INFINITY_BITS ? OVERFLOW : bits;
-    }
-    long sum = distance + weight;
-    return sum < 0 || sum > OVERFLOW ? OVERFLOW : sum;
+  public DistanceLayout toDistanceLayout() {
+    return float64 ? DistanceLayout.ROUNDED_FLOAT64 : DistanceLayout.FIXED_POINT;
   }
 
   /** Returns the exact number that {@code value} encodes. */

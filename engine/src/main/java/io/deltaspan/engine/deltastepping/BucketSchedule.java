@@ -2,6 +2,7 @@ package io.deltaspan.engine.deltastepping;
 
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.runtime.Remedy;
 
@@ -42,7 +43,7 @@ final class BucketSchedule {
 
   private static final long FIRST_ARC_LIMIT = 128;
 
-  private final WeightFormat format;
+  private final DistanceLayout arithmetic;
   private final BucketLimits limits;
   private final boolean adaptive;
   private final boolean defersUpdates;
@@ -61,10 +62,10 @@ final class BucketSchedule {
 
   BucketSchedule(WeightFormat format, SearchOptions options, BucketLimits limits) {
     this.limits = limits;
-    this.format = format;
+    arithmetic = format.toDistanceLayout();
     adaptive = options.remedies().contains(Remedy.ADAPTIVE_DELTA);
     defersUpdates = options.remedies().contains(Remedy.DEFERRED_UPDATES);
-    delta = toNumber(options.delta());
+    delta = arithmetic.toDouble(options.delta());
     arcLimit = adaptive ? FIRST_ARC_LIMIT : Long.MAX_VALUE;
   }
 
@@ -119,7 +120,7 @@ final class BucketSchedule {
     long nextMinimum = report.getMinimum(source);
     if (nextMinimum != UNREACHABLE) {
       if (delta == 0 && threshold > 0) {
-        delta = toNumber(nextMinimum) - toNumber(minimum);
+        delta = arithmetic.toDouble(nextMinimum) - arithmetic.toDouble(minimum);
         arcLimit = Math.max(arcLimit, 2 * report.getLargestVisit(source));
       } else if (adaptive && threshold > 0 && !isWaiting(report, source)) {
         adaptDelta(report, source, arcCount);
@@ -159,9 +160,9 @@ final class BucketSchedule {
     // Δ can exceed the distances in play by orders of magnitude: clamp it before scaling it.
     long largestDistance = report.getLargestDistance(source);
     if ((load > 1 || report.getLargestVisit(source) >= arcLimit) && largestDistance > minimum) {
-      delta = Math.min(delta, toNumber(largestDistance) - toNumber(minimum));
+      delta = Math.min(delta, arithmetic.toDouble(largestDistance) - arithmetic.toDouble(minimum));
     }
-    double advance = toNumber(report.getMinimum(source)) - toNumber(minimum);
+    double advance = arithmetic.toDouble(report.getMinimum(source)) - arithmetic.toDouble(minimum);
     if (repeatLoad > 1) {
       delta = Math.min(delta, MAX_ADVANCE_MULTIPLE * Math.max(advance, previousAdvance));
     }
@@ -169,7 +170,8 @@ final class BucketSchedule {
 
     // StrictMath: all workers must compute the same threshold.
     double factor = Math.min(1 + 1 / tightening, 1 / StrictMath.cbrt(load));
-    double smallestDelta = format.float64() ? Math.ulp(toNumber(minimum)) : 0.5;
+    double smallestDelta =
+        arithmetic == DistanceLayout.FIXED_POINT ? 0.5 : Math.ulp(arithmetic.toDouble(minimum));
     delta = Math.clamp(delta * factor, smallestDelta, Double.MAX_VALUE);
     long minArcLimit =
         (long)
@@ -194,15 +196,7 @@ final class BucketSchedule {
 
   /** Returns an encoded distance above {@code distance} by {@code width}, and by at least 1. */
   private long addWidth(long distance, double width) {
-    long encodedWidth = format.float64() ? Double.doubleToRawLongBits(width) : (long) width;
     long start = Math.min(distance, WeightFormat.OVERFLOW);
-    return Math.max(start + 1, format.add(start, Math.min(encodedWidth, WeightFormat.OVERFLOW)));
-  }
-
-  private double toNumber(long encoded) {
-    if (!format.float64()) {
-      return (double) encoded;
-    }
-    return encoded >= WeightFormat.OVERFLOW ? Double.MAX_VALUE : Double.longBitsToDouble(encoded);
+    return Math.max(start + 1, arithmetic.add(start, arithmetic.fromDouble(width)));
   }
 }

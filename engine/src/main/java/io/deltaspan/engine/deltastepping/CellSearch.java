@@ -3,6 +3,7 @@ package io.deltaspan.engine.deltastepping;
 import static io.deltaspan.engine.deltastepping.SearchGraph.CHUNK_LENGTH;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import java.util.Arrays;
 
@@ -39,7 +40,7 @@ final class CellSearch {
   long repeatedArcCount;
   long largestDistance;
 
-  private final WeightFormat format;
+  private final DistanceLayout arithmetic;
   private final int[][] bins = new int[BIN_COUNT][256];
   private final int[] binSizes = new int[BIN_COUNT];
   private final int[] batchSlots = new int[BATCH_LENGTH];
@@ -59,7 +60,7 @@ final class CellSearch {
   private long threshold;
 
   CellSearch(WeightFormat format, int maxSlotCount) {
-    this.format = format;
+    arithmetic = format.toDistanceLayout();
     outgoingBits = new long[Math.ceilDiv(maxSlotCount, Long.SIZE) + 1];
   }
 
@@ -202,7 +203,7 @@ final class CellSearch {
         slot == vertex
             ? graph.layout.getLocalCount() + Arrays.binarySearch(graph.chunkStarts, nextArc)
             : slot + 1;
-    state.distances[nextSlot] = format.add(state.distances[vertex], graph.getWeight(nextArc));
+    state.distances[nextSlot] = arithmetic.add(state.distances[vertex], graph.getWeight(nextArc));
     improvedSlots[improvedCount++] = nextSlot;
   }
 
@@ -249,7 +250,7 @@ final class CellSearch {
   }
 
   private void relaxRows(SearchGraph graph, long[] distances, int rowCount) {
-    boolean unchecked = !graph.wide && !format.float64();
+    boolean unchecked = !graph.wide && arithmetic == DistanceLayout.FIXED_POINT;
     int count = improvedCount;
     for (int row = 0; row < rowCount; row++) {
       long distance = distances[batchVertices[row]];
@@ -275,7 +276,7 @@ final class CellSearch {
     int count = oldCount;
     int end = batchEnds[row];
     for (int arc = batchStarts[row]; arc < end; arc++) {
-      long candidate = format.add(distance, graph.getWeight(arc));
+      long candidate = arithmetic.add(distance, graph.getWeight(arc));
       count = relaxArc(distances, graph.getTarget(arc), candidate, count);
     }
     return count;

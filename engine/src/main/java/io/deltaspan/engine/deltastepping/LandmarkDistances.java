@@ -3,7 +3,7 @@ package io.deltaspan.engine.deltastepping;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
@@ -96,7 +96,7 @@ record LandmarkDistances(
       for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
         if (distances[graph.getTarget(arc)] == UNREACHABLE) {
           totals[DETACHED_WEIGHT] =
-              WeightFormat.INTEGER.add(totals[DETACHED_WEIGHT], graph.getWeight(arc));
+              DistanceLayout.FIXED_POINT.add(totals[DETACHED_WEIGHT], graph.getWeight(arc));
           totals[DETACHED_ARC_COUNT]++;
         }
       }
@@ -105,7 +105,8 @@ record LandmarkDistances(
 
   private static long[] mergeTotals(long[] left, long[] right) {
     left[LARGEST_DISTANCE] = Math.max(left[LARGEST_DISTANCE], right[LARGEST_DISTANCE]);
-    left[DETACHED_WEIGHT] = WeightFormat.INTEGER.add(left[DETACHED_WEIGHT], right[DETACHED_WEIGHT]);
+    left[DETACHED_WEIGHT] =
+        DistanceLayout.FIXED_POINT.add(left[DETACHED_WEIGHT], right[DETACHED_WEIGHT]);
     left[DETACHED_ARC_COUNT] += right[DETACHED_ARC_COUNT];
     return left;
   }

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.path;
 
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -148,7 +148,7 @@ public final class CellTracer {
   }
 
   private void addCandidates(int head, long headDistance) {
-    WeightFormat format = snapshot.weightFormat();
+    DistanceLayout arithmetic = snapshot.weightFormat().toDistanceLayout();
     List<PathArc> candidates = new ArrayList<>();
     for (int index = edges.starts()[head]; index < edges.starts()[head + 1]; index++) {
       int edge = edges.edgeIndexes()[index];
@@ -161,12 +161,14 @@ public final class CellTracer {
         continue;
       }
       if (tail >= layout.ownedCount()) {
-        if (tail >= layout.getFirstGhost() || format.add(minHubDistance, weight) <= headDistance) {
+        if (tail >= layout.getFirstGhost()
+            || arithmetic.add(minHubDistance, weight) <= headDistance) {
           candidates.add(createArc(edge, tail, head, PathArc.UNKNOWN));
         }
-      } else if (minDistance <= headDistance && format.add(minDistance, weight) <= headDistance) {
+      } else if (minDistance <= headDistance
+          && arithmetic.add(minDistance, weight) <= headDistance) {
         long tailDistance = distances.readDistances()[tail];
-        if (PathTracer.isTight(format, tailDistance, weight, headDistance)) {
+        if (PathTracer.isTight(arithmetic, tailDistance, weight, headDistance)) {
           candidates.add(createArc(edge, tail, head, tailDistance));
         }
       }

@@ -3,6 +3,7 @@ package io.deltaspan.engine.path;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -174,8 +175,9 @@ public final class PathTracer {
         .orElseThrow();
   }
 
-  static boolean isTight(WeightFormat format, long tailDistance, long weight, long headDistance) {
-    return tailDistance <= headDistance && format.add(tailDistance, weight) == headDistance;
+  static boolean isTight(
+      DistanceLayout arithmetic, long tailDistance, long weight, long headDistance) {
+    return tailDistance <= headDistance && arithmetic.add(tailDistance, weight) == headDistance;
   }
 
   /** Returns the descending one of lowest edge id among arcs that are tight or of unknown tail. */
@@ -208,7 +210,7 @@ public final class PathTracer {
             .filter(
                 arc ->
                     isTight(
-                        layout.weightFormat(),
+                        layout.weightFormat().toDistanceLayout(),
                         arc.tailDistance(),
                         arc.weight(),
                         distances.get(arc.head())))

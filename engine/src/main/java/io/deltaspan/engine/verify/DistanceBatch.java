@@ -1,6 +1,5 @@
 package io.deltaspan.engine.verify;
 
-import static io.deltaspan.format.WeightFormat.OVERFLOW;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.AssignedSnapshot;
@@ -90,7 +89,7 @@ final class DistanceBatch {
     System.arraycopy(owned, 0, values, 0, Math.min(owned.length, layout.ownedCount()));
     distances[slot][lane] = values;
     long[] masks = supports.get(slot).getMasks();
-    long limit = getDistanceLimit();
+    long limit = snapshot.layout().weightFormat().toDistanceLayout().getLimit();
     for (int vertex = 0; vertex < layout.ownedCount(); vertex++) {
       if (Long.compareUnsigned(values[vertex], limit) >= 0) {
         if (values[vertex] != UNREACHABLE) {
@@ -107,12 +106,6 @@ final class DistanceBatch {
         reportVertex(slot, lane, source, "it is the source");
       }
     }
-  }
-
-  private long getDistanceLimit() {
-    return snapshot.layout().weightFormat().float64()
-        ? Double.doubleToLongBits(Double.POSITIVE_INFINITY)
-        : OVERFLOW;
   }
 
   /**

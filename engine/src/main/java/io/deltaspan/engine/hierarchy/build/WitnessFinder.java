@@ -1,6 +1,6 @@
 package io.deltaspan.engine.hierarchy.build;
 
-import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.DistanceLayout;
 
 /**
  * Decides from a region's {@link DistanceMatrix} which arcs and shortcuts of its inner vertices are
@@ -77,7 +77,7 @@ final class WitnessFinder {
           outArc < outEnd;
           outArc++) {
         int target = out.neighbors[outArc];
-        long weight = WeightFormat.INTEGER.add(in.weights[inArc], out.weights[outArc]);
+        long weight = DistanceLayout.FIXED_POINT.add(in.weights[inArc], out.weights[outArc]);
         if (matrix.getBound(indexes[source], indexes[target]) >= weight
             && source != target
             && !hasWitness(source, target, vertex, weight)) {

@@ -2,7 +2,7 @@ package io.deltaspan.engine.hierarchy.query;
 
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
-import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepArcs;
 import io.deltaspan.format.index.SweepProgram;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -96,7 +96,7 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
     for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
       int slot = arcs.getSlot(arc);
       values[slot] =
-          Math.min(values[slot], WeightFormat.INTEGER.add(distance, arcs.getWeight(arc)));
+          Math.min(values[slot], DistanceLayout.FIXED_POINT.add(distance, arcs.getWeight(arc)));
     }
   }
 }

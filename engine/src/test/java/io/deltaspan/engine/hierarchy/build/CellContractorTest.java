@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -238,7 +239,8 @@ class CellContractorTest {
 
   private static void relaxArc(long[] distances, int target, long distance, long weight) {
     if (distance != UNREACHABLE) {
-      distances[target] = Math.min(distances[target], WeightFormat.INTEGER.add(distance, weight));
+      distances[target] =
+          Math.min(distances[target], DistanceLayout.FIXED_POINT.add(distance, weight));
     }
   }
 }
