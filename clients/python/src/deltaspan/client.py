@@ -11,17 +11,15 @@ from typing import Any, Literal, Self
 
 from deltaspan.config import ClientConfig
 from deltaspan.connector import Request
-from deltaspan.errors import ConflictError, InputLostError, InvalidInputError
-from deltaspan.inputs import Input, list_inputs, prepare_files
+from deltaspan.errors import InvalidInputError
+from deltaspan.inputs import Input, list_inputs
+from deltaspan.loading import Load, add_graph_options, format_columns
+from deltaspan.messages import translate_options
 from deltaspan.models import ClusterStatus, Job, Snapshot
 from deltaspan.results import MstResult, SsspResult
 from deltaspan.session import Session
 from deltaspan.transport import Transport, format_path, logger
-from deltaspan.upload import upload_files
 from deltaspan.values import VertexIds, Weight, format_ids, format_weight
-
-# A queued load loses its input whenever a holder fails, so it gets as many attempts as a step.
-_MAX_LOAD_ATTEMPTS = 100
 
 
 class Client:
@@ -67,7 +65,7 @@ class Client:
         data: Input | Iterable[Input],
         *,
         directed: bool | None = None,
-        columns: Mapping[str, str] | Sequence[str] | None = None,
+        columns: Mapping[str, str | None] | Sequence[str] | None = None,
         id_type: Literal["auto", "integer", "text"] = "auto",
         weight_type: Literal["auto", "float64"] = "auto",
         weight_decimals: int | None = None,
@@ -75,6 +73,9 @@ class Client:
         default_weight: Weight | str | None = None,
         skip_missing_weights: bool = False,
         expected_edge_count: int | None = None,
+        allow_missing_newline: bool = False,
+        allow_uncommitted_files: bool = False,
+        all_partitions: bool = False,
         server_side: bool = False,
         wait_for_index: bool = False,
     ) -> Snapshot:
@@ -82,10 +83,12 @@ class Client:
 
         Args:
             data: A file in any format that the CLI loads, a directory of parts, a binary file
-                object, a pandas DataFrame, an Arrow-compatible table, or a list of those.
-            directed: Required unless the format states it.
+                object, a pandas DataFrame, an Arrow-compatible table, a pyarrow dataset, a
+                NetworkX graph, or a list of those.
+            directed: Required unless the format or the graph states it.
             columns: Column names by role, such as ``{"weight": "minutes"}``, or names or roles
-                in order, as for ``--columns``. Common names are recognized without it.
+                in order, as for ``--columns``. Common names are recognized without it; a role
+                with the name ``None`` gets no column.
             id_type: ``auto`` gives integer ids if all ids are plain digits, even in strings.
             weight_type: ``auto`` keeps weights exact where it can.
             weight_decimals: Rounds weights to this many decimals.
@@ -93,15 +96,17 @@ class Client:
             default_weight: The weight of rows that have none, and of data without a weight column.
             skip_missing_weights: Skip the rows that have no weight.
             expected_edge_count: Fail unless ``data`` has exactly this many data rows.
+            allow_missing_newline: Accept text from a pipe without a final newline.
+            allow_uncommitted_files: Accept Spark's parts without their ``_SUCCESS`` marker, and
+                named files of a table format.
+            all_partitions: Load the union of a directory's dated partitions.
             server_side: Read the paths in ``data`` from the nodes' import directories.
             wait_for_index: Also wait for the index that accelerates shortest paths.
         """
-        if isinstance(columns, Mapping):
-            columns = [f"{role}={column}" for role, column in columns.items()]
         body = {
             "name": name,
             "directed": directed,
-            "columns": columns.split(",") if isinstance(columns, str) else columns,
+            "columns": format_columns(columns),
             "id_type": id_type,
             "weight_type": weight_type,
             "weight_decimals": weight_decimals,
@@ -109,17 +114,17 @@ class Client:
             "default_weight": format_weight(default_weight),
             "skip_missing_weights": skip_missing_weights or None,
             "expected_edge_count": expected_edge_count,
+            "allow_missing_newline": allow_missing_newline or None,
+            "allow_uncommitted_files": allow_uncommitted_files or None,
+            "all_partitions": all_partitions or None,
         }
-        if server_side:
-            files = [{"name": os.fspath(path)} for path in list_inputs(data)]
-            self._run_job("load", {**body, "files": files})
-        elif any(snapshot.snapshot == name for snapshot in self.list_snapshots()):
-            raise ConflictError(f"snapshot '{name}' already exists")
-        else:
-            self._upload_and_load(data, body)
+        items = list_inputs(data)
+        body = add_graph_options(items, body)
+        with tempfile.TemporaryDirectory(prefix="deltaspan-") as directory:
+            Load(self, self._session, items, body, server_side, Path(directory)).create_snapshot()
         snapshot = self.wait_for_index(name) if wait_for_index else self.get_snapshot(name)
         for note in snapshot.notes:
-            logger.warning("snapshot '%s': %s", name, note)
+            logger.warning("snapshot '%s': %s", name, translate_options(note))
         return snapshot
 
     def generate_snapshot(
@@ -221,22 +226,6 @@ class Client:
         if job.kind != kind:
             raise InvalidInputError(f"{job.job_id} is of kind {job.kind}, not {kind}")
         return job, self.get_snapshot(job.snapshot)
-
-    def _upload_and_load(self, data: Input | Iterable[Input], body: Mapping[str, Any]) -> None:
-        """Copies slow a load down, so chunks are replicated only after some were lost."""
-        with tempfile.TemporaryDirectory(prefix="deltaspan-") as temporary_directory:
-            files = prepare_files(data, Path(temporary_directory))
-            for attempt in range(1, _MAX_LOAD_ATTEMPTS + 1):
-                nodes = self.get_cluster_status().nodes
-                addresses = [node.http_address for node in nodes if node.state == "up"]
-                try:
-                    entries = upload_files(self._session, files, addresses, attempt > 1)
-                    self._run_job("load", {**body, "files": entries})
-                    return
-                except InputLostError as error:
-                    if attempt == _MAX_LOAD_ATTEMPTS:
-                        raise
-                    logger.warning("%s; uploading the input again", error)
 
 
 def _get_name(snapshot: Snapshot | str) -> str:

@@ -1,5 +1,6 @@
 """Exceptions, one per error code of the HTTP API."""
 
+from deltaspan.messages import translate_options
 from deltaspan.models import Job
 
 
@@ -101,7 +102,7 @@ _CLASS_BY_CODE: dict[str, type[DeltaspanError]] = {
 
 def create_error(code: str, message: str, job: Job | None = None) -> DeltaspanError:
     """Return the exception for ``code``; an unknown code gets the base class."""
-    error = _CLASS_BY_CODE.get(code, DeltaspanError)(message)
+    error = _CLASS_BY_CODE.get(code, DeltaspanError)(translate_options(message))
     error.code = code
     error.job = job
     return error

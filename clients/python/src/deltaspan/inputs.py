@@ -2,23 +2,28 @@
 
 from __future__ import annotations
 
+import hashlib
 import os
 import shutil
 import stat
-import sys
+import struct
 import tempfile
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Protocol, TypeAlias
 
 from deltaspan.errors import InvalidInputError
+from deltaspan.parallel import map_in_order
+from deltaspan.parts import PartFiles, parse_path
+from deltaspan.tables import is_table, write_parquet
 
 if TYPE_CHECKING:
     import pandas as pd
-    import pyarrow as pa
+    import pyarrow.dataset as ds
 
-_ROW_GROUP_SIZE = 1 << 18
+_DIGEST_BLOCK_BYTES = 1 << 20
+_DIGEST_THREAD_COUNT = 8
 
 
 class ArrowStream(Protocol):
@@ -27,7 +32,15 @@ class ArrowStream(Protocol):
     def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
 
 
-Input: TypeAlias = "str | os.PathLike[str] | IO[bytes] | pd.DataFrame | ArrowStream"
+class Graph(Protocol):
+    """A NetworkX graph."""
+
+    def is_multigraph(self) -> bool: ...
+
+
+Input: TypeAlias = (
+    "str | os.PathLike[str] | IO[bytes] | pd.DataFrame | ArrowStream | ds.Dataset | Graph"
+)
 
 
 @dataclass(frozen=True)
@@ -37,6 +50,8 @@ class InputFile:
     name: str
     path: Path
     status: os.stat_result
+    is_piped: bool = False
+    causes_by_unusable_column: Mapping[str, str] = field(default_factory=dict)
 
     def read_range(self, start: int, size: int) -> bytes:
         with self.path.open("rb") as file:
@@ -49,100 +64,70 @@ class InputFile:
 
 
 def list_inputs(data: Input | Iterable[Input]) -> list[Any]:
-    is_single = (
-        isinstance(data, str | bytes)
-        or hasattr(data, "read")
-        or hasattr(data, "__arrow_c_stream__")
-    )
+    is_single = isinstance(data, str | bytes) or hasattr(data, "read") or is_table(data)
     return [data] if is_single or not isinstance(data, Iterable) else list(data)
 
 
-def prepare_files(data: Input | Iterable[Input], temporary_directory: Path) -> list[InputFile]:
+def prepare_files(
+    items: Sequence[Any], parts: PartFiles, temporary_directory: Path
+) -> list[InputFile]:
     """Expand directories, and write tables, streams and pipes into ``temporary_directory``."""
-    items = list_inputs(data)
+    paths = [parse_path(item) for item in items if isinstance(item, str | os.PathLike)]
+    parts.validate_named_files([path for path in paths if path.is_file()])
     files: list[InputFile] = []
     for index, item in enumerate(items):
         if isinstance(item, str | os.PathLike):
-            files += _prepare_path(Path(item).expanduser(), temporary_directory)
-        elif hasattr(item, "__arrow_c_stream__"):
+            files += _prepare_path(parse_path(item), parts, temporary_directory)
+        elif is_table(item):
             name = type(item).__name__ + (f" {index}" if len(items) > 1 else "")
             path = temporary_directory / f"{index}.parquet"
-            _write_parquet(name, item, path)
-            files.append(InputFile(name, path, path.stat()))
+            causes = write_parquet(name, item, path)
+            files.append(InputFile(name, path, path.stat(), causes_by_unusable_column=causes))
         elif hasattr(item, "read"):
             files.append(
                 _copy_stream(str(getattr(item, "name", "stream")), item, temporary_directory)
             )
         else:
             raise InvalidInputError(
-                "data must be a path, a binary file, a DataFrame, an Arrow table or a list of"
-                f" those, not {type(item).__name__}"
+                "data must be a path, a binary file, a DataFrame, an Arrow table or dataset, a"
+                f" NetworkX graph or a list of those, not {type(item).__name__}"
             )
     return files
 
 
-def _prepare_path(path: Path, temporary_directory: Path) -> list[InputFile]:
+def compute_digest(files: Sequence[InputFile]) -> str:
+    """Return the ``content_digest`` of the HTTP API."""
+
+    def digest_block(block: tuple[int, int]) -> tuple[int, ...]:
+        content = files[block[0]].read_range(block[1] * _DIGEST_BLOCK_BYTES, _DIGEST_BLOCK_BYTES)
+        return struct.unpack(">4Q", hashlib.sha256(struct.pack(">2Q", *block) + content).digest())
+
+    blocks = (
+        (file_index, start // _DIGEST_BLOCK_BYTES)
+        for file_index, file in enumerate(files)
+        for start in range(0, file.status.st_size, _DIGEST_BLOCK_BYTES)
+    )
+    sums = [0] * 4
+    for words in map_in_order(digest_block, blocks, _DIGEST_THREAD_COUNT, 2 * _DIGEST_THREAD_COUNT):
+        sums = [(total + word) % 2**64 for total, word in zip(sums, words, strict=True)]
+    return struct.pack(">4Q", *sums).hex()
+
+
+def _prepare_path(path: Path, parts: PartFiles, temporary_directory: Path) -> list[InputFile]:
     status = path.stat()
     if stat.S_ISREG(status.st_mode):
         return [InputFile(str(path), path, status)]
-    if not stat.S_ISDIR(status.st_mode):
-        with path.open("rb") as pipe:
-            return [_copy_stream(str(path), pipe, temporary_directory)]
-    parts = [InputFile(str(part), part, part.stat()) for part in _list_parts(path)]
-    if not parts:
-        raise InvalidInputError(f"directory {path} has no input files")
-    return parts
-
-
-def _list_parts(directory: Path) -> Iterator[Path]:
-    if (directory / "_delta_log").exists():
-        raise InvalidInputError(
-            f"{directory} is a Delta Lake table, whose files include deleted rows; export it first"
-        )
-    for path in sorted(directory.iterdir()):
-        if not path.name.startswith((".", "_")):
-            yield from _list_parts(path) if path.is_dir() and not path.is_symlink() else [path]
+    if stat.S_ISDIR(status.st_mode):
+        return [InputFile(str(part), part, part.stat()) for part in parts.list_parts(path)]
+    with path.open("rb") as pipe:
+        return [_copy_stream(str(path), pipe, temporary_directory)]
 
 
 def _copy_stream(name: str, stream: IO[bytes], temporary_directory: Path) -> InputFile:
     if isinstance(stream.read(0), str):
         raise InvalidInputError(f"{name} is open in text mode; open it with mode 'rb'")
+    is_seekable = hasattr(stream, "seekable") and stream.seekable()
     with tempfile.NamedTemporaryFile(dir=temporary_directory, delete=False) as copy:
         shutil.copyfileobj(stream, copy)
     path = Path(copy.name)
-    return InputFile(name, path, path.stat())
-
-
-def _write_parquet(name: str, table: Any, path: Path) -> None:
-    import pyarrow as pa
-    import pyarrow.parquet as pq
-
-    reader = _open_batches(name, table)
-    with pq.ParquetWriter(
-        path, reader.schema, compression="none", use_dictionary=False, write_statistics=False
-    ) as writer:
-        # A row group per batch would make a stream of small batches slow to load.
-        batches: list[pa.RecordBatch] = []
-        row_count = 0
-        for batch in reader:
-            batches.append(batch)
-            row_count += batch.num_rows
-            if row_count >= _ROW_GROUP_SIZE:
-                writer.write_table(pa.Table.from_batches(batches), _ROW_GROUP_SIZE)
-                batches, row_count = [], 0
-        if row_count > 0:
-            writer.write_table(pa.Table.from_batches(batches))
-
-
-def _open_batches(name: str, table: Any) -> pa.RecordBatchReader:
-    import pyarrow as pa
-
-    pandas = sys.modules.get("pandas")
-    try:
-        if pandas and isinstance(table, pandas.DataFrame):
-            has_named_index = any(level is not None for level in table.index.names)
-            table = pa.Table.from_pandas(table, preserve_index=has_named_index)
-        return pa.RecordBatchReader.from_stream(table)
-    except (pa.ArrowException, ValueError, TypeError, OverflowError) as error:
-        causes = "; ".join(map(str, error.args))
-        raise InvalidInputError(f"cannot convert {name} to Arrow: {causes}") from error
+    return InputFile(name, path, path.stat(), is_piped=not is_seekable)

@@ -12,6 +12,7 @@ from deltaspan.connector import MAX_CONNECTION_COUNT
 from deltaspan.models import CellPieces, ExportPlan, ServerExport
 from deltaspan.outputs import FileFormat, infer_format, open_output
 from deltaspan.parallel import map_in_order
+from deltaspan.parts import parse_path
 from deltaspan.session import POLL_MILLIS, Session
 from deltaspan.transport import create_post, format_path
 from deltaspan.values import convert_to_pandas
@@ -67,7 +68,7 @@ class Rows:
         extension other than ``.csv``, ``.parquet`` and ``.pq``.
         ``verbatim_ids`` leaves text ids in CSV unescaped even if they look like formulas.
         """
-        path = Path(path).expanduser()
+        path = parse_path(path)
         file_format = file_format or infer_format(path)
         export = self._create_export(file_format, verbatim_ids)
         with open_output(path) as file:

@@ -42,7 +42,9 @@ def upload_files(
         body = session.transport.send_request(request, addresses, chunk_index)
         return file_index, json.loads(body)
 
-    entries: list[dict[str, Any]] = [{"name": file.name, "chunks": []} for file in files]
+    entries: list[dict[str, Any]] = [
+        {"name": file.name, "chunks": [], "piped": file.is_piped} for file in files
+    ]
     uploads = map_in_order(upload_chunk, range(len(ranges)), _CONNECTION_COUNT, _WINDOW_SIZE)
     with session.create_bar("upload", total_bytes, unit="B", unit_scale=True) as bar:
         for file_index, chunk in uploads:

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param defaultWeight the weight of rows that have none, and of files without a weight column
  * @param skipMissingWeights whether to skip the rows that have no weight
  * @param expectedEdgeCount the load fails unless the files have this many data rows
+ * @param allowMissingNewline whether piped text may lack its final newline
+ * @param allowUncommittedFiles whether to import parts that their writer has not marked as whole
+ * @param allPartitions whether to import the union of a directory's dated partitions
  */
 public record LoadRequest(
     String name,
@@ -32,7 +35,10 @@ public record LoadRequest(
     @Nullable String decimalSeparator,
     @Nullable String defaultWeight,
     @Nullable Boolean skipMissingWeights,
-    @Nullable Long expectedEdgeCount) {
+    @Nullable Long expectedEdgeCount,
+    @Nullable Boolean allowMissingNewline,
+    @Nullable Boolean allowUncommittedFiles,
+    @Nullable Boolean allPartitions) {
 
   /** Returns a request without files, whose other options have their defaults. */
   public static LoadRequest create(String name) {
@@ -58,6 +64,12 @@ public record LoadRequest(
    *
    * @param name the name for error messages or, without {@code chunks}, the path to import
    * @param chunks the file's uploaded pieces in order, cut at any offsets
+   * @param piped whether the chunks came from a pipe, whose text must end with a newline
    */
-  public record InputFile(String name, @Nullable List<UploadedChunk> chunks) {}
+  public record InputFile(
+      String name, @Nullable List<UploadedChunk> chunks, @Nullable Boolean piped) {
+    public InputFile(String name, @Nullable List<UploadedChunk> chunks) {
+      this(name, chunks, null);
+    }
+  }
 }

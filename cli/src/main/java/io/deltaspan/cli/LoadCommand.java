@@ -1,9 +1,9 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.Job;
-import io.deltaspan.api.LoadRequest;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
+import io.deltaspan.client.SnapshotLoad;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +19,14 @@ import picocli.CommandLine.Parameters;
       "  deltaspan load roads.csv --name roads --undirected",
       "  deltaspan load parts/ --name lanes --directed --columns from,to,minutes",
       "  deltaspan load edges.parquet --name rail --directed --columns weight=km",
-      "  xzcat edges.csv.xz | deltaspan load - --name ports --directed"
+      "  deltaspan load edges.csv.xz --name ports --directed --expected-edge-count 52000"
     })
 final class LoadCommand extends BaseCommand implements Runnable {
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
       description =
-          "CSV, TSV, DIMACS or Matrix Market, plain, gzip or zstd; Parquet; a directory of parts; or - for standard input.")
+          "CSV, TSV, DIMACS or Matrix Market, plain, gzip, zstd, xz or bzip2; Parquet; a directory of parts; or - for standard input.")
   List<Path> files;
 
   @Option(
@@ -86,6 +86,22 @@ final class LoadCommand extends BaseCommand implements Runnable {
   @Nullable Long expectedEdgeCount;
 
   @Option(
+      names = "--allow-missing-newline",
+      description = "Accept piped text without a final newline.")
+  boolean allowMissingNewline;
+
+  @Option(
+      names = "--allow-uncommitted-files",
+      description =
+          "Accept Spark's parts without their _SUCCESS marker, and named files of a table format.")
+  boolean allowUncommittedFiles;
+
+  @Option(
+      names = "--all-partitions",
+      description = "Load the union of a directory's dated partitions.")
+  boolean allPartitions;
+
+  @Option(
       names = "--server-side",
       description = "The nodes read FILE from their import directories; nothing is uploaded.")
   boolean serverSide;
@@ -111,16 +127,19 @@ final class LoadCommand extends BaseCommand implements Runnable {
             .withDecimalSeparator(decimalSeparator)
             .withDefaultWeight(defaultWeight)
             .withSkipMissingWeights(skipMissingWeights)
-            .withExpectedEdgeCount(expectedEdgeCount);
+            .withExpectedEdgeCount(expectedEdgeCount)
+            .withAllowMissingNewline(allowMissingNewline)
+            .withAllowUncommittedFiles(allowUncommittedFiles)
+            .withAllPartitions(allPartitions);
     DeltaspanClient client = createClient();
     if (ifAbsent && awaitEarlierLoad(client)) {
       getConsole().printNote("note: snapshot '" + name + "' already exists; nothing was loaded");
-    } else if (serverSide) {
-      List<LoadRequest.InputFile> inputs =
-          files.stream().map(file -> new LoadRequest.InputFile(file.toString(), null)).toList();
-      awaitCompletion(client, client.submitLoad(options.createRequest(inputs)));
     } else {
-      client.loadFiles(files, options, getConsole().createProgressListener("load"));
+      try (SnapshotLoad load =
+          client.prepareLoad(
+              files, serverSide, options, getConsole().createProgressListener("load"))) {
+        load.createSnapshot();
+      }
     }
     reportSnapshot(client, name, waitForIndex);
   }

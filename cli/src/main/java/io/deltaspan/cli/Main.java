@@ -6,6 +6,7 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.JobFailedException;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.PartFiles;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.OutputStream;
@@ -124,6 +125,7 @@ public final class Main {
     String selected =
         arguments.length > 0 && COMMANDS.containsKey(arguments[0]) ? arguments[0] : null;
     return main.createCommandLine(selected)
+        .registerConverter(Path.class, Main::parsePath)
         .setExpandAtFiles(false)
         .setUsageHelpWidth(HELP_WIDTH)
         .setOut(new PrintWriter(standardOutput, true, StandardCharsets.UTF_8))
@@ -131,6 +133,15 @@ public final class Main {
         .setParameterExceptionHandler((failure, ignored) -> main.reportUsageError(failure))
         .setExecutionExceptionHandler((failure, command, result) -> main.reportFailure(failure))
         .execute(arguments);
+  }
+
+  private static Path parsePath(String text) {
+    try {
+      PartFiles.refuseUrl(text);
+      return Path.of(text);
+    } catch (DeltaspanException failure) {
+      throw new CommandLine.TypeConversionException(failure.getMessage());
+    }
   }
 
   /** Returns the model of the command named {@code selected}, or of all commands. */

@@ -60,7 +60,9 @@ final class ChunkUploader {
           uploadedBytes += chunks.getLast().sizeBytes();
           listener.reportProgress("upload", (double) uploadedBytes / totalBytes);
         }
-        files.add(new LoadRequest.InputFile(inputs.get(fileIndex).getName(), chunks));
+        InputSource input = inputs.get(fileIndex);
+        files.add(
+            new LoadRequest.InputFile(input.getName(), chunks, input.isPiped() ? true : null));
       }
       return files;
     } finally {

@@ -17,7 +17,6 @@ import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -25,7 +24,6 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -42,11 +40,6 @@ public final class DeltaspanClient {
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(60);
 
   private static final Duration POLL_DURATION = Duration.ofMillis(900);
-
-  /**
-   * A queued load loses its input whenever a holder fails, so it gets as many attempts as a step.
-   */
-  private static final int MAX_LOAD_ATTEMPTS = 100;
 
   /** More delays the first write, and is memory that the client must first fault in. */
   private static final long MAX_EXPORT_MEMORY_BYTES = 256L << 20;
@@ -86,47 +79,22 @@ public final class DeltaspanClient {
   }
 
   /**
-   * Uploads local files and waits until their snapshot is durable. Input that is lost with a node
-   * is uploaded again, and only then replicated, since copies slow a load down.
+   * Uploads local files and waits until their snapshot is durable.
    *
    * @param paths files in any format of docs/input.md; directories of parts; or {@code -} for
    *     standard input
    * @return the complete load job
    */
   public Job loadFiles(List<Path> paths, LoadOptions options, ProgressListener listener) {
-    requireUnboundName(options.name());
-    List<InputSource> inputs = new ArrayList<>();
-    try {
-      InputSource.expandDirectories(paths).forEach(path -> inputs.add(InputSource.open(path)));
-      for (int attempt = 1; ; attempt++) {
-        try {
-          List<LoadRequest.InputFile> files =
-              new ChunkUploader(transport)
-                  .uploadFiles(inputs, listServingAddresses(), attempt > 1, listener);
-          return awaitCompletion(submitLoad(options.createRequest(files)), listener);
-        } catch (DeltaspanException failure) {
-          if (failure.getCode() != ErrorCode.INPUT_LOST || attempt == MAX_LOAD_ATTEMPTS) {
-            throw failure;
-          }
-        }
-      }
-    } finally {
-      inputs.forEach(InputSource::close);
+    try (SnapshotLoad load = prepareLoad(paths, false, options, listener)) {
+      return load.createSnapshot();
     }
   }
 
-  /** Saves an upload that the submission would refuse. */
-  private void requireUnboundName(String name) {
-    if (hasSnapshot(name)) {
-      throw new DeltaspanException(ErrorCode.CONFLICT, "snapshot '" + name + "' already exists");
-    }
-  }
-
-  private List<String> listServingAddresses() {
-    return getClusterStatus().nodes().stream()
-        .filter(node -> node.state().equals("up"))
-        .map(ClusterStatus.Node::httpAddress)
-        .toList();
+  /** If {@code isServerSide}, the nodes read {@code paths} from their import directories. */
+  public SnapshotLoad prepareLoad(
+      List<Path> paths, boolean isServerSide, LoadOptions options, ProgressListener listener) {
+    return new SnapshotLoad(this, transport, paths, isServerSide, options, listener);
   }
 
   public Job submitLoad(LoadRequest request) {

@@ -1,6 +1,7 @@
 package io.deltaspan.client;
 
-import io.deltaspan.common.PartFiles;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.tables.PartFiles;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,19 +24,28 @@ final class InputSource implements AutoCloseable {
   private final String name;
   private final Path path;
   private final boolean isTemporary;
+  private final boolean isPiped;
   private final long sizeBytes;
   private final FileTime modifiedTime;
 
-  private InputSource(String name, Path path, boolean isTemporary) throws IOException {
+  private InputSource(String name, Path path, boolean isTemporary, boolean isPiped)
+      throws IOException {
     this.name = name;
     this.path = path;
     this.isTemporary = isTemporary;
+    this.isPiped = isPiped;
     this.sizeBytes = Files.size(path);
     this.modifiedTime = Files.getLastModifiedTime(path);
   }
 
   /** Replaces each directory by its parts in name order, except hidden and marker files. */
-  static List<Path> expandDirectories(List<Path> paths) {
+  static List<Path> expandDirectories(List<Path> paths, LoadRequest request) {
+    PartFiles parts = new PartFiles(request.allowUncommittedFiles(), request.allPartitions());
+    try {
+      parts.validateNamedFiles(paths.stream().filter(Files::isRegularFile).toList());
+    } catch (IOException failure) {
+      throw LocalFiles.describeFailure("cannot read " + paths, failure);
+    }
     List<Path> files = new ArrayList<>();
     for (Path path : paths) {
       if (!Files.isDirectory(path)) {
@@ -43,7 +53,7 @@ final class InputSource implements AutoCloseable {
         continue;
       }
       try {
-        PartFiles.listParts(path).forEach(part -> files.add(path.resolve(part)));
+        parts.listParts(path).forEach(part -> files.add(path.resolve(part)));
       } catch (IOException failure) {
         throw LocalFiles.describeFailure("cannot read " + path, failure);
       }
@@ -57,13 +67,14 @@ final class InputSource implements AutoCloseable {
     String name = isStandardInput ? "standard input" : path.toString();
     try (InputStream input = isStandardInput ? System.in : openFile(path)) {
       if (!isStandardInput && Files.isRegularFile(path)) {
-        return new InputSource(name, path, false);
+        return new InputSource(name, path, false, false);
       }
       Path copy = Files.createTempFile("deltaspan-input-", ".tmp");
       copy.toFile().deleteOnExit();
       try (OutputStream output = Files.newOutputStream(copy)) {
         input.transferTo(output);
-        return new InputSource(name, copy, true);
+        boolean isRedirectedFile = isStandardInput && Files.isRegularFile(Path.of("/dev/stdin"));
+        return new InputSource(name, copy, true, !isRedirectedFile);
       } catch (IOException failure) {
         Files.delete(copy);
         throw failure;
@@ -85,6 +96,10 @@ final class InputSource implements AutoCloseable {
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  boolean isPiped() {
+    return isPiped;
   }
 
   /** Copies a byte range; only a failure of {@code output} is an {@link IOException}. */

@@ -52,6 +52,18 @@ public record LoadOptions(LoadRequest request) {
     return withField("expected_edge_count", rowCount);
   }
 
+  public LoadOptions withAllowMissingNewline(boolean enabled) {
+    return withField("allow_missing_newline", enabled ? true : null);
+  }
+
+  public LoadOptions withAllowUncommittedFiles(boolean enabled) {
+    return withField("allow_uncommitted_files", enabled ? true : null);
+  }
+
+  public LoadOptions withAllPartitions(boolean enabled) {
+    return withField("all_partitions", enabled ? true : null);
+  }
+
   public LoadRequest createRequest(List<LoadRequest.InputFile> files) {
     return request.withField("files", files);
   }

@@ -180,7 +180,7 @@ class LoadFilesTest {
   void refusesDeltaLakeTable() throws IOException {
     Files.createDirectory(directory.resolve("_delta_log"));
     Files.writeString(directory.resolve("part-0"), "1,2,3");
-    assertThatThrownBy(() -> loadFiles(directory)).hasMessageContaining("deleted rows");
+    assertThatThrownBy(() -> loadFiles(directory)).hasMessageContaining("Delta Lake");
     assertThat(submissions).isEmpty();
   }
 }

@@ -126,7 +126,7 @@ final class FileInspector implements AutoCloseable {
           fileIndex, LayoutDetector.detectLayout(file.getName(), head, columns), List.of(), null);
     }
     BlockDistributor distributor = new BlockDistributor(fileIndex, file.getName(), outbox);
-    TextDecoder.decodeFile(file, distributor);
+    TextDecoder.decodeFile(file, distributor, worker.getMemoryBudgetBytes());
     return distributor.finishFile();
   }
 

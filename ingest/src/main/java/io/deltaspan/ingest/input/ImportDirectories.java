@@ -2,7 +2,7 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.PartFiles;
+import io.deltaspan.tables.PartFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -23,6 +23,7 @@ public final class ImportDirectories {
    * The error does not reveal whether a path outside the directories exists.
    */
   public Path resolvePath(String name) {
+    PartFiles.refuseUrl(name);
     for (Path directory : directories) {
       Optional<Path> path = findRealPath(directory, name).filter(this::containsPath);
       if (path.isPresent()) {
@@ -42,12 +43,12 @@ public final class ImportDirectories {
   }
 
   /** Returns {@code name} if it is a file, or else the names of its parts in order. */
-  List<String> listParts(String name) throws IOException {
+  List<String> listParts(String name, PartFiles parts) throws IOException {
     Path path = resolvePath(name);
     if (!Files.isDirectory(path)) {
       return List.of(name);
     }
-    return PartFiles.listParts(path).stream()
+    return parts.listParts(path).stream()
         .map(part -> Path.of(name).resolve(part).toString())
         .toList();
   }

@@ -39,6 +39,7 @@ public final class InputReader {
       Worker worker, LoadRequest request, NodeContext context, LoadMemory memory) {
     Exchange exchange = worker.getExchange();
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
+    InputScanner.requireFinalNewlines(exchange, request, context);
     ParsedInput input = parseFiles(worker, request, options, context, memory);
     input.validateRows(request.expectedEdgeCount());
     memory.reserveCapacity(0, input.getRowCount());

@@ -2,9 +2,11 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.tables.PartFiles;
 import io.deltaspan.tables.edges.FileContent;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,8 @@ record SourceFile(String name, long sizeBytes, @Nullable List<UploadedChunk> upl
   /** Lists the files of {@code request}, replacing each imported directory by its parts. */
   static List<SourceFile> listFiles(LoadRequest request, ImportDirectories importDirectories) {
     List<SourceFile> files = new ArrayList<>();
+    PartFiles parts = new PartFiles(request.allowUncommittedFiles(), request.allPartitions());
+    List<Path> namedFiles = new ArrayList<>();
     for (LoadRequest.InputFile file : request.files()) {
       List<UploadedChunk> uploads = file.chunks();
       if (uploads != null) {
@@ -22,12 +26,21 @@ record SourceFile(String name, long sizeBytes, @Nullable List<UploadedChunk> upl
         continue;
       }
       try {
-        for (String part : importDirectories.listParts(file.name())) {
-          files.add(new SourceFile(part, Files.size(importDirectories.resolveFile(part)), null));
+        for (String part : importDirectories.listParts(file.name(), parts)) {
+          Path path = importDirectories.resolveFile(part);
+          files.add(new SourceFile(part, Files.size(path), null));
+          if (part.equals(file.name())) {
+            namedFiles.add(path);
+          }
         }
       } catch (IOException e) {
         throw ImportedFile.createImportError(file.name(), e);
       }
+    }
+    try {
+      parts.validateNamedFiles(namedFiles);
+    } catch (IOException e) {
+      throw ImportedFile.createImportError(namedFiles.toString(), e);
     }
     return files;
   }

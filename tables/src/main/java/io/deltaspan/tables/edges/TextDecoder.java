@@ -13,16 +13,25 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.compress.MemoryLimitException;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
 
-/** Turns gzip, zstd and UTF-16 files, which can only be read from their start, into plain text. */
+/** Turns compressed and UTF-16 files, which can only be read from their start, into plain text. */
 public final class TextDecoder {
   private static final int BUFFER_BYTES = 1 << 20;
-  private static final int SIGNATURE_BYTES = 4;
+  private static final int SIGNATURE_BYTES = 10;
+  private static final int MAX_INSPECTED_BYTES = 512;
   private static final Pattern GZIP = Pattern.compile("\\x1f\\x8b");
 
   /** A frame, or the skippable frame with which pzstd begins. */
   private static final Pattern ZSTD = Pattern.compile("\\x28\\xb5\\x2f\\xfd|[P-_]\\x2a\\x4d\\x18");
+
+  private static final Pattern XZ = Pattern.compile("\\xfd7zX");
+
+  /** The header, and the start of a block or the end of an empty stream. */
+  private static final Pattern BZIP2 = Pattern.compile("BZh[1-9](1AY&SY|\\x17rE8P\\x90)");
 
   private static final Pattern UTF_16 = Pattern.compile("\\xff\\xfe|\\xfe\\xff");
 
@@ -30,12 +39,39 @@ public final class TextDecoder {
 
   /** Returns whether a file that starts with {@code head} needs {@link #decodeFile}. */
   public static boolean isEncoded(byte[] head) {
-    return Stream.of(GZIP, ZSTD, UTF_16).anyMatch(signature -> hasSignature(head, signature));
+    return isCompressed(head) || hasSignature(head, UTF_16);
   }
 
-  /** Writes the text of {@code file}. Throws INVALID_INPUT if it is truncated or damaged. */
+  private static boolean isCompressed(byte[] head) {
+    return Stream.of(GZIP, ZSTD, XZ, BZIP2).anyMatch(signature -> hasSignature(head, signature));
+  }
+
+  /**
+   * Returns whether {@code file} is empty, or is uncompressed text whose last line has no ending.
+   * The other formats have their own end marker.
+   */
+  public static boolean lacksFinalNewline(FileContent file) {
+    byte[] head = file.readRange(0, MAX_INSPECTED_BYTES);
+    boolean isUtf16 = hasSignature(head, UTF_16);
+    if (isCompressed(head) || (!isUtf16 && decodeBytes(head).indexOf(0) >= 0)) {
+      return false;
+    }
+    String tail = decodeBytes(file.readRange(Math.max(0, file.getSizeBytes() - 2), 2));
+    return !tail.matches(!isUtf16 ? "(?s).?[\r\n]" : head[0] == -1 ? "[\r\n]\0" : "\0[\r\n]");
+  }
+
+  /** Decodes the only file that this process reads at a time. */
   public static void decodeFile(FileContent file, OutputStream output) {
-    try (InputStream text = new BufferedInputStream(openDecompressed(file), BUFFER_BYTES)) {
+    decodeFile(file, output, Runtime.getRuntime().maxMemory() / 2);
+  }
+
+  /**
+   * Writes the text of {@code file}. Throws INVALID_INPUT if it is truncated or damaged, or if its
+   * compression window needs more than {@code maxWindowBytes}.
+   */
+  public static void decodeFile(FileContent file, OutputStream output, long maxWindowBytes) {
+    try (InputStream text =
+        new BufferedInputStream(openDecompressed(file, maxWindowBytes), BUFFER_BYTES)) {
       text.mark(SIGNATURE_BYTES);
       boolean isUtf16 = hasSignature(text.readNBytes(SIGNATURE_BYTES), UTF_16);
       text.reset();
@@ -49,6 +85,12 @@ public final class TextDecoder {
           output.write(buffer, 0, length);
         }
       }
+    } catch (MemoryLimitException e) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "%s: its compression window exceeds the %d MiB that one worker may use; decompress the file, or compress it with a lower level and without a long window"
+              .formatted(file.getName(), e.getMemoryLimitInKb() >> 10),
+          e);
     } catch (IOException e) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
@@ -60,10 +102,11 @@ public final class TextDecoder {
     }
   }
 
-  private static InputStream openDecompressed(FileContent file) throws IOException {
+  private static InputStream openDecompressed(FileContent file, long maxWindowBytes)
+      throws IOException {
     byte[] head = file.readRange(0, SIGNATURE_BYTES);
     if (hasSignature(head, ZSTD)) {
-      return new ZstdFileStream(file);
+      return new ZstdFileStream(file, maxWindowBytes);
     }
     InputStream input = new BufferedInputStream(file.openStream(), BUFFER_BYTES);
     if (hasSignature(head, GZIP)) {
@@ -73,11 +116,22 @@ public final class TextDecoder {
           .setDecompressConcatenated(true)
           .get();
     }
-    return input;
+    if (hasSignature(head, XZ)) {
+      return XZCompressorInputStream.builder()
+          .setInputStream(input)
+          .setDecompressConcatenated(true)
+          .setMemoryLimitKiB((int) Math.min(Integer.MAX_VALUE, maxWindowBytes >> 10))
+          .get();
+    }
+    return hasSignature(head, BZIP2) ? new BZip2CompressorInputStream(input, true) : input;
   }
 
   private static boolean hasSignature(byte[] head, Pattern signature) {
-    int length = Math.min(head.length, SIGNATURE_BYTES);
-    return signature.matcher(new String(head, 0, length, StandardCharsets.ISO_8859_1)).lookingAt();
+    return signature.matcher(decodeBytes(head)).lookingAt();
+  }
+
+  private static String decodeBytes(byte[] bytes) {
+    return new String(
+        bytes, 0, Math.min(bytes.length, MAX_INSPECTED_BYTES), StandardCharsets.ISO_8859_1);
   }
 }

@@ -1,11 +1,13 @@
 package io.deltaspan.tables.edges;
 
-import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDirectBufferDecompressingStreamNoFinalizer;
+import com.github.luben.zstd.ZstdIOException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import org.apache.commons.compress.MemoryLimitException;
 
 /**
  * The content of all frames of a zstd file. The library's own stream reports a normal end for some
@@ -14,15 +16,41 @@ import java.nio.ByteBuffer;
 final class ZstdFileStream extends InputStream {
   private static final int BUFFER_BYTES = 1 << 20;
 
-  private final FileContent file;
-  private final ZstdDecompressCtx context = new ZstdDecompressCtx();
-  private final ByteBuffer compressed = ByteBuffer.allocateDirect(BUFFER_BYTES).limit(0);
-  private final ByteBuffer decompressed = ByteBuffer.allocateDirect(BUFFER_BYTES).limit(0);
-  private long fileOffset;
-  private boolean isFrameComplete;
+  /** The window that every zstd decoder accepts: 128 MiB. */
+  private static final int DEFAULT_WINDOW_LOG = 27;
 
-  ZstdFileStream(FileContent file) {
+  private final FileContent file;
+  private final int windowLog;
+  private final ByteBuffer compressed = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final ByteBuffer decompressed = ByteBuffer.allocateDirect(BUFFER_BYTES).limit(0);
+  private ZstdDirectBufferDecompressingStreamNoFinalizer decoder;
+  private long fileOffset;
+  private long textOffset;
+
+  /** Of a window above the limit, only as much memory is touched as text was decoded. */
+  private long maxTextBytes = Long.MAX_VALUE;
+
+  ZstdFileStream(FileContent file, long maxWindowBytes) throws IOException {
     this.file = file;
+    int limitLog = Long.SIZE - 1 - Long.numberOfLeadingZeros(maxWindowBytes);
+    windowLog = Math.clamp(limitLog, DEFAULT_WINDOW_LOG, Zstd.windowLogMax());
+    decoder = openDecoder(windowLog);
+  }
+
+  private ZstdDirectBufferDecompressingStreamNoFinalizer openDecoder(int maxWindowLog)
+      throws IOException {
+    fileOffset = 0;
+    ZstdDirectBufferDecompressingStreamNoFinalizer opened =
+        new ZstdDirectBufferDecompressingStreamNoFinalizer(compressed.limit(0)) {
+          @Override
+          protected ByteBuffer refill(ByteBuffer buffer) {
+            byte[] bytes = file.readRange(fileOffset, BUFFER_BYTES);
+            fileOffset += bytes.length;
+            return buffer.clear().put(bytes).flip();
+          }
+        };
+    opened.setLongMax(maxWindowLog);
+    return opened;
   }
 
   @Override
@@ -43,31 +71,47 @@ final class ZstdFileStream extends InputStream {
   /** Returns false at the end of the last frame. */
   private boolean fillBuffer() throws IOException {
     while (!decompressed.hasRemaining()) {
-      if (!compressed.hasRemaining()) {
-        byte[] bytes = file.readRange(fileOffset, BUFFER_BYTES);
-        fileOffset += bytes.length;
-        compressed.clear().put(bytes).flip();
-      }
-      boolean isInputConsumed = !compressed.hasRemaining();
-      if (isInputConsumed && isFrameComplete) {
+      if (!decoder.hasRemaining()) {
         return false;
       }
       try {
-        isFrameComplete =
-            context.decompressDirectByteBufferStream(decompressed.clear(), compressed);
-      } catch (ZstdException failure) {
-        throw new IOException(failure.getMessage(), failure);
+        textOffset += decodeBlock(BUFFER_BYTES);
+      } catch (ZstdIOException failure) {
+        if (failure.getErrorCode() != Zstd.errFrameParameterWindowTooLarge()
+            || maxTextBytes != Long.MAX_VALUE) {
+          throw failure;
+        }
+        reopenWithLongWindow();
       }
-      decompressed.flip();
-      if (isInputConsumed && !isFrameComplete && !decompressed.hasRemaining()) {
-        throw new EOFException("the last zstd frame is incomplete");
+      if (textOffset > maxTextBytes) {
+        throw new MemoryLimitException(textOffset >> 10, 1 << (windowLog - 10));
       }
     }
     return true;
   }
 
+  private int decodeBlock(int maxBytes) throws IOException {
+    boolean isInputConsumed = !compressed.hasRemaining() && fileOffset == file.getSizeBytes();
+    int count = decoder.read(decompressed.clear().limit(maxBytes));
+    decompressed.flip();
+    if (isInputConsumed && count == 0 && decoder.hasRemaining()) {
+      throw new EOFException("the last zstd frame is incomplete");
+    }
+    return count;
+  }
+
+  private void reopenWithLongWindow() throws IOException {
+    decoder.close();
+    decoder = openDecoder(Zstd.windowLogMax());
+    maxTextBytes = textOffset + (1L << windowLog);
+    for (long remaining = textOffset; remaining > 0; ) {
+      remaining -= decodeBlock((int) Math.min(BUFFER_BYTES, remaining));
+    }
+    decompressed.limit(0);
+  }
+
   @Override
   public void close() {
-    context.close();
+    decoder.close();
   }
 }

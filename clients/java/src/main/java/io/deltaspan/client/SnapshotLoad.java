@@ -1,0 +1,95 @@
+package io.deltaspan.client;
+
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.Job;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One load of local or imported files. It keeps the copies of pipes until it is closed. */
+public final class SnapshotLoad implements AutoCloseable {
+  /**
+   * A queued load loses its input whenever a holder fails, so it gets as many attempts as a step.
+   */
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
+  private final DeltaspanClient client;
+  private final FailoverTransport transport;
+  private final List<Path> paths;
+  private final boolean isServerSide;
+  private final LoadOptions options;
+  private final ProgressListener listener;
+  private final List<InputSource> inputs = new ArrayList<>();
+
+  SnapshotLoad(
+      DeltaspanClient client,
+      FailoverTransport transport,
+      List<Path> paths,
+      boolean isServerSide,
+      LoadOptions options,
+      ProgressListener listener) {
+    this.client = client;
+    this.transport = transport;
+    this.paths = paths;
+    this.isServerSide = isServerSide;
+    this.options = options;
+    this.listener = listener;
+  }
+
+  /**
+   * Returns the complete load job. Input that is lost with a node is uploaded again, and only then
+   * replicated, since copies slow a load down.
+   */
+  public Job createSnapshot() {
+    if (isServerSide) {
+      return runJob(listImports());
+    }
+    // Saves an upload that the submission would refuse.
+    if (client.hasSnapshot(options.name())) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT, "snapshot '" + options.name() + "' already exists");
+    }
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return runJob(
+            new ChunkUploader(transport)
+                .uploadFiles(openInputs(), listServingAddresses(), attempt > 1, listener));
+      } catch (DeltaspanException failure) {
+        if (failure.getCode() != ErrorCode.INPUT_LOST || attempt == MAX_ATTEMPT_COUNT) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private Job runJob(List<LoadRequest.InputFile> files) {
+    return client.awaitCompletion(client.submitLoad(options.createRequest(files)), listener);
+  }
+
+  private List<LoadRequest.InputFile> listImports() {
+    return paths.stream().map(path -> new LoadRequest.InputFile(path.toString(), null)).toList();
+  }
+
+  private List<InputSource> openInputs() {
+    if (inputs.isEmpty()) {
+      InputSource.expandDirectories(paths, options.request())
+          .forEach(path -> inputs.add(InputSource.open(path)));
+    }
+    return inputs;
+  }
+
+  private List<String> listServingAddresses() {
+    return client.getClusterStatus().nodes().stream()
+        .filter(node -> node.state().equals("up"))
+        .map(ClusterStatus.Node::httpAddress)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    inputs.forEach(InputSource::close);
+  }
+}

@@ -1,0 +1,135 @@
+"""Runs one load: uploads or imports its files, or compares them with an existing snapshot."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from deltaspan.errors import ConflictError, InputLostError, InvalidInputError
+from deltaspan.inputs import InputFile, compute_digest, prepare_files
+from deltaspan.parts import PartFiles
+from deltaspan.session import Session
+from deltaspan.tables import is_graph
+from deltaspan.transport import create_post, format_path, logger
+from deltaspan.upload import upload_files
+
+if TYPE_CHECKING:
+    from deltaspan.client import Client
+
+# A queued load loses its input whenever a holder fails, so it gets as many attempts as a step.
+_MAX_LOAD_ATTEMPTS = 100
+
+
+def format_columns(columns: Mapping[str, str | None] | Sequence[str] | None) -> list[str] | None:
+    if isinstance(columns, Mapping):
+        return [f"{role}={'-' if name is None else name}" for role, name in columns.items()]
+    if columns is None:
+        return None
+    return columns.split(",") if isinstance(columns, str) else list(columns)
+
+
+def add_graph_options(items: Sequence[Any], body: Mapping[str, Any]) -> dict[str, Any]:
+    """A graph's structure gives its endpoints and its direction, whatever its attributes say."""
+    directions = {graph.is_directed() for graph in filter(is_graph, items)}
+    if not directions:
+        return dict(body)
+    directed = True in directions if body["directed"] is None else body["directed"]
+    if directed and False in directions:
+        raise InvalidInputError("an undirected graph needs directed=False, or its to_directed()")
+    columns = body["columns"] or []
+    if all("=" in entry for entry in columns):
+        defaults = {"source": "source", "target": "target"}
+        columns = format_columns(defaults | dict(entry.split("=", 1) for entry in columns))
+    return {**body, "directed": directed, "columns": columns}
+
+
+@dataclass
+class Load:
+    """``body`` is the ``LoadRequest`` without its files."""
+
+    client: Client
+    session: Session
+    items: Sequence[Any]
+    body: Mapping[str, Any]
+    server_side: bool
+    temporary_directory: Path
+
+    def create_snapshot(self) -> None:
+        if self.server_side:
+            self._run_job(self._list_imports())
+        elif self._has_snapshot():
+            raise ConflictError(f"snapshot '{self.body['name']}' already exists")
+        else:
+            self._upload_and_run()
+
+    def create_if_absent(self, allow_missing_fingerprint: bool) -> None:
+        if not self._wait_for_earlier_load():
+            try:
+                self.create_snapshot()
+                return
+            except ConflictError:
+                # A concurrent load has bound the name.
+                if not self._wait_for_earlier_load():
+                    raise
+        load = {name: value for name, value in self.body.items() if value is not None}
+        comparison = {
+            "load": {**load, "files": self._list_imports() if self.server_side else []},
+            "content_digest": None if self.server_side else compute_digest(self._files),
+            "allow_missing_fingerprint": allow_missing_fingerprint,
+        }
+        path = format_path("snapshots", self.body["name"], "compare")
+        self.session.transport.send_request(create_post(path, comparison))
+        logger.info("snapshot '%s' already exists; nothing was loaded", self.body["name"])
+
+    @cached_property
+    def _files(self) -> list[InputFile]:
+        parts = PartFiles(self.body["allow_uncommitted_files"], self.body["all_partitions"])
+        return prepare_files(self.items, parts, self.temporary_directory)
+
+    def _list_imports(self) -> list[dict[str, Any]]:
+        return [{"name": os.fspath(path)} for path in self.items]
+
+    def _has_snapshot(self) -> bool:
+        return self.body["name"] in {snapshot.snapshot for snapshot in self.client.list_snapshots()}
+
+    def _wait_for_earlier_load(self) -> bool:
+        """Return whether the snapshot then exists."""
+        for job in self.client.list_jobs():
+            if job.kind == "load" and job.snapshot == self.body["name"] and not job.is_finished:
+                self.session.wait_until_finished(job.job_id)
+        return self._has_snapshot()
+
+    def _run_job(self, files: list[dict[str, Any]]) -> None:
+        self.client.wait_for_job(self.session.submit_job("load", {**self.body, "files": files}))
+
+    def _upload_and_run(self) -> None:
+        """Copies slow a load down, so chunks are replicated only after some were lost."""
+        files = self._files
+        for attempt in range(1, _MAX_LOAD_ATTEMPTS + 1):
+            nodes = self.client.get_cluster_status().nodes
+            addresses = [node.http_address for node in nodes if node.state == "up"]
+            try:
+                self._run_job(upload_files(self.session, files, addresses, attempt > 1))
+                return
+            except InputLostError as error:
+                if attempt == _MAX_LOAD_ATTEMPTS:
+                    raise
+                logger.warning("%s; uploading the input again", error)
+            except InvalidInputError as error:
+                _explain_unusable_column(error, files)
+                raise
+
+
+def _explain_unusable_column(error: InvalidInputError, files: Sequence[InputFile]) -> None:
+    """The nodes see only the placeholder that stands for such a column."""
+    for file in files:
+        for label, cause in file.causes_by_unusable_column.items():
+            if f"{file.name}: " in str(error) and f"column '{label}' has the type" in str(error):
+                error.args = (
+                    f"{file.name}: the load uses the column '{label}', which must hold only"
+                    f" numbers or only strings: {cause}",
+                )

@@ -1,0 +1,191 @@
+"""Writes DataFrames, Arrow tables and NetworkX graphs as Parquet that the nodes read."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Iterable, Iterator
+from decimal import Decimal
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from deltaspan.errors import InvalidInputError
+from deltaspan.transport import logger
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+_ROW_GROUP_SIZE = 1 << 18
+_CONVERSION_ERRORS = (ValueError, TypeError, OverflowError, NotImplementedError)
+_ENDPOINT_NAMES = ("source", "target")
+
+
+def is_table(item: object) -> bool:
+    return hasattr(item, "__arrow_c_stream__") or is_graph(item) or _is_dataset(item)
+
+
+def is_graph(item: object) -> bool:
+    return _is_instance(item, "networkx", "Graph")
+
+
+def _is_dataset(item: object) -> bool:
+    return any(_is_instance(item, "pyarrow.dataset", name) for name in ("Dataset", "Scanner"))
+
+
+def _is_instance(item: object, module_name: str, class_name: str) -> bool:
+    """Imports nothing: an instance exists only if its module has been imported."""
+    module = sys.modules.get(module_name)
+    return module is not None and isinstance(item, getattr(module, class_name))
+
+
+def write_parquet(name: str, table: Any, path: Path) -> dict[str, str]:
+    """Return the cause for each column that Parquet cannot hold.
+
+    Such a column is written with a time type, which the nodes refuse if it gets a role. Without the
+    column, another one could take that role unnoticed.
+    """
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    causes: dict[str, str] = {}
+    try:
+        reader = _open_batches(name, table, causes)
+        arrays = [pa.nulls(0, field.type) for field in reader.schema]
+        empty = _convert_batch(pa.record_batch(arrays, reader.schema), causes)
+        with pq.ParquetWriter(
+            path, empty.schema, compression="none", use_dictionary=False, write_statistics=False
+        ) as writer:
+            for batches in _group_batches(_convert_batch(batch, causes) for batch in reader):
+                writer.write_table(pa.Table.from_batches(batches), _ROW_GROUP_SIZE)
+    except InvalidInputError:
+        raise
+    except _CONVERSION_ERRORS as error:
+        raise InvalidInputError(f"cannot convert {name} to Arrow: {error}") from error
+    return causes
+
+
+def _group_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
+    """A row group per batch would make a stream of small batches slow to load."""
+    group, row_count = [], 0
+    for batch in batches:
+        group.append(batch)
+        row_count += batch.num_rows
+        if row_count >= _ROW_GROUP_SIZE:
+            yield group
+            group, row_count = [], 0
+    if row_count > 0:
+        yield group
+
+
+def _open_batches(name: str, table: Any, causes: dict[str, str]) -> pa.RecordBatchReader:
+    import pyarrow as pa
+
+    if is_graph(table):
+        table = _create_table(_list_graph_columns(name, table), causes)
+    elif _is_instance(table, "pandas", "DataFrame"):
+        table = _create_table(_list_frame_columns(name, table), causes)
+    elif _is_dataset(table):
+        return (table.scanner() if hasattr(table, "scanner") else table).to_reader()
+    return pa.RecordBatchReader.from_stream(table)
+
+
+def _list_frame_columns(name: str, frame: Any) -> dict[str, Any]:
+    columns = {str(label): column for label, column in frame.items()}
+    if len(columns) < len(frame.columns):
+        raise InvalidInputError(f"{name} has columns of the same name: {list(frame.columns)}")
+    for index, label in enumerate(frame.index.names):
+        if label is not None:
+            columns.setdefault(str(label), frame.index.get_level_values(index))
+    return columns
+
+
+def _list_graph_columns(name: str, graph: Any) -> dict[str, Any]:
+    import pyarrow as pa
+
+    edges = list(graph.edges(data=True))
+    nodes = [node for node, degree in graph.degree if degree > 0]
+    ids = {node: str(node) for node in nodes}
+    if len(set(ids.values())) < len(ids) or any(isinstance(node, tuple) for node in nodes):
+        raise InvalidInputError(
+            f"the nodes of {name} must be integers or strings that print differently;"
+            " relabel them with networkx.convert_node_labels_to_integers"
+        )
+    if len(nodes) < len(graph):
+        logger.warning("%s: left out %d nodes without an edge", name, len(graph) - len(nodes))
+    columns = {
+        role: pa.array([ids[edge[index]] for edge in edges], pa.string())
+        for index, role in enumerate(_ENDPOINT_NAMES)
+    }
+    for key in dict.fromkeys(key for *_, attributes in edges for key in attributes):
+        label = f"{key} attribute" if str(key).lower() in _ENDPOINT_NAMES else str(key)
+        columns[label] = [attributes.get(key) for *_, attributes in edges]
+    return columns
+
+
+def _create_table(columns: dict[str, Any], causes: dict[str, str]) -> pa.Table:
+    import pyarrow as pa
+
+    arrays = {}
+    for label, column in columns.items():
+        try:
+            arrays[label] = pa.array(column, from_pandas=True)
+        except _CONVERSION_ERRORS as error:
+            causes[label] = str(error)
+            arrays[label] = _create_placeholder(len(column))
+    return pa.table(arrays)
+
+
+def _create_placeholder(row_count: int) -> pa.Array:
+    import pyarrow as pa
+
+    return pa.nulls(row_count, pa.time32("ms"))
+
+
+def _convert_batch(batch: pa.RecordBatch, causes: dict[str, str]) -> pa.RecordBatch:
+    import pyarrow as pa
+
+    arrays = []
+    for label, array in zip(batch.schema.names, batch.columns, strict=True):
+        if pa.types.is_dictionary(array.type):
+            dictionary = array.dictionary
+            if pa.types.is_string_view(dictionary.type):
+                dictionary = dictionary.cast(pa.large_string())
+            array = dictionary.take(array.indices)
+        if pa.types.is_interval(array.type):
+            array = _format_seconds(array)
+        elif not _is_writable(array.type):
+            causes.setdefault(label, f"its type is {array.type}")
+            array = _create_placeholder(len(array))
+        arrays.append(array)
+    return pa.record_batch(arrays, batch.schema.names, metadata=batch.schema.metadata)
+
+
+def _is_writable(arrow_type: pa.DataType) -> bool:
+    import pyarrow as pa
+
+    if pa.types.is_struct(arrow_type):
+        return arrow_type.num_fields > 0 and all(
+            _is_writable(field.type)
+            and not pa.types.is_dictionary(field.type)
+            and not pa.types.is_interval(field.type)
+            for field in arrow_type
+        )
+    return not pa.types.is_nested(arrow_type)
+
+
+def _format_seconds(intervals: pa.Array) -> pa.Array:
+    """A month has no fixed length, so a value with months becomes text that is not a number."""
+    import numpy as np
+    import pyarrow as pa
+    import pyarrow.compute as pc
+
+    layout = np.dtype([("months", "i4"), ("days", "i4"), ("nanoseconds", "i8")])
+    fields = np.frombuffer(intervals.buffers()[1] or b"", layout)
+    fields = fields[intervals.offset : intervals.offset + len(intervals)]
+    months, days, nanoseconds = (
+        pa.array(fields[name], pa.int64()).cast(pa.decimal128(19))
+        for name in ("months", "days", "nanoseconds")
+    )
+    seconds = pc.add(pc.multiply(days, Decimal(86_400)), pc.multiply(nanoseconds, Decimal("1e-9")))
+    month_texts = pc.binary_join_element_wise(months.cast(pa.string()), "month(s)", " ")
+    texts = pc.if_else(pc.equal(months, Decimal(0)), seconds.cast(pa.string()), month_texts)
+    return pc.if_else(intervals.is_valid(), texts, None)

@@ -1,0 +1,61 @@
+package io.deltaspan.tables;
+
+import io.deltaspan.tables.edges.FileContent;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Identifies the bytes of a load's files, whatever their names. It is the word-wise sum of one
+ * SHA-256 per block, so any workers can hash any blocks. docs/http-api.md defines it; snapshots
+ * store it, so it must not change.
+ */
+public final class ContentDigest {
+  public static final int BLOCK_BYTES = 1 << 20;
+  public static final int WORD_COUNT = 4;
+
+  private ContentDigest() {}
+
+  /** Returns the digest of {@code files}, which it reads on all processors. */
+  public static String digestFiles(List<? extends FileContent> files) {
+    return formatWords(
+        IntStream.range(0, files.size())
+            .parallel()
+            .mapToObj(
+                fileIndex ->
+                    LongStream.range(0, countBlocks(files.get(fileIndex)))
+                        .parallel()
+                        .mapToObj(block -> digestBlock(files.get(fileIndex), fileIndex, block))
+                        .reduce(new long[WORD_COUNT], ContentDigest::addWords))
+            .reduce(new long[WORD_COUNT], ContentDigest::addWords));
+  }
+
+  public static long countBlocks(FileContent file) {
+    return Math.ceilDiv(file.getSizeBytes(), BLOCK_BYTES);
+  }
+
+  public static long[] digestBlock(FileContent file, int fileIndex, long blockIndex) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(ByteBuffer.allocate(16).putLong(fileIndex).putLong(blockIndex).array());
+      byte[] hash = digest.digest(file.readRange(blockIndex * BLOCK_BYTES, BLOCK_BYTES));
+      long[] words = new long[WORD_COUNT];
+      ByteBuffer.wrap(hash).asLongBuffer().get(words);
+      return words;
+    } catch (NoSuchAlgorithmException failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  public static long[] addWords(long[] left, long[] right) {
+    return IntStream.range(0, WORD_COUNT).mapToLong(index -> left[index] + right[index]).toArray();
+  }
+
+  public static String formatWords(long[] words) {
+    return String.join("", LongStream.of(words).mapToObj(HexFormat.of()::toHexDigits).toList());
+  }
+}

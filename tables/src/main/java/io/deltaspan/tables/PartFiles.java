@@ -1,0 +1,227 @@
+package io.deltaspan.tables;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the part files of a load, and refuses those that may not be exactly one whole table. The
+ * rules and their messages are in {@code part_rules.json}, which the Python package also reads.
+ */
+public final class PartFiles {
+  private static final int MAX_LISTED_VALUE_COUNT = 10;
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\d)}");
+
+  /** A table's root has an entry that matches {@code entry} in its {@code subdirectory}. */
+  private record TableRule(String name, String subdirectory, Pattern entry) {}
+
+  /**
+   * The content of {@code part_rules.json}.
+   *
+   * @param committedFile the name of a part, or of its checksum file, whose writer leaves a marker
+   * @param versions patterns in a part's relative path, whose one group is a date or a version
+   */
+  private record Rules(
+      List<TableRule> tableFormats,
+      String commitMarker,
+      String stagingDirectory,
+      Pattern committedFile,
+      Pattern sidecarFile,
+      List<Pattern> versions,
+      Map<String, String> messages) {
+    static final Rules INSTANCE = readRules();
+  }
+
+  private final boolean allowsUncommittedFiles;
+  private final boolean loadsAllPartitions;
+  private final Map<Path, Set<String>> entriesByDirectory = new HashMap<>();
+
+  public PartFiles(@Nullable Boolean allowsUncommittedFiles, @Nullable Boolean loadsAllPartitions) {
+    this.allowsUncommittedFiles = Boolean.TRUE.equals(allowsUncommittedFiles);
+    this.loadsAllPartitions = Boolean.TRUE.equals(loadsAllPartitions);
+  }
+
+  /** Throws INVALID_INPUT if {@code name} starts with a scheme, such as {@code s3://}. */
+  public static void refuseUrl(String name) {
+    if (name.matches("(?s)[A-Za-z][A-Za-z0-9+.-]+://.*|dbfs:/.*")) {
+      throw createError("url", name);
+    }
+  }
+
+  /**
+   * Returns the paths of the parts relative to {@code directory}, those of subdirectories included,
+   * sorted by name. Hidden files and markers such as {@code _SUCCESS} are not parts. A link to a
+   * directory is not followed.
+   */
+  public List<Path> listParts(Path directory) throws IOException {
+    List<Path> files = new ArrayList<>();
+    addParts(directory, files);
+    Map<Path, List<String>> namesByDirectory = groupByDirectory(files);
+    refuseTables(Set.of(directory.toRealPath()), "table_format");
+    refuseTables(namesByDirectory.keySet(), "table_format");
+    if (!allowsUncommittedFiles) {
+      namesByDirectory.forEach(this::requireCommit);
+    }
+    if (files.isEmpty()) {
+      throw createError("no_parts", directory);
+    }
+    for (Path file : files) {
+      if (Rules.INSTANCE.sidecarFile().matcher(getName(file)).matches() && Files.size(file) > 0) {
+        throw createError("sidecar_file", file);
+      }
+    }
+    List<Path> parts = files.stream().map(directory::relativize).toList();
+    if (!loadsAllPartitions) {
+      Rules.INSTANCE.versions().forEach(pattern -> requireOneVersion(directory, parts, pattern));
+    }
+    return parts;
+  }
+
+  /** Checks regular files that a load names. Several may be a shell's expansion of a directory. */
+  public void validateNamedFiles(List<Path> files) throws IOException {
+    if (files.size() > 1 && !allowsUncommittedFiles) {
+      Map<Path, List<String>> namesByDirectory = groupByDirectory(files);
+      refuseTables(namesByDirectory.keySet(), "named_table_files");
+      namesByDirectory.forEach(this::requireCommit);
+    }
+  }
+
+  private static void addParts(Path directory, List<Path> parts) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      for (Path entry : entries.filter(PartFiles::isPart).sorted().toList()) {
+        if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+          addParts(entry, parts);
+        } else {
+          parts.add(entry);
+        }
+      }
+    }
+  }
+
+  private static boolean isPart(Path entry) {
+    return !getName(entry).startsWith(".") && !getName(entry).startsWith("_");
+  }
+
+  private static Map<Path, List<String>> groupByDirectory(List<Path> files) throws IOException {
+    Map<Path, List<String>> namesByDirectory = new TreeMap<>();
+    for (Path file : files) {
+      Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
+      namesByDirectory.computeIfAbsent(directory, _ -> new ArrayList<>()).add(getName(file));
+    }
+    return namesByDirectory;
+  }
+
+  private void refuseTables(Collection<Path> directories, String messageName) {
+    Set<Path> roots = new TreeSet<>();
+    for (Path directory : directories) {
+      Stream.iterate(directory, Objects::nonNull, Path::getParent).forEach(roots::add);
+    }
+    for (Path root : roots) {
+      for (TableRule rule : Rules.INSTANCE.tableFormats()) {
+        if (listEntries(root.resolve(rule.subdirectory())).stream()
+            .anyMatch(rule.entry().asMatchPredicate())) {
+          throw createError(messageName, root, rule.name());
+        }
+      }
+    }
+  }
+
+  /** The markers of a partitioned table lie above its {@code key=value} directories. */
+  private void requireCommit(Path directory, List<String> names) {
+    boolean hasMarker = false;
+    Path root = directory;
+    for (; ; root = Objects.requireNonNull(root.getParent())) {
+      if (listEntries(root).contains(Rules.INSTANCE.stagingDirectory())) {
+        throw createError("unfinished_write", root);
+      }
+      hasMarker |= listEntries(root).contains(Rules.INSTANCE.commitMarker());
+      if (!getName(root).contains("=")) {
+        break;
+      }
+    }
+    if (!hasMarker
+        && names.stream()
+            .flatMap(name -> Stream.of(name, "." + name + ".crc"))
+            .filter(listEntries(directory)::contains)
+            .anyMatch(Rules.INSTANCE.committedFile().asMatchPredicate())) {
+      throw createError("missing_marker", root);
+    }
+  }
+
+  private static void requireOneVersion(Path directory, List<Path> parts, Pattern pattern) {
+    Map<String, SortedSet<String>> valuesByKey = new TreeMap<>();
+    for (Path part : parts) {
+      String path = part.toString();
+      for (Matcher matcher = pattern.matcher(path); matcher.find(); ) {
+        String key =
+            path.substring(matcher.start(), matcher.start(1))
+                + "*"
+                + path.substring(matcher.end(1), matcher.end());
+        valuesByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(matcher.group(1));
+      }
+    }
+    valuesByKey.forEach(
+        (key, values) -> {
+          if (values.size() > 1) {
+            String listed =
+                values.stream().limit(MAX_LISTED_VALUE_COUNT).collect(Collectors.joining(", "))
+                    + (values.size() > MAX_LISTED_VALUE_COUNT ? ", ..." : "");
+            throw createError("versions", directory, values.size(), key, listed);
+          }
+        });
+  }
+
+  /** Returns no names for a missing or unreadable directory. */
+  private Set<String> listEntries(Path directory) {
+    return entriesByDirectory.computeIfAbsent(
+        directory,
+        _ ->
+            Stream.ofNullable(directory.toFile().list())
+                .flatMap(Stream::of)
+                .collect(Collectors.toSet()));
+  }
+
+  private static String getName(Path path) {
+    return String.valueOf(path.getFileName());
+  }
+
+  private static DeltaspanException createError(String messageName, Object... arguments) {
+    String message =
+        PLACEHOLDER
+            .matcher(Objects.requireNonNull(Rules.INSTANCE.messages().get(messageName)))
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement(
+                        arguments[Integer.parseInt(match.group(1))].toString()));
+    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+  }
+
+  private static Rules readRules() {
+    try (InputStream input = PartFiles.class.getResourceAsStream("part_rules.json")) {
+      return Json.decode(Objects.requireNonNull(input).readAllBytes(), Rules.class);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
