@@ -9,7 +9,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.tables.VertexListReader;
+import io.deltaspan.tables.edges.IdList;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
@@ -65,7 +65,7 @@ final class Workload {
   /** Returns at most {@code count} distinct depots. */
   List<String> listDepots(int count) {
     if (sourcesFile != null) {
-      return VertexListReader.readIds(sourcesFile, () -> false).stream()
+      return IdList.readFile(sourcesFile, null, () -> false).ids().stream()
           .distinct()
           .limit(count)
           .toList();

@@ -5,17 +5,10 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.tables.VertexListReader;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Spec;
 
-/** What every command shares: the global options, and the handling of jobs and vertex lists. */
+/** What every command shares: the global options, and the handling of jobs. */
 abstract class BaseCommand {
   @Spec CommandLine.Model.CommandSpec commandSpec;
 
@@ -60,17 +53,6 @@ abstract class BaseCommand {
       getConsole().printNote("note: the index build failed; jobs run without the index");
     }
     getConsole().printResult(snapshot, TextFormats.tabulateFields(snapshot).toString());
-  }
-
-  /** Returns {@code ids} followed by those in {@code file}, or null if neither is given. */
-  static @Nullable List<String> collectVertexIds(
-      @Nullable List<String> ids, @Nullable Path file, Supplier<Snapshot> snapshot) {
-    if (file == null) {
-      return ids;
-    }
-    List<String> allIds = new ArrayList<>(Objects.requireNonNullElse(ids, List.of()));
-    allIds.addAll(VertexListReader.readIds(file, () -> snapshot.get().idType().equals("text")));
-    return allIds;
   }
 
   static void requireUsage(boolean condition, String message) {

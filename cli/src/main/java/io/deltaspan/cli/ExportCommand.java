@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -76,6 +77,8 @@ final class ExportCommand extends BaseCommand implements Runnable {
       description = "Only these vertices, one per line; unreachable ones get an empty distance.")
   @Nullable Path targetsFile;
 
+  @Mixin ListOptions lists;
+
   @Option(names = "--max-distance", paramLabel = "D", description = "Only distances up to D.")
   @Nullable String maxDistance;
 
@@ -118,11 +121,12 @@ final class ExportCommand extends BaseCommand implements Runnable {
         !UNSUPPORTED_NAME.matcher(outputName).matches(),
         "the output is " + outputName + ", but only Parquet and uncompressed CSV can be written");
     String impliedFormat = PARQUET_NAME.matcher(outputName).matches() ? "parquet" : "csv";
-    List<String> sourceIds = collectVertexIds(sources, sourcesFile, this::fetchSnapshot);
+    List<String> sourceIds =
+        lists.collectVertexIds(sources, sourcesFile, this::fetchSnapshot, getConsole());
     requireUsage(sourceIds == null || !sourceIds.isEmpty(), sourcesFile + " lists no source");
     return new ExportRequest(
         sourceIds,
-        collectVertexIds(null, targetsFile, this::fetchSnapshot),
+        lists.collectVertexIds(null, targetsFile, this::fetchSnapshot, getConsole()),
         maxDistance,
         nearest,
         Objects.requireNonNullElse(format, impliedFormat),

@@ -25,8 +25,13 @@ final class SsspCommand extends BaseCommand implements Runnable {
   @Option(names = "--source", paramLabel = "ID", description = "A source vertex. Repeatable.")
   @Nullable List<String> sources;
 
-  @Option(names = "--sources-file", paramLabel = "FILE", description = "One source per line.")
+  @Option(
+      names = "--sources-file",
+      paramLabel = "FILE",
+      description = "One source per line, or a CSV or Parquet table.")
   @Nullable Path sourcesFile;
+
+  @Mixin ListOptions lists;
 
   @Option(
       names = "--delta",
@@ -43,7 +48,8 @@ final class SsspCommand extends BaseCommand implements Runnable {
   public void run() {
     List<String> ids =
         Objects.requireNonNullElse(
-            collectVertexIds(sources, sourcesFile, () -> createClient().getSnapshot(snapshot)),
+            lists.collectVertexIds(
+                sources, sourcesFile, () -> createClient().getSnapshot(snapshot), getConsole()),
             List.of());
     requireUsage(!ids.isEmpty(), "name at least one source with --source or --sources-file");
     runJob("sssp", new SsspRequest(snapshot, ids, delta, noIndex), submission);

@@ -44,7 +44,8 @@ record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
               + ": duplicate edge_id "
               + edgeId
               + ", first used at "
-              + first.getText());
+              + first.getText()
+              + "; to ignore the column and number the edges by row, pass --columns edge_id=-");
     }
   }
 

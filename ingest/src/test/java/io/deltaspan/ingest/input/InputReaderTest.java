@@ -121,7 +121,7 @@ class InputReaderTest extends LoadFixture {
     assertThat(
             load(upload("a", text, 38), upload("b", "id,u,v,w\n20,5,6,1\n20,5,6,1\n20,5,6,1\n"))
                 .error())
-        .isEqualTo("INVALID_INPUT b, line 2: duplicate edge_id 20, first used at a, line 4");
+        .startsWith("INVALID_INPUT b, line 2: duplicate edge_id 20, first used at a, line 4;");
     assertThat(load(upload("a", "id,u,v,w\n1,5,6,1\n2,5,6,1\n2,5,6,1\n", 25)).error())
         .contains("line 4: duplicate edge_id 2");
     assertThat(load(upload("a", text), upload("b", "1,2,3")).error())

@@ -1,35 +1,32 @@
 package io.deltaspan.tables.edges;
 
+import static io.deltaspan.tables.edges.ColumnOption.NAME_HINT;
+import static io.deltaspan.tables.edges.ColumnRole.DIRECTION;
 import static io.deltaspan.tables.edges.ColumnRole.EDGE_ID;
 import static io.deltaspan.tables.edges.ColumnRole.IGNORED;
+import static io.deltaspan.tables.edges.ColumnRole.REVERSE_WEIGHT;
 import static io.deltaspan.tables.edges.ColumnRole.SOURCE;
 import static io.deltaspan.tables.edges.ColumnRole.TARGET;
 import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
-import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns a role to each column, from a file's header and the {@code --columns} option. */
+/**
+ * Assigns a role to each column, from a file's header and the {@code --columns} option. A role that
+ * the option leaves open goes to the one column whose name means it; two such columns are an error.
+ */
 public final class ColumnResolver {
   static final List<ColumnRole> DEFAULT_ROLES = List.of(SOURCE, TARGET, WEIGHT);
-  private static final List<ColumnRole> ALL_ROLES = List.of(EDGE_ID, SOURCE, TARGET, WEIGHT);
-  private static final String NAME_HINT =
-      "; name the columns with --columns source=NAME,target=NAME,weight=NAME";
+  static final List<ColumnRole> ENDPOINT_ROLES = List.of(SOURCE, TARGET);
+  static final String UNIT_WEIGHT_HINT = "pass --default-weight 1 to give every edge the weight 1";
 
-  private final List<String> entries;
-  private final Map<ColumnRole, String> namesByRole = new LinkedHashMap<>();
-
+  private final ColumnOption option;
   private final boolean weightOptional;
 
   public ColumnResolver(@Nullable List<String> columns) {
@@ -39,229 +36,211 @@ public final class ColumnResolver {
   /** Checks the syntax of {@code columns}, the entries of the option, if it was given. */
   public ColumnResolver(@Nullable List<String> columns, boolean weightOptional) {
     this.weightOptional = weightOptional;
-    entries = columns == null ? List.of() : columns.stream().map(String::strip).toList();
-    if (entries.stream().anyMatch(entry -> entry.contains("="))) {
-      entries.forEach(this::addAssignment);
-    } else if (!entries.isEmpty() && entries.size() < DEFAULT_ROLES.size()) {
-      throw createOptionError("needs a source, a target and a weight");
-    }
+    option =
+        new ColumnOption(
+            Objects.requireNonNullElse(columns, List.of()),
+            weightOptional ? ENDPOINT_ROLES : DEFAULT_ROLES);
   }
 
-  boolean isOptionGiven() {
-    return !entries.isEmpty();
+  ColumnOption getOption() {
+    return option;
+  }
+
+  boolean isWeightOptional() {
+    return weightOptional;
+  }
+
+  /** Returns whether the option accepts {@code name} among several, as in weight=km|dist_km. */
+  public boolean isAlternativeName(String name) {
+    return option.listNames().stream()
+        .anyMatch(
+            entry ->
+                entry.contains("|") && !ColumnNames.findColumns(List.of(name), entry).isEmpty());
   }
 
   /** Returns whether the names in {@code fields} identify a source, a target and a weight. */
   boolean recognizesHeader(List<String> fields) {
-    if (hasRequiredRoles(findRolesBySynonym(fields))) {
-      return true;
+    List<String> names = option.listNames();
+    return fields.size() > 1
+        && (ColumnNames.findRoles(fields).containsAll(DEFAULT_ROLES)
+            || (!names.isEmpty()
+                && names.stream()
+                    .noneMatch(name -> ColumnNames.findColumns(fields, name).isEmpty())));
+  }
+
+  static boolean recognizesEndpoints(List<String> fields) {
+    return ColumnNames.findRoles(fields).containsAll(ENDPOINT_ROLES);
+  }
+
+  /** Returns the role of each column of {@code table}. */
+  List<ColumnRole> resolveRoles(Table table) {
+    List<String> header = table.getHeader();
+    if (header.isEmpty() && !option.getNamesByRole().isEmpty()) {
+      throw new InvalidRowException(
+          "--columns names columns, but the file has no header; list them in order, as in --columns edge_id,source,target,weight");
     }
-    Collection<String> names = namesByRole.isEmpty() ? entries : namesByRole.values();
-    return isOptionGiven() && names.stream().allMatch(name -> findColumn(fields, name) >= 0);
-  }
-
-  /** Returns whether the roles follow the option's order alone, so {@code header} may be a row. */
-  boolean isPositional(List<String> header) {
-    return isOptionGiven() && namesByRole.isEmpty() && !recognizesHeader(header);
-  }
-
-  /** Returns the role of each column; {@code header} is empty if the file has none. */
-  List<ColumnRole> resolveRoles(List<String> header, int fieldCount) {
-    if (!isOptionGiven()) {
-      return header.isEmpty() ? getDefaultRoles(fieldCount) : resolveByHeader(header, Map.of());
+    List<ColumnRole> roles =
+        new ArrayList<>(
+            option.isOrdered()
+                ? option.resolveOrder(header, table.getColumnCount())
+                : header.isEmpty()
+                    ? getDefaultRoles(table.getUsedColumnCount())
+                    : Collections.nCopies(header.size(), IGNORED));
+    roles.replaceAll(role -> option.isAssigned(role) ? IGNORED : role);
+    option
+        .getNamesByRole()
+        .forEach((role, name) -> ColumnOption.assignRole(roles, header, name, role));
+    if (!header.isEmpty()) {
+      new Recognition(table, roles).completeRoles();
     }
-    if (!namesByRole.isEmpty()) {
-      if (header.isEmpty()) {
-        throw new InvalidRowException(
-            "--columns names columns, but the file has no header; list them in order, as in --columns edge_id,source,target,weight");
-      }
-      return resolveByHeader(header, namesByRole);
+    return roles;
+  }
+
+  /** Returns the roles of a format that defines its own columns. */
+  List<ColumnRole> resolveFixedRoles(String formatName, int columnCount) {
+    List<ColumnRole> roles = getDefaultRoles(columnCount);
+    List<ColumnRole> listed =
+        option.getOrderedRoles().stream().filter(role -> role != IGNORED).toList();
+    if ((option.isOrdered() && !listed.equals(roles))
+        || roles.stream().anyMatch(option.getDisabledRoles()::contains)) {
+      throw new InvalidRowException(
+          "a " + formatName + " file defines its own columns; load it without --columns");
     }
-    boolean byName = entries.stream().allMatch(entry -> findColumn(header, entry) >= 0);
-    return byName ? resolveByName(header) : resolveInOrder(header, fieldCount);
+    return roles;
   }
 
-  /** Returns a note on the named columns without a role, unless the user selected the columns. */
-  Optional<String> describeIgnored(String fileName, List<String> header, List<ColumnRole> roles) {
-    String ignored =
-        IntStream.range(0, header.size())
-            .filter(i -> roles.get(i) == IGNORED && !header.get(i).isEmpty())
-            .mapToObj(header::get)
-            .collect(Collectors.joining(","));
-    return ignored.isEmpty() || isOptionGiven()
-        ? Optional.empty()
-        : Optional.of(fileName + ": ignored the column(s) " + quoteText(ignored));
-  }
-
-  private void addAssignment(String entry) {
-    String[] parts = entry.split("=", 2);
-    ColumnRole role = ColumnRole.findBySynonym(parts[0]);
-    if (parts.length < 2 || role == IGNORED || namesByRole.put(role, parts[1]) != null) {
-      throw createOptionError(
-          "needs ROLE=NAME entries with distinct roles out of source, target, weight, edge_id, reverse_weight and direction");
-    }
-  }
-
-  private DeltaspanException createOptionError(String cause) {
-    return new DeltaspanException(ErrorCode.INVALID_INPUT, describeOption() + " " + cause);
-  }
-
-  private String describeOption() {
-    return "--columns " + quoteText(String.join(",", entries));
-  }
-
-  private static List<ColumnRole> getDefaultRoles(int fieldCount) {
-    if (fieldCount > DEFAULT_ROLES.size()) {
+  private List<ColumnRole> getDefaultRoles(int columnCount) {
+    if (columnCount > DEFAULT_ROLES.size()) {
       throw new InvalidRowException(
           "the file has "
-              + fieldCount
+              + columnCount
               + " columns and no header; list them in order, as in --columns edge_id,source,target,weight");
     }
-    return DEFAULT_ROLES;
+    if (columnCount < ENDPOINT_ROLES.size()) {
+      throw new InvalidRowException("the file has one column, but an edge needs two vertices");
+    }
+    if (columnCount < DEFAULT_ROLES.size() && !weightOptional) {
+      throw new InvalidRowException("the weight column is missing; " + UNIT_WEIGHT_HINT);
+    }
+    return DEFAULT_ROLES.subList(0, columnCount);
   }
 
-  /** Takes the columns that {@code names} assigns, and finds the other roles by their synonyms. */
-  private List<ColumnRole> resolveByHeader(List<String> header, Map<ColumnRole, String> names) {
-    List<ColumnRole> roles = new ArrayList<>(Collections.nCopies(header.size(), IGNORED));
-    names.forEach((role, name) -> assignRole(roles, header, name, role));
-    // An option that names all required columns selects exactly those.
-    for (ColumnRole role : hasRequiredRoles(roles) ? List.<ColumnRole>of() : ALL_ROLES) {
-      if (roles.contains(role)) {
-        continue;
+  /** Fills the open roles of one table by its column names. */
+  private final class Recognition {
+    private final Table table;
+    private final List<String> header;
+    private final List<ColumnRole> roles;
+
+    Recognition(Table table, List<ColumnRole> roles) {
+      this.table = table;
+      this.roles = roles;
+      header = table.getHeader();
+    }
+
+    void completeRoles() {
+      // An option that lists all required columns selects no edge id.
+      if (!option.isOrdered() && !roles.containsAll(DEFAULT_ROLES)) {
+        DEFAULT_ROLES.forEach(this::recognizeRequiredRole);
+        selectColumn(EDGE_ID, filterColumns(findCandidates(EDGE_ID), this::mayHoldEdgeIds));
       }
-      List<String> candidates =
-          IntStream.range(0, header.size())
-              .filter(
-                  i -> roles.get(i) == IGNORED && ColumnRole.findBySynonym(header.get(i)) == role)
-              .mapToObj(header::get)
+      List<Integer> directions = filterColumns(findCandidates(DIRECTION), this::mayRestrictTravel);
+      List<Integer> primary =
+          filterColumns(
+              directions,
+              index -> !ColumnNames.SECONDARY_DIRECTION.matcher(header.get(index)).matches());
+      selectColumn(DIRECTION, primary.isEmpty() ? directions : primary);
+      recognizeReverseWeight();
+    }
+
+    private void recognizeRequiredRole(ColumnRole role) {
+      selectColumn(role, findCandidates(role));
+      if (!roles.contains(role) && !(role == WEIGHT && weightOptional)) {
+        throw new InvalidRowException(
+            "%s has no %s column%s"
+                .formatted(
+                    ColumnOption.describeHeader(header),
+                    role.getName(),
+                    role == WEIGHT
+                        ? "; name it with --columns weight=NAME, or " + UNIT_WEIGHT_HINT
+                        : NAME_HINT));
+      }
+    }
+
+    /**
+     * Takes the reverse of the weight column. The reverse of another column may still mark one-way
+     * rows, so it is ignored only if a direction column does that.
+     */
+    private void recognizeReverseWeight() {
+      String weightName = roles.contains(WEIGHT) ? header.get(roles.indexOf(WEIGHT)) : "";
+      selectColumn(
+          REVERSE_WEIGHT,
+          findOpenColumns(REVERSE_WEIGHT, name -> ColumnNames.isReverseOf(name, weightName)));
+      List<Integer> undecided =
+          filterColumns(
+              findCandidates(REVERSE_WEIGHT),
+              index ->
+                  !roles.contains(DIRECTION)
+                      || !(option.isAssigned(DIRECTION) || hasForwardColumn(index)));
+      if (!undecided.isEmpty()) {
+        throw new InvalidRowException(
+            "the column(s) %s may hold the weight from target to source, but not by name that of %s; select the matching weight with --columns weight=NAME, pair one with reverse_weight=NAME, or ignore them with reverse_weight=-"
+                .formatted(
+                    ColumnNames.quoteNames(header, undecided),
+                    weightName.isEmpty()
+                        ? "a weight column"
+                        : "the weight " + InvalidRowException.quoteText(weightName)));
+      }
+    }
+
+    private boolean hasForwardColumn(int reverseIndex) {
+      return header.stream()
+          .anyMatch(name -> ColumnNames.isReverseOf(header.get(reverseIndex), name));
+    }
+
+    private boolean mayHoldEdgeIds(int index) {
+      return table.sampleColumn(index).stream()
+          .allMatch(value -> NumberParser.isNumeric(value) || NullMarkers.mayBeMissing(value));
+    }
+
+    private boolean mayRestrictTravel(int index) {
+      if (!ColumnRole.normalizeName(header.get(index)).matches("dir(ection)?")) {
+        return true;
+      }
+      List<String> values = table.sampleColumn(index);
+      return values.isEmpty()
+          || !values.stream()
+              .allMatch(value -> ColumnNames.matchesName(ColumnNames.COMPASS_DIRECTION, value));
+    }
+
+    private List<Integer> findCandidates(ColumnRole role) {
+      return findOpenColumns(role, name -> ColumnNames.findRole(name) == role);
+    }
+
+    /** Returns the columns without a role whose name matches; none if {@code role} is decided. */
+    private List<Integer> findOpenColumns(ColumnRole role, Predicate<String> namePredicate) {
+      return roles.contains(role) || option.isAssigned(role)
+          ? List.of()
+          : IntStream.range(0, header.size())
+              .filter(index -> roles.get(index) == IGNORED && !option.skipsColumn(index))
+              .filter(index -> namePredicate.test(header.get(index)))
+              .boxed()
               .toList();
-      if (findColumn(candidates, role.getName()) >= 0) {
-        assignRole(roles, header, role.getName(), role);
-      } else if (candidates.size() == 1) {
-        assignRole(roles, header, candidates.getFirst(), role);
-      } else if (candidates.size() > 1) {
+    }
+
+    private static List<Integer> filterColumns(List<Integer> indexes, Predicate<Integer> test) {
+      return indexes.stream().filter(test).toList();
+    }
+
+    private void selectColumn(ColumnRole role, List<Integer> candidates) {
+      if (candidates.size() > 1) {
         throw new InvalidRowException(
-            "each of the columns "
-                + quoteText(String.join(",", candidates))
-                + " could be the "
-                + role.getName()
-                + "; choose one with --columns "
-                + role.getName()
-                + "=NAME");
-      } else if (role != EDGE_ID && !(role == WEIGHT && weightOptional)) {
-        throw new InvalidRowException(
-            describeHeader(header) + " has no " + role.getName() + " column" + NAME_HINT);
+            "each of the columns %s could be the %s; choose one with --columns %2$s=NAME%s"
+                .formatted(
+                    ColumnNames.quoteNames(header, candidates),
+                    role.getName(),
+                    DEFAULT_ROLES.contains(role) ? "" : ", or none with " + role.getName() + "=-"));
       }
+      candidates.forEach(index -> roles.set(index, role));
     }
-    return roles;
-  }
-
-  /**
-   * Resolves entries that are all header names: by their meaning if they have one, else by order.
-   */
-  private List<ColumnRole> resolveByName(List<String> header) {
-    List<ColumnRole> meanings = findRolesBySynonym(entries);
-    List<ColumnRole> positional =
-        entries.size() == DEFAULT_ROLES.size() ? DEFAULT_ROLES : ALL_ROLES;
-    if (hasRequiredRoles(meanings) && !hasDuplicateRole(meanings)) {
-      boolean reversed = meanings.indexOf(TARGET) < meanings.indexOf(SOURCE);
-      if (reversed && findMisplacedEntry(header).isPresent()) {
-        throw new InvalidRowException(
-            describeOption() + " may or may not swap source and target" + NAME_HINT);
-      }
-    } else if (entries.size() == positional.size() && isConsistent(meanings, positional)) {
-      meanings = positional;
-    } else {
-      throw new InvalidRowException(
-          describeOption() + " is not in the order [edge_id,]source,target,weight" + NAME_HINT);
-    }
-    List<ColumnRole> roles = new ArrayList<>(Collections.nCopies(header.size(), IGNORED));
-    for (int i = 0; i < entries.size(); i++) {
-      assignRole(roles, header, entries.get(i), meanings.get(i));
-    }
-    return roles;
-  }
-
-  private List<ColumnRole> resolveInOrder(List<String> header, int fieldCount) {
-    List<ColumnRole> roles = findRolesBySynonym(entries);
-    boolean valid = hasRequiredRoles(roles) && !hasDuplicateRole(roles);
-    boolean contradicted =
-        findMisplacedEntry(header).isPresent()
-            || (header.size() > roles.size() && !isConsistent(findRolesBySynonym(header), roles));
-    if (!header.isEmpty() && (!valid || contradicted)) {
-      String missing =
-          entries.stream().filter(entry -> findColumn(header, entry) < 0).findFirst().orElseThrow();
-      throw new InvalidRowException(
-          describeHeader(header) + " has no column " + quoteText(missing) + NAME_HINT);
-    }
-    if (!valid) {
-      throw new InvalidRowException(
-          "the file has no header, so "
-              + describeOption()
-              + " must list source, target and weight once each");
-    }
-    if (roles.size() > fieldCount) {
-      throw new InvalidRowException(
-          describeOption() + " lists " + roles.size() + " columns, but the file has " + fieldCount);
-    }
-    roles.addAll(Collections.nCopies(fieldCount - roles.size(), IGNORED));
-    return roles;
-  }
-
-  /** Finds an entry that the header has at another index. */
-  private Optional<String> findMisplacedEntry(List<String> header) {
-    return IntStream.range(0, entries.size())
-        .filter(
-            i -> findColumn(header, entries.get(i)) >= 0 && findColumn(header, entries.get(i)) != i)
-        .mapToObj(entries::get)
-        .findFirst();
-  }
-
-  /** Returns whether no index has a meaning that differs from its role. */
-  private static boolean isConsistent(List<ColumnRole> meanings, List<ColumnRole> roles) {
-    return IntStream.range(0, roles.size())
-        .allMatch(
-            i ->
-                meanings.get(i) == IGNORED
-                    || roles.get(i) == IGNORED
-                    || meanings.get(i) == roles.get(i));
-  }
-
-  private static void assignRole(
-      List<ColumnRole> roles, List<String> header, String name, ColumnRole role) {
-    int index = findColumn(header, name);
-    if (index < 0) {
-      throw new InvalidRowException(describeHeader(header) + " has no column " + quoteText(name));
-    }
-    if (roles.get(index) != IGNORED
-        || findColumn(header.subList(index + 1, header.size()), name) >= 0) {
-      throw new InvalidRowException("the column name " + quoteText(name) + " is used twice");
-    }
-    roles.set(index, role);
-  }
-
-  private static int findColumn(List<String> header, String name) {
-    String normalized = ColumnRole.normalizeName(name);
-    return normalized.isEmpty()
-        ? -1
-        : header.stream().map(ColumnRole::normalizeName).toList().indexOf(normalized);
-  }
-
-  private static List<ColumnRole> findRolesBySynonym(List<String> names) {
-    return names.stream()
-        .map(ColumnRole::findBySynonym)
-        .collect(Collectors.toCollection(ArrayList::new));
-  }
-
-  private static boolean hasRequiredRoles(List<ColumnRole> roles) {
-    return roles.containsAll(DEFAULT_ROLES);
-  }
-
-  private static boolean hasDuplicateRole(List<ColumnRole> roles) {
-    return ALL_ROLES.stream().anyMatch(role -> Collections.frequency(roles, role) > 1);
-  }
-
-  private static String describeHeader(List<String> header) {
-    return "the header " + quoteText(String.join(",", header));
   }
 }

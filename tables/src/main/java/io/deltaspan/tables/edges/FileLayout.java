@@ -41,6 +41,27 @@ public record FileLayout(
     PARQUET
   }
 
+  static FileLayout createEdgeList(
+      Separator separator,
+      List<ColumnRole> roles,
+      List<String> header,
+      boolean decimalComma,
+      int dataOffset,
+      int preambleLineCount,
+      List<String> notes) {
+    return new FileLayout(
+        Dialect.EDGE_LIST,
+        separator,
+        roles,
+        header,
+        decimalComma,
+        dataOffset,
+        preambleLineCount,
+        UNDECLARED,
+        UNDECLARED,
+        notes);
+  }
+
   public boolean hasColumn(ColumnRole role) {
     return roles.contains(role);
   }

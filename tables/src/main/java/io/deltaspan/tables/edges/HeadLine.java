@@ -1,6 +1,5 @@
 package io.deltaspan.tables.edges;
 
-import io.deltaspan.common.DeltaspanException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,7 +28,7 @@ record HeadLine(int index, int startOffset, int endOffset, String text) {
     return !Lines.isComment(text) && text.chars().anyMatch(Character::isLetterOrDigit);
   }
 
-  DeltaspanException createError(String fileName, String cause) {
-    return InvalidRowException.createError(fileName, index + 1L, cause);
+  boolean startsWithQuote() {
+    return text.stripLeading().startsWith("\"");
   }
 }

@@ -3,6 +3,7 @@ package io.deltaspan.tables.edges;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,20 +78,8 @@ public final class ParquetReader implements AutoCloseable {
     return translateFailures(
         () -> {
           List<ColumnSchema> schemas = reader.getFileSchema().getColumns();
-          List<String> names =
-              new ArrayList<>(schemas.stream().map(ParquetColumnReader::getName).toList());
-          boolean unnamed =
-              names.stream().allMatch(GENERATED_NAME.asMatchPredicate())
-                  && !columns.recognizesHeader(names);
-          // A range index is a last column that has no pages.
-          findRangeIndex()
-              .map(ParquetMetadata.RangeIndex::name)
-              .filter(name -> !unnamed && !names.contains(name))
-              .ifPresent(names::add);
-          List<ColumnRole> roles = columns.resolveRoles(unnamed ? List.of() : names, names.size());
-          if (roles.size() > names.size()) {
-            throw new InvalidRowException("the weight column is missing");
-          }
+          Table table = openTable(columns::recognizesHeader);
+          List<ColumnRole> roles = columns.resolveRoles(table);
           for (int column = 0; column < schemas.size(); column++) {
             if (roles.get(column) != ColumnRole.IGNORED && reader.getFileMetaData().numRows() > 0) {
               ParquetColumnReader.validateType(schemas.get(column), roles.get(column));
@@ -100,14 +90,32 @@ public final class ParquetReader implements AutoCloseable {
               FileLayout.Dialect.PARQUET,
               Separator.COMMA,
               roles,
-              unnamed ? List.of() : names,
+              table.getHeader(),
               false,
               0,
               0,
               FileLayout.UNDECLARED,
               reader.getFileMetaData().numRows(),
-              columns.describeIgnored(file.getName(), names, roles).stream().toList());
+              List.of());
         });
+  }
+
+  /** Returns the columns. Generated names are no header unless they satisfy {@code isHeader}. */
+  Table openTable(Predicate<List<String>> isHeader) {
+    List<String> names =
+        new ArrayList<>(
+            reader.getFileSchema().getColumns().stream()
+                .map(ParquetColumnReader::getName)
+                .toList());
+    if (names.stream().allMatch(GENERATED_NAME.asMatchPredicate()) && !isHeader.test(names)) {
+      return new ParquetTable(List.of(), names.size());
+    }
+    // A range index is a last column that has no pages.
+    translateFailures(this::findRangeIndex)
+        .map(ParquetMetadata.RangeIndex::name)
+        .filter(name -> !names.contains(name))
+        .ifPresent(names::add);
+    return new ParquetTable(names, names.size());
   }
 
   /**
@@ -129,14 +137,18 @@ public final class ParquetReader implements AutoCloseable {
     for (int column = 0; column < layout.roles().size(); column++) {
       int columnIndex = column;
       ColumnRole role = layout.roles().get(column);
-      if (role != ColumnRole.IGNORED
-          && translateFailures(() -> readColumn(slice, columnIndex, role, output))
-              != slice.rowCount()
-          && output.getError() == null) {
-        throw createError("a column has other than the rows of its row group", null);
+      if (role != ColumnRole.IGNORED) {
+        requireRowCount(
+            translateFailures(() -> readColumn(slice, columnIndex, role, output)), slice, output);
       }
     }
     return output.finishRows();
+  }
+
+  private void requireRowCount(int rowCount, Slice slice, ParsedChunk output) {
+    if (rowCount != slice.rowCount() && output.getError() == null) {
+      throw createError("a column has other than the rows of its row group", null);
+    }
   }
 
   private Optional<ParquetMetadata.RangeIndex> findRangeIndex() throws IOException {
@@ -245,6 +257,95 @@ public final class ParquetReader implements AutoCloseable {
         ErrorCode.INVALID_INPUT,
         file.getName() + ": the Parquet file is truncated or damaged (" + detail + ")",
         cause);
+  }
+
+  /** Reads columns as text, through the conversion of vertex ids. */
+  private final class ParquetTable implements Table {
+    private final List<String> header;
+    private final int columnCount;
+
+    ParquetTable(List<String> header, int columnCount) {
+      this.header = header;
+      this.columnCount = columnCount;
+    }
+
+    @Override
+    public List<String> getHeader() {
+      return header;
+    }
+
+    @Override
+    public int getColumnCount() {
+      return columnCount;
+    }
+
+    @Override
+    public List<String> sampleColumn(int index) {
+      List<String> values = new ArrayList<>();
+      if (findSchema(index).filter(ParquetTable::isText).isPresent()) {
+        listSlices(MAX_SLICE_ROW_COUNT).stream()
+            .findFirst()
+            .map(
+                all ->
+                    new Slice(
+                        all.groupIndex(), 0, 0, 0, Math.min(all.rowCount(), SAMPLE_ROW_COUNT)))
+            .ifPresent(slice -> appendIds(slice, index, values));
+      }
+      return values;
+    }
+
+    @Override
+    public List<String> readIds(int index) {
+      List<String> ids = new ArrayList<>();
+      for (Slice slice : listSlices(MAX_SLICE_ROW_COUNT)) {
+        String error = appendIds(slice, index, ids).getError();
+        if (error != null) {
+          throw new DeltaspanException(
+              ErrorCode.INVALID_INPUT,
+              "%s, row %d: %s"
+                  .formatted(
+                      file.getName(),
+                      ids.size() + 1,
+                      error.replaceFirst("^source", "the vertex id")));
+        }
+      }
+      return ids;
+    }
+
+    private static boolean isText(ColumnSchema schema) {
+      return schema.maxRepetitionLevel() == 0
+          && (schema.logicalType() instanceof LogicalType.StringType
+              || schema.logicalType() instanceof LogicalType.UuidType);
+    }
+
+    private Optional<ColumnSchema> findSchema(int index) {
+      return reader.getFileSchema().getColumns().stream().skip(index).findFirst();
+    }
+
+    /** Appends the values of a column in {@code slice}, up to the first that is no vertex id. */
+    private ParsedChunk appendIds(Slice slice, int index, List<String> ids) {
+      FileLayout layout =
+          FileLayout.createEdgeList(
+              Separator.COMMA, ColumnResolver.DEFAULT_ROLES, List.of(), false, 0, 0, List.of());
+      ParsedChunk output = new ParsedChunk(layout, ValueOptions.DEFAULT, 0);
+      output.setLineCount(slice.rowCount());
+      int rowCount =
+          translateFailures(
+              () -> {
+                findSchema(index)
+                    .ifPresent(
+                        schema -> ParquetColumnReader.validateType(schema, ColumnRole.SOURCE));
+                return readColumn(slice, index, ColumnRole.SOURCE, output);
+              });
+      requireRowCount(rowCount, slice, output);
+      output.getEndpoints().convertToNames();
+      output
+          .getEndpoints()
+          .forEachName(
+              (bytes, start, end) ->
+                  ids.add(new String(bytes, start, end - start, StandardCharsets.UTF_8)));
+      return output;
+    }
   }
 
   @Override

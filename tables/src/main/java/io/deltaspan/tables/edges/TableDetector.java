@@ -1,12 +1,16 @@
 package io.deltaspan.tables.edges;
 
+import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
+
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the separator, the header and the first row of an edge list.
@@ -15,11 +19,9 @@ import java.util.stream.Stream;
  * such a line, the first row of numbers, or else of text ids, gives the separator, and each line
  * above it is classified: one that resembles a row is data, so that a damaged first row is reported
  * and never skipped; one with a name for every column is a header; any other is a title. Titles are
- * reported in a note.
+ * reported in a note. A part that starts with a row of the first part's table continues that table.
  */
 final class TableDetector {
-  static final int MAX_PREAMBLE_LINE_COUNT = 100;
-
   /** A line as one separator splits it. */
   private record Row(HeadLine line, Separator separator, List<String> fields) {
     static Row split(HeadLine line, Separator separator) {
@@ -59,41 +61,101 @@ final class TableDetector {
     }
   }
 
-  private final String fileName;
+  /** The header of a table, or its first row if it has none. */
+  private record Start(Row row, boolean isHeader) {}
+
+  private final FileHead head;
   private final List<HeadLine> lines;
   private final List<HeadLine> content;
   private final ColumnResolver columns;
 
-  TableDetector(String fileName, List<HeadLine> lines, ColumnResolver columns) {
-    this.fileName = fileName;
-    this.lines = lines;
+  /** Requires a {@code head} with content. */
+  TableDetector(FileHead head, ColumnResolver columns) {
+    this.head = head;
     this.columns = columns;
-    content = lines.stream().filter(HeadLine::hasContent).limit(MAX_PREAMBLE_LINE_COUNT).toList();
+    lines = head.getLines();
+    content = head.getContent();
   }
 
-  FileLayout detectLayout() {
-    if (content.isEmpty()) {
-      return new FileLayout(
-          Dialect.EDGE_LIST,
-          Separator.COMMA,
-          ColumnResolver.DEFAULT_ROLES,
-          List.of(),
-          false,
+  FileLayout detectLayout(@Nullable FileLayout firstPart) {
+    Start start = findStart();
+    if (firstPart != null && continuesTable(firstPart, start)) {
+      return FileLayout.createEdgeList(
+          firstPart.separator(),
+          firstPart.roles(),
+          firstPart.header(),
+          firstPart.decimalComma() || hasDecimalComma(firstPart.separator(), 0, firstPart.roles()),
           0,
           0,
-          FileLayout.UNDECLARED,
-          FileLayout.UNDECLARED,
-          List.of());
+          List.of(head.getFileName() + ": has no header, so it takes that of the first file"));
     }
+    if (!start.isHeader()) {
+      UnsupportedFormats.refuseMetis(head);
+    }
+    return head.locateErrors(start.row().line(), () -> createLayout(start));
+  }
+
+  private boolean continuesTable(FileLayout firstPart, Start start) {
+    Row row = Row.split(content.getFirst(), firstPart.separator());
+    int columnCount = firstPart.header().size();
+    if (firstPart.dialect() != Dialect.EDGE_LIST
+        || columnCount == 0
+        || columns.getOption().listsRoles()
+        || row.fields().size() < columnCount
+        || row.fields().stream().skip(columnCount).anyMatch(field -> !field.isEmpty())) {
+      return false;
+    }
+    if (!start.isHeader()) {
+      return start.row().line().equals(row.line());
+    }
+    // Text in a first row can resemble a header, but not one with known names.
+    List<String> names = start.row().fields();
+    int weightIndex = firstPart.roles().indexOf(ColumnRole.WEIGHT);
+    return !columns.recognizesHeader(names)
+        && !ColumnResolver.recognizesEndpoints(names)
+        && !names.equals(firstPart.header())
+        && (weightIndex < 0
+            ? !hasNumbers()
+            : NumberParser.isNumeric(row.fields().get(weightIndex)));
+  }
+
+  private Start findStart() {
     for (int i = 0; i < content.size(); i++) {
-      Optional<Row> header = recognizeHeader(i);
+      Optional<Row> header = recognizeHeader(i, columns::recognizesHeader);
       if (header.isPresent()) {
-        return createLayout(header.get(), true);
+        return new Start(header.get(), true);
       }
       Row row = Row.splitBest(content.get(i));
       if (row.isData()) {
         return detectFromRow(row);
       }
+    }
+    return IntStream.range(0, content.size())
+        .mapToObj(i -> recognizeHeader(i, ColumnResolver::recognizesEndpoints))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .filter(row -> row.separator() != Separator.WHITESPACE && columns.isWeightOptional())
+        .map(row -> new Start(row, true))
+        .orElseGet(this::detectFromText);
+  }
+
+  /** Finds the start of a table without a row of three numbers. */
+  private Start detectFromText() {
+    if (!hasNumbers()) {
+      Row first =
+          Separator.DETECTABLE.stream()
+              .map(separator -> Row.split(content.getFirst(), separator))
+              .filter(row -> row.countValues() > 1)
+              .findFirst()
+              .orElseGet(() -> Row.splitBest(content.getFirst()));
+      // Only an option can tell that a first line of unknown words is a row.
+      boolean isRow =
+          columns.isWeightOptional()
+              && columns.getOption().listsRoles()
+              && !ColumnResolver.recognizesEndpoints(first.fields());
+      return findCommentedHeader(first)
+          .map(row -> new Start(row, true))
+          .orElse(new Start(first, !isRow));
     }
     return detectFromRow(
         IntStream.range(0, content.size())
@@ -101,6 +163,10 @@ final class TableDetector {
             .mapToObj(i -> Row.splitBest(content.get(i)))
             .findFirst()
             .orElseGet(() -> Row.splitBest(content.getLast())));
+  }
+
+  private boolean hasNumbers() {
+    return content.stream().anyMatch(line -> Row.splitBest(line).countNumbers() > 0);
   }
 
   /** Returns whether a line has two ids and a number, and the next line the same field count. */
@@ -112,10 +178,10 @@ final class TableDetector {
         && Row.split(next, row.separator()).fields().size() == row.fields().size();
   }
 
-  private Optional<Row> recognizeHeader(int contentIndex) {
+  private Optional<Row> recognizeHeader(int contentIndex, Predicate<List<String>> isHeader) {
     return Separator.DETECTABLE.stream()
         .map(separator -> Row.split(content.get(contentIndex), separator))
-        .filter(row -> columns.recognizesHeader(row.fields()))
+        .filter(row -> isHeader.test(row.fields()))
         // A sentence can contain "from", "to" and "distance", so the next line must match its
         // shape.
         .filter(
@@ -128,7 +194,7 @@ final class TableDetector {
         .findFirst();
   }
 
-  private FileLayout detectFromRow(Row sample) {
+  private Start detectFromRow(Row sample) {
     Row header = null;
     Row firstRow = sample;
     for (HeadLine line : content.subList(0, content.indexOf(sample.line()) + 1)) {
@@ -146,9 +212,27 @@ final class TableDetector {
     }
     Row tableStart = firstRow;
     return Optional.ofNullable(header)
+        .or(() -> findHeaderWithoutRowName(tableStart))
         .or(() -> findCommentedHeader(tableStart))
-        .map(row -> createLayout(row, true))
-        .orElseGet(() -> createLayout(tableStart, false));
+        .map(row -> new Start(row, true))
+        .orElseGet(() -> new Start(tableStart, false));
+  }
+
+  /** Finds a line directly above {@code firstRow} that could name all its fields but the first. */
+  private Optional<Row> findHeaderWithoutRowName(Row firstRow) {
+    return content.subList(0, content.indexOf(firstRow.line())).reversed().stream()
+        .findFirst()
+        .map(line -> Row.split(line, firstRow.separator()))
+        .filter(row -> RowNames.arePossible(createTable(new Start(row, true))))
+        .filter(
+            row ->
+                columns
+                    .getOption()
+                    .getRowNames()
+                    .orElse(
+                        ColumnResolver.recognizesEndpoints(row.fields())
+                            || (row.line().startsWithQuote()
+                                && firstRow.line().startsWithQuote())));
   }
 
   private static boolean resemblesData(Row row, Row sample) {
@@ -166,7 +250,9 @@ final class TableDetector {
       for (Separator separator : Separator.DETECTABLE) {
         for (String text : List.of(Lines.stripCommentPrefix(line.text()), line.text())) {
           List<String> fields = separator.splitLeniently(text);
-          if (fields.size() == firstRow.fields().size() && columns.recognizesHeader(fields)) {
+          if (fields.size() == firstRow.fields().size()
+              && (columns.recognizesHeader(fields)
+                  || (fields.size() == 2 && ColumnResolver.recognizesEndpoints(fields)))) {
             return Optional.of(new Row(line, firstRow.separator(), fields));
           }
         }
@@ -175,36 +261,29 @@ final class TableDetector {
     return Optional.empty();
   }
 
-  /**
-   * Creates the layout of the table that starts with {@code first}, its header or its first row.
-   */
-  private FileLayout createLayout(Row first, boolean isHeader) {
-    List<String> header = isHeader ? first.fields() : List.of();
-    int fieldCount = first.fields().size();
-    while (!columns.isOptionGiven()
-        && !isHeader
-        && fieldCount > 0
-        && first.fields().get(fieldCount - 1).isEmpty()) {
-      fieldCount--;
+  private TextTable createTable(Start start) {
+    Row row = start.row();
+    return start.isHeader()
+        ? new TextTable(head, row.separator(), row.fields(), row.line().index() + 1)
+        : new TextTable(head, row.separator(), List.of(), row.line().index());
+  }
+
+  private FileLayout createLayout(Start start) {
+    TextTable table = createTable(start);
+    if (start.isHeader() && RowNames.arePresent(table, columns.getOption())) {
+      table = table.addRowNames();
     }
-    List<ColumnRole> roles;
-    try {
-      roles = columns.resolveRoles(header, fieldCount);
-    } catch (InvalidRowException e) {
-      throw first.line().createError(fileName, e.getMessage());
-    }
-    HeadLine start = isHeader ? first.line() : findFirstCommentAbove(first.line());
-    return new FileLayout(
-        Dialect.EDGE_LIST,
-        first.separator(),
+    List<ColumnRole> roles = columns.resolveRoles(table);
+    HeadLine first = start.row().line();
+    HeadLine boundary = start.isHeader() ? first : findFirstCommentAbove(first);
+    return FileLayout.createEdgeList(
+        table.getSeparator(),
         roles,
-        header,
-        hasDecimalComma(first, roles.indexOf(ColumnRole.WEIGHT)),
-        isHeader ? start.endOffset() : start.startOffset(),
-        start.index() + (isHeader ? 1 : 0),
-        FileLayout.UNDECLARED,
-        FileLayout.UNDECLARED,
-        createNotes(first, header, roles));
+        table.getHeader(),
+        hasDecimalComma(table.getSeparator(), first.index(), roles),
+        start.isHeader() ? boundary.endOffset() : boundary.startOffset(),
+        boundary.index() + (start.isHeader() ? 1 : 0),
+        createNotes(start));
   }
 
   /** A comment above the first row may itself be a row, such as #12,#13,5; the parser decides. */
@@ -214,57 +293,53 @@ final class TableDetector {
         .reduce(firstRow, (_, above) -> above);
   }
 
-  private boolean hasDecimalComma(Row first, int weightIndex) {
-    String marker = first.separator() == Separator.COMMA ? "\"" : ",";
-    return findWeights(first, weightIndex, marker).anyMatch(NumberParser::requiresDecimalComma);
-  }
-
-  /** Returns whether the head has points in its weights, each of which could separate thousands. */
-  private boolean mayHaveThousandsPoints(Row first, int weightIndex) {
-    List<String> weights =
-        findWeights(first, weightIndex, ".")
-            .filter(weight -> weight.contains(".") && NumberParser.isNumeric(weight))
-            .toList();
-    return !weights.isEmpty() && weights.stream().allMatch(NumberParser::isAmbiguous);
-  }
-
-  /** Returns the weight fields of the lines from {@code first} on that contain {@code marker}. */
-  private Stream<String> findWeights(Row first, int weightIndex, String marker) {
-    return lines.subList(first.line().index(), lines.size()).stream()
+  private boolean hasDecimalComma(Separator separator, int firstLineIndex, List<ColumnRole> roles) {
+    String marker = separator == Separator.COMMA ? "\"" : ",";
+    return lines.subList(firstLineIndex, lines.size()).stream()
         .filter(line -> line.text().contains(marker) && line.hasContent())
+        .map(line -> separator.splitLeniently(line.text()))
         .flatMap(
-            line ->
-                first.separator().splitLeniently(line.text()).stream().skip(weightIndex).limit(1));
+            fields ->
+                Stream.of(ColumnRole.WEIGHT, ColumnRole.REVERSE_WEIGHT)
+                    .map(roles::indexOf)
+                    .filter(index -> index >= 0 && index < fields.size())
+                    .map(fields::get))
+        .anyMatch(NumberParser::requiresDecimalComma);
   }
 
-  private List<String> createNotes(Row first, List<String> header, List<ColumnRole> roles) {
+  private List<String> createNotes(Start start) {
+    HeadLine first = start.row().line();
+    List<String> fields = start.row().fields();
+    String line = "line %d, %s,".formatted(first.index() + 1, quoteText(first.text()));
     List<String> notes = new ArrayList<>();
-    long titleCount = content.stream().filter(line -> line.index() < first.line().index()).count();
+    long titleCount = content.stream().filter(title -> title.index() < first.index()).count();
     if (titleCount > 0) {
       notes.add(
-          fileName
-              + ": skipped "
-              + titleCount
-              + " title line(s) above line "
-              + (first.line().index() + 1)
-              + ", starting with "
-              + InvalidRowException.quoteText(content.getFirst().text()));
+          "skipped %d title line(s) above line %d, starting with %s"
+              .formatted(titleCount, first.index() + 1, quoteText(content.getFirst().text())));
     }
-    if (!header.isEmpty() && columns.isPositional(header)) {
+    if (start.isHeader()) {
+      if (columns.getOption().isOrdered() && !columns.recognizesHeader(fields)) {
+        notes.add("skipped " + line + " as the header");
+      }
+    } else if (isDefaultHeader(fields)) {
       notes.add(
-          "%s: skipped line %d, %s, as the header"
-              .formatted(
-                  fileName,
-                  first.line().index() + 1,
-                  InvalidRowException.quoteText(first.line().text())));
-    }
-    if (first.separator() == Separator.SEMICOLON
-        && mayHaveThousandsPoints(first, roles.indexOf(ColumnRole.WEIGHT))) {
+          "read "
+              + line
+              + " as an edge; if it is the default header of pandas, skip it by naming the columns, as in --columns source=0,target=1,weight=2");
+    } else if (start.row().countNumbers() == 0) {
       notes.add(
-          fileName
-              + ": read the point in weights such as 1.234 as a decimal point; if it separates thousands, remove it and load again");
+          "read "
+              + line
+              + " as an edge; if it is a header"
+              + ColumnOption.NAME_HINT.replace(';', ','));
     }
-    columns.describeIgnored(fileName, header, roles).ifPresent(notes::add);
-    return notes;
+    return notes.stream().map(note -> head.getFileName() + ": " + note).toList();
+  }
+
+  /** Returns whether {@code fields} are 0, 1, 2 and so on, after the empty name of an index. */
+  private static boolean isDefaultHeader(List<String> fields) {
+    List<String> names = fields.stream().dropWhile(String::isEmpty).toList();
+    return IntStream.range(0, names.size()).allMatch(i -> names.get(i).equals(Integer.toString(i)));
   }
 }

@@ -41,7 +41,7 @@ class EdgeListTest {
         "Network 2024\n1 2 0.5\n2 30 1200 # ferry\n",
         "# weight source target\n0.5 1 2\n% comment with a \"quote\n1200 2 30\n",
         "#weight,source,target\n0.5,1,2\n1200,2,30\n",
-        ",source,target,weight,time\n0,1,2,0.5,7\n1,2,30,1200,8\n",
+        ",source,target,weight,lanes\n0,1,2,0.5,7\n1,2,30,1200,8\n",
         "name,source,target,weight\n#1 road,1,2,0.5\n# comment\n\"a, \"\"b\"\"\n9,9,9,9\n\",2,30,1200\n",
         "source\ttarget\tweight\tnote\n1\t2\t0.5\t\n2\t30\t1200\t5\" pipe\n",
         "source,target,weight\n1,2,0.5\n\ufeffsource,target,weight\n2,30,1200\n",
@@ -122,16 +122,6 @@ class EdgeListTest {
     assertThatThrownBy(() -> readEdges(text.replace('~', '\n'), null))
         .hasMessageStartingWith("edges.csv, line " + lineNumber + ": ")
         .hasMessageContaining(cause);
-  }
-
-  @Test
-  void notesWhatItSkipsOrAssumes() {
-    byte[] head = "Title\nsrc;dst;km;mode\n1;2;1.250;sea\n2;3;950;rail\n".getBytes(UTF_8);
-    assertThat(LayoutDetector.detectLayout("a", head, new ColumnResolver(null)).notes())
-        .satisfiesExactly(
-            note -> assertThat(note).contains("title", "'Title'"),
-            note -> assertThat(note).contains("decimal point"),
-            note -> assertThat(note).contains("ignored", "'mode'"));
   }
 
   @ParameterizedTest

@@ -1,0 +1,39 @@
+package io.deltaspan.cli;
+
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.tables.edges.IdList;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that read lists of vertices from files. */
+final class ListOptions {
+  @Option(
+      names = "--id-column",
+      paramLabel = "NAME",
+      description =
+          "The column of the vertex ids in a list of several columns; A|B accepts either.")
+  @Nullable String idColumn;
+
+  /** Returns {@code ids} followed by those in {@code file}, or null if neither is given. */
+  @Nullable List<String> collectVertexIds(
+      @Nullable List<String> ids,
+      @Nullable Path file,
+      Supplier<Snapshot> snapshot,
+      Console console) {
+    if (file == null) {
+      return ids;
+    }
+    IdList list = IdList.readFile(file, idColumn, () -> snapshot.get().idType().equals("text"));
+    if (list.note() != null) {
+      console.printNote("note: " + list.note());
+    }
+    List<String> allIds = new ArrayList<>(Objects.requireNonNullElse(ids, List.of()));
+    allIds.addAll(list.ids());
+    return allIds;
+  }
+}

@@ -1,0 +1,161 @@
+package io.deltaspan.tables.edges;
+
+import static io.deltaspan.tables.edges.ColumnRole.normalizeName;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Every column name that has a meaning. Patterns match normalized names unless stated. */
+final class ColumnNames {
+  private static final String FORWARD = "(forward|fwd|ab|ft)?";
+  private static final String UNIT = "km|miles|(kilo)?met(er|re)s|seconds|minutes|hours";
+  private static final Pattern WEIGHT =
+      Pattern.compile(
+          FORWARD
+              + "((edge|link|arc|route|travel|drive|driving|transit|freeflow)?"
+              + "((weight|cost|length|distance|dist|time|duration)"
+              + ("(" + UNIT + "|m|mi|nm|feet|ms|s|secs?|mins?|h|hrs?)?|" + UNIT + ")")
+              + "|weights|w|wt|len|value|mileage)"
+              + FORWARD);
+
+  /** No name matches two of these. */
+  private static final Map<ColumnRole, Pattern> NAMES_BY_ROLE =
+      Map.of(
+          ColumnRole.SOURCE,
+          Pattern.compile(
+              "(source|src|from|origin|orig|start|tail)(node|vertex)?(id)?"
+                  + "|(node|vertex|id)(1|a|from)|u|(init|a)node(id)?|edgefrom"),
+          ColumnRole.TARGET,
+          Pattern.compile(
+              "(target|tgt|dst|dest|destination|to|end|head)(node|vertex)?(id)?"
+                  + "|(node|vertex|id)(2|b|to)|v|(term|b)node(id)?|edgeto"),
+          ColumnRole.WEIGHT,
+          WEIGHT,
+          ColumnRole.EDGE_ID,
+          Pattern.compile("(edge|link|arc|e|g)?id"),
+          // A shapefile truncates reverse_cost to reverse_co, and reverse_cost_s to reverse__1.
+          ColumnRole.REVERSE_WEIGHT,
+          Pattern.compile("reverse(co.?|[0-9]*)|(return|opposite|inverse)" + WEIGHT.pattern()),
+          ColumnRole.DIRECTION,
+          Pattern.compile(
+              "(is)?((un|bi)?directed|(one|two|both)ways?|(uni|bi)directional)|dirflag"
+                  + "|(travel|traffic|traf|flow|link|edge)?dir(ection(ality)?)?((of)?travel)?"));
+
+  /** The part of a name that marks a reverse weight, and what its forward weight has instead. */
+  private record ReverseMarker(Pattern pattern, List<String> forwardMarkers) {}
+
+  private static final List<ReverseMarker> REVERSE_MARKERS =
+      List.of(
+          new ReverseMarker(
+              Pattern.compile("reversed?|rev|backwards?|back|bwd|^r(?=cost)"),
+              List.of("", "forward", "fwd")),
+          new ReverseMarker(Pattern.compile("ba"), List.of("", "ab")),
+          new ReverseMarker(Pattern.compile("tf"), List.of("ft")));
+
+  /**
+   * Names, as written, that yield to any other direction column: GMNS has dir_flag beside directed,
+   * and osm2pgrouting has one_way beside oneway.
+   */
+  static final Pattern SECONDARY_DIRECTION = Pattern.compile("(?i)dir_flag|one_way");
+
+  /** The values of a column named direction that describes a row without restricting travel. */
+  static final Pattern COMPASS_DIRECTION =
+      Pattern.compile("([nsew]|[ns][ew])b?|(north|south|east|west){1,2}(bound)?|(in|out)bound");
+
+  /** In a list, the column that holds vertex ids whatever the other columns are. */
+  static final Pattern VERTEX = Pattern.compile("(vertex|vertice|node)s?(ids?)?");
+
+  /** In a list, a column that holds vertex ids, or else the list's own keys. */
+  static final Pattern LIST_KEY =
+      Pattern.compile("(source|src|origin|depot|target|dst|dest|destination|customer|id)s?(ids?)?");
+
+  /** In a list, a column that suggests that a {@link #LIST_KEY} is not the vertex. */
+  static final Pattern LOCATION =
+      Pattern.compile(
+          "[xy](coord)?|.*(lat|lon|lng|long|latitude|longitude)|(the)?geom(etry)?|wkt"
+              + "|.*(node|vertex|junction|osm).*");
+
+  /** The index of pandas and the row names of R, which have no name of their own. */
+  static final Pattern ROW_INDEX = Pattern.compile("((indexlevel|unnamed)[0-9]+|rownames)?");
+
+  private ColumnNames() {}
+
+  /** Returns the role for which {@code name} is the name or a synonym. */
+  static ColumnRole findRole(String name) {
+    String normalized = normalizeName(name);
+    return NAMES_BY_ROLE.entrySet().stream()
+        .filter(entry -> entry.getValue().matcher(normalized).matches())
+        .map(Map.Entry::getKey)
+        .findAny()
+        .orElseGet(
+            () ->
+                listForwardNames(name).anyMatch(WEIGHT.asMatchPredicate())
+                    ? ColumnRole.REVERSE_WEIGHT
+                    : ColumnRole.IGNORED);
+  }
+
+  static List<ColumnRole> findRoles(List<String> names) {
+    return names.stream().map(ColumnNames::findRole).toList();
+  }
+
+  static boolean matchesName(Pattern pattern, String name) {
+    return pattern.matcher(normalizeName(name)).matches();
+  }
+
+  /** Returns whether {@code name} is the reverse of {@code weightName}, as time_ba of time_ab. */
+  static boolean isReverseOf(String name, String weightName) {
+    return !weightName.isEmpty()
+        && listForwardNames(name).anyMatch(normalizeName(weightName)::equals);
+  }
+
+  private static Stream<String> listForwardNames(String name) {
+    String normalized = normalizeName(name);
+    return REVERSE_MARKERS.stream()
+        .flatMap(
+            marker ->
+                marker
+                    .pattern()
+                    .matcher(normalized)
+                    .results()
+                    .flatMap(
+                        match ->
+                            marker.forwardMarkers().stream()
+                                .map(
+                                    forward ->
+                                        normalized.substring(0, match.start())
+                                            + forward
+                                            + normalized.substring(match.end()))));
+  }
+
+  /**
+   * Returns the indexes of the columns called {@code name}, which may list alternatives as in
+   * {@code km|length_km}. The spelling decides among names that normalize alike.
+   */
+  static List<Integer> findColumns(List<String> header, String name) {
+    List<String> alternatives =
+        header.contains(name) ? List.of(name) : List.of(name.split("\\|", -1));
+    List<String> normalized = alternatives.stream().map(ColumnRole::normalizeName).toList();
+    List<Integer> similar =
+        IntStream.range(0, header.size())
+            .filter(
+                index -> {
+                  String column = normalizeName(header.get(index));
+                  return !column.isEmpty() && normalized.contains(column);
+                })
+            .boxed()
+            .toList();
+    List<Integer> exact = similar.stream().filter(i -> header.get(i).equals(name)).toList();
+    return exact.isEmpty() ? similar : exact;
+  }
+
+  /** Quotes the names at {@code indexes} for a message. */
+  static String quoteNames(List<String> header, List<Integer> indexes) {
+    return indexes.stream()
+        .map(index -> InvalidRowException.quoteText(header.get(index)))
+        .collect(Collectors.joining(", "));
+  }
+}

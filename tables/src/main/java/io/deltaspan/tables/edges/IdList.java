@@ -1,0 +1,163 @@
+package io.deltaspan.tables.edges;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A list of depots or targets: one column of a table in any format that an edge list may have.
+ *
+ * @param ids in order and as written, except that integer ids such as 12.0 are in plain digits
+ * @param note which column was read, if the table has several
+ */
+public record IdList(List<String> ids, @Nullable String note) {
+  private record LocalFile(String getName, byte[] bytes) implements FileContent {
+    @Override
+    public long getSizeBytes() {
+      return bytes.length;
+    }
+
+    @Override
+    public void readFully(long offset, ByteBuffer target) {
+      target.put(bytes, (int) offset, target.remaining());
+    }
+  }
+
+  /**
+   * Reads {@code path}, which may be a pipe. Throws INVALID_INPUT if the file is unreadable,
+   * ambiguous or has no ids.
+   *
+   * @param idColumn the value of {@code --id-column}
+   * @param idTypeQuery whether the snapshot has text ids; called at most once, if that matters
+   */
+  public static IdList readFile(Path path, @Nullable String idColumn, BooleanSupplier idTypeQuery) {
+    AtomicReference<@Nullable Boolean> answer = new AtomicReference<>();
+    BooleanSupplier hasTextIds =
+        () ->
+            Boolean.TRUE.equals(
+                answer.updateAndGet(known -> known != null ? known : idTypeQuery.getAsBoolean()));
+    LocalFile file = new LocalFile(path.toString(), readBytes(path));
+    try {
+      if (ParquetReader.isParquet(file.bytes())) {
+        try (ParquetReader reader = new ParquetReader(file)) {
+          return readTable(path, reader.openTable(_ -> true), idColumn, hasTextIds);
+        }
+      }
+      byte[] text = file.bytes();
+      if (TextDecoder.isEncoded(text)) {
+        ByteArrayOutputStream decoded = new ByteArrayOutputStream();
+        TextDecoder.decodeFile(file, decoded);
+        text = decoded.toByteArray();
+      }
+      UnsupportedFormats.refuseSignature(file.getName(), text);
+      FileHead head = new FileHead(file.getName(), text, true);
+      return readTable(
+          path, new ListDetector(head, idColumn, hasTextIds).detectTable(), idColumn, hasTextIds);
+    } catch (InvalidRowException e) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + ": " + e.getMessage());
+    }
+  }
+
+  private static IdList readTable(
+      Path path, Table table, @Nullable String idColumn, BooleanSupplier hasTextIds) {
+    List<String> header = table.getHeader();
+    List<Integer> named =
+        IntStream.range(0, header.size())
+            .filter(index -> !ColumnNames.matchesName(ColumnNames.ROW_INDEX, header.get(index)))
+            .boxed()
+            .toList();
+    int index =
+        named.size() > 1
+            ? selectColumn(table, named, idColumn)
+            : named.stream().findFirst().orElse(0);
+    List<String> ids =
+        table.readIds(index).stream().map(id -> normalizeId(id, hasTextIds)).toList();
+    if (ids.isEmpty()) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " contains no vertex ids");
+    }
+    return new IdList(
+        ids,
+        named.size() > 1
+            ? "%s: read the vertex ids from the column %s; ignored %s"
+                .formatted(
+                    path,
+                    ColumnNames.quoteNames(header, List.of(index)),
+                    ColumnNames.quoteNames(header, named.stream().filter(i -> i != index).toList()))
+            : null);
+  }
+
+  private static int selectColumn(Table table, List<Integer> named, @Nullable String idColumn) {
+    List<String> header = table.getHeader();
+    List<Integer> candidates =
+        idColumn != null
+            ? ColumnNames.findColumns(header, idColumn)
+            : findColumns(header, ColumnNames.VERTEX);
+    if (idColumn == null && candidates.isEmpty()) {
+      List<Integer> keys = findColumns(header, ColumnNames.LIST_KEY);
+      candidates = keys.size() == 1 && mayBeOwnKey(table, keys.getFirst()) ? List.of() : keys;
+    }
+    if (candidates.size() != 1) {
+      throw new InvalidRowException(
+          "%s; name the column of the vertex ids with --id-column NAME, out of %s"
+              .formatted(
+                  idColumn != null && candidates.isEmpty()
+                      ? "there is no column " + InvalidRowException.quoteText(idColumn)
+                      : "several columns could hold the vertex ids",
+                  ColumnNames.quoteNames(header, named)));
+    }
+    return candidates.getFirst();
+  }
+
+  /**
+   * Returns whether a column such as id or depot may number the table's rows instead of vertices.
+   */
+  private static boolean mayBeOwnKey(Table table, int index) {
+    if (ColumnRole.normalizeName(table.getHeader().get(index)).matches("ids?")
+        || !findColumns(table.getHeader(), ColumnNames.LOCATION).isEmpty()) {
+      return true;
+    }
+    List<String> ids = table.readIds(index);
+    return IntStream.of(0, 1)
+        .anyMatch(
+            first ->
+                IntStream.range(0, ids.size())
+                    .allMatch(row -> ids.get(row).equals(Integer.toString(first + row))));
+  }
+
+  private static List<Integer> findColumns(List<String> header, Pattern normalizedName) {
+    return IntStream.range(0, header.size())
+        .filter(index -> ColumnNames.matchesName(normalizedName, header.get(index)))
+        .boxed()
+        .toList();
+  }
+
+  private static String normalizeId(String id, BooleanSupplier hasTextIds) {
+    OptionalLong integer = NumberParser.findIntegralId(id);
+    return integer.isPresent() && !hasTextIds.getAsBoolean()
+        ? Long.toString(integer.getAsLong())
+        : id;
+  }
+
+  private static byte[] readBytes(Path path) {
+    try {
+      return Files.readAllBytes(path);
+    } catch (NoSuchFileException e) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " does not exist", e);
+    } catch (IOException e) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "cannot read " + path + ": " + e.getMessage(), e);
+    }
+  }
+}

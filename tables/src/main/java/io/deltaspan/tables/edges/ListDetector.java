@@ -1,0 +1,174 @@
+package io.deltaspan.tables.edges;
+
+import io.deltaspan.tables.edges.RowNames.Finding;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the header and the first row of a list of ids. Unlike an edge list it may have one column
+ * and no number, so only the snapshot's id type tells a title from an id.
+ */
+record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier hasTextIds) {
+  /** The form of airport, state and country codes, some of which are also column names. */
+  private static final Pattern SHORT_CODE = Pattern.compile("[A-Z]{2,3}");
+
+  TextTable detectTable() {
+    for (HeadLine line : head.getLines()) {
+      if (Lines.isAmbiguousComment(line.text()) && hasTextIds.getAsBoolean()) {
+        throw head.createError(
+            line, "the line may be a comment or a text id; remove it, or quote the id");
+      }
+    }
+    TextTable table =
+        findKnownStart().or(this::findUnknownHeader).orElseGet(() -> createColumn(List.of(), 0));
+    Finding rowNames = table.getHeader().size() > 1 ? RowNames.inspectTable(table) : Finding.ABSENT;
+    if (rowNames == Finding.AMBIGUOUS
+        && table.sampleColumn(1).stream().allMatch(value -> value.matches("-?[0-9]+"))) {
+      throw new InvalidRowException(
+          RowNames.describeMismatch(table) + "; write a name for every field in the header");
+    }
+    return rowNames == Finding.PRESENT ? table.addRowNames() : table;
+  }
+
+  /** Finds a header with a known name, or the first integer id. */
+  private Optional<TextTable> findKnownStart() {
+    List<HeadLine> content = head.getContent();
+    for (int i = 0; i < content.size(); i++) {
+      HeadLine line = content.get(i);
+      Optional<TextTable> rowNames = i == 0 ? findRowNames(line) : Optional.empty();
+      if (rowNames.isPresent()) {
+        return rowNames;
+      }
+      TextTable table = splitAsHeader(i);
+      List<String> fields = table.getHeader();
+      boolean isSingle = fields.stream().skip(1).allMatch(String::isEmpty);
+      boolean isKnown = fields.stream().anyMatch(this::isIdName);
+      boolean isNumber = fields.stream().limit(1).anyMatch(NumberParser::isNumeric);
+      if (i > 0 && (isKnown ? isSingle : isNumber) && hasTextIds.getAsBoolean()) {
+        // The lines above are ids rather than titles, and this one may be an id such as DST.
+        break;
+      }
+      if (isSingle && !isNumber && i + 1 < content.size() && isHeaderOfSeveralColumns(i + 1)) {
+        continue;
+      }
+      if (isKnown && isSingle) {
+        if (idColumn == null
+            && SHORT_CODE.matcher(fields.getFirst()).matches()
+            && hasTextIds.getAsBoolean()) {
+          throw head.createError(
+              line,
+              "the line may be a header or a text id; start the list with the header 'vertex'");
+        }
+        return Optional.of(createColumn(fields.subList(0, 1), line.index() + 1));
+      }
+      // The header of an index column is empty.
+      if (isKnown || (i == 0 && fields.size() > 1 && fields.getFirst().isEmpty())) {
+        return Optional.of(table);
+      }
+      if (isNumber) {
+        // Words above the first number are a header; a line with a digit may be a mistyped id.
+        boolean wordsAbove =
+            content.subList(0, i).stream()
+                .noneMatch(above -> above.text().matches("\\S*[0-9]\\S*"));
+        return isSingle
+            ? Optional.of(createColumn(List.of(), wordsAbove ? line.index() : 0))
+            : Optional.empty();
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isHeaderOfSeveralColumns(int contentIndex) {
+    List<String> fields = splitAsHeader(contentIndex).getHeader();
+    return fields.stream().filter(name -> !name.isEmpty()).count() > 1
+        && fields.stream().noneMatch(NumberParser::isNumeric);
+  }
+
+  /** Finds a table of R, whose quoted header does not show its separator if it has one name. */
+  private Optional<TextTable> findRowNames(HeadLine line) {
+    return Separator.DETECTABLE.stream()
+        .filter(_ -> line.startsWithQuote())
+        .map(separator -> createTable(line, separator))
+        .filter(
+            table ->
+                RowNames.arePossible(table)
+                    && !table.sampleColumn(table.getHeader().size()).isEmpty()
+                    && table.getSample().getFirst().line().startsWithQuote())
+        .findFirst()
+        .map(TextTable::addRowNames);
+  }
+
+  /** Finds a line of several words above a row of as many fields. */
+  private Optional<TextTable> findUnknownHeader() {
+    return IntStream.range(0, head.getContent().size())
+        .takeWhile(i -> splitAsHeader(i).getHeader().stream().noneMatch(NumberParser::isNumeric))
+        .filter(this::isHeaderOfSeveralColumns)
+        .mapToObj(this::splitAsHeader)
+        .filter(table -> hasShape(table) || RowNames.arePossible(table))
+        .findFirst();
+  }
+
+  /** Spaces separate names only if they are quoted or above integer ids, as in "id name". */
+  private TextTable splitAsHeader(int contentIndex) {
+    HeadLine line = head.getContent().get(contentIndex);
+    Separator separator = findDelimiter(line).orElse(Separator.WHITESPACE);
+    TextTable table = createTable(line, separator);
+    if (separator != Separator.WHITESPACE
+        || table.getHeader().size() == 1
+        || (table.getHeader().stream().allMatch(NumberParser::isNumeric)
+            && !hasTextIds.getAsBoolean())
+        || (hasShape(table)
+            && (line.startsWithQuote()
+                || (table.getSample().getFirst().fields().stream().anyMatch(NumberParser::isNumeric)
+                    && !hasTextIds.getAsBoolean())))) {
+      return table;
+    }
+    return createTable(line, Separator.COMMA);
+  }
+
+  /** Returns a table of one column, whose integer ids may be followed by a comment. */
+  private TextTable createColumn(List<String> header, int firstLineIndex) {
+    List<HeadLine> rows = head.getLines().subList(firstLineIndex, head.getLines().size());
+    Separator separator =
+        rows.stream().anyMatch(row -> row.text().matches("[0-9]+ +[0-9#].*"))
+                && !hasTextIds.getAsBoolean()
+            ? Separator.WHITESPACE
+            : rows.stream()
+                .filter(HeadLine::hasContent)
+                .flatMap(row -> findDelimiter(row).stream())
+                .findFirst()
+                .orElse(Separator.COMMA);
+    return new TextTable(head, separator, header, firstLineIndex);
+  }
+
+  private TextTable createTable(HeadLine header, Separator separator) {
+    return new TextTable(
+        head, separator, separator.splitLeniently(header.text()), header.index() + 1);
+  }
+
+  private static boolean hasShape(TextTable table) {
+    return !table.getSample().isEmpty()
+        && table.getSample().getFirst().fields().size() == table.getHeader().size();
+  }
+
+  private static Optional<Separator> findDelimiter(HeadLine line) {
+    String unquoted =
+        line.startsWithQuote() ? line.text().replaceAll("\"[^\"]*\"", "") : line.text();
+    return Separator.DETECTABLE.stream()
+        .filter(
+            separator ->
+                separator != Separator.WHITESPACE
+                    && unquoted.indexOf(separator.getCharacter()) >= 0)
+        .findFirst();
+  }
+
+  private boolean isIdName(String name) {
+    return ColumnNames.matchesName(ColumnNames.VERTEX, name)
+        || ColumnNames.matchesName(ColumnNames.LIST_KEY, name)
+        || (idColumn != null && !ColumnNames.findColumns(List.of(name), idColumn).isEmpty());
+  }
+}

@@ -1,0 +1,118 @@
+package io.deltaspan.tables.edges;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A table in the head of a text file, or in all of it. */
+final class TextTable implements Table {
+  /** A record, which quoted line breaks extend beyond its first line, and its fields. */
+  record Row(HeadLine line, List<String> fields) {
+    boolean hasUnquotedValue() {
+      return fields.stream()
+          .anyMatch(field -> !field.isEmpty() && !line.text().contains('"' + field + '"'));
+    }
+  }
+
+  private final FileHead head;
+  private final Separator separator;
+  private final List<String> header;
+  private final int firstLineIndex;
+  private final List<Row> sample;
+
+  /**
+   * @param header the column names, or an empty list
+   * @param firstLineIndex the line after the header, or the first row
+   */
+  TextTable(FileHead head, Separator separator, List<String> header, int firstLineIndex) {
+    this.head = head;
+    this.separator = separator;
+    this.header = header;
+    this.firstLineIndex = firstLineIndex;
+    sample =
+        head.streamRecords(firstLineIndex, separator)
+            .map(line -> new Row(line, separator.splitLeniently(line.text())))
+            .filter(this::isData)
+            .limit(SAMPLE_ROW_COUNT)
+            .toList();
+  }
+
+  /** Returns this table with an unnamed first column. */
+  TextTable addRowNames() {
+    List<String> names = Stream.concat(Stream.of(""), header.stream()).toList();
+    return new TextTable(head, separator, names, firstLineIndex);
+  }
+
+  Separator getSeparator() {
+    return separator;
+  }
+
+  List<Row> getSample() {
+    return sample;
+  }
+
+  @Override
+  public List<String> getHeader() {
+    return header;
+  }
+
+  @Override
+  public int getColumnCount() {
+    return header.isEmpty() && !sample.isEmpty()
+        ? Math.max(sample.getFirst().fields().size(), Math.min(3, getUsedColumnCount()))
+        : header.size();
+  }
+
+  /**
+   * Counts the fields of the first row, or three, but not those at the end that are always empty.
+   */
+  @Override
+  public int getUsedColumnCount() {
+    int count = sample.isEmpty() ? 0 : Math.max(sample.getFirst().fields().size(), 3);
+    while (count > 0 && sampleColumn(count - 1).isEmpty()) {
+      count--;
+    }
+    return count;
+  }
+
+  @Override
+  public List<String> sampleColumn(int index) {
+    return sample.stream()
+        .flatMap(row -> row.fields().stream().skip(index).limit(1))
+        .filter(value -> !value.isEmpty())
+        .toList();
+  }
+
+  @Override
+  public List<String> readIds(int index) {
+    int columnCount = Math.max(1, header.size());
+    List<String> ids = new ArrayList<>();
+    head.streamRecords(firstLineIndex, separator)
+        .forEach(
+            line -> {
+              Row row =
+                  head.locateErrors(line, () -> new Row(line, separator.splitRecord(line.text())));
+              List<String> fields = row.fields();
+              if (!isData(row)) {
+                return;
+              }
+              if (fields.stream().skip(columnCount).anyMatch(field -> !field.isEmpty())) {
+                throw head.createError(
+                    line,
+                    "expected %d field(s), but found %d; write one id per line, or add a header that names the id column 'vertex'"
+                        .formatted(columnCount, fields.size()));
+              }
+              if (index >= fields.size() || fields.get(index).isEmpty()) {
+                throw head.createError(line, "the vertex id is empty");
+              }
+              ids.add(fields.get(index));
+            });
+    return ids;
+  }
+
+  /** In a single column, a repeated header may be an id. */
+  private boolean isData(Row row) {
+    return !row.fields().stream().allMatch(String::isEmpty)
+        && !(header.size() > 1 && row.fields().equals(header));
+  }
+}
