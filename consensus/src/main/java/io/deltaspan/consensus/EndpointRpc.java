@@ -121,6 +121,9 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   byte[] handleMessage(RaftMessage message) throws IOException {
     checkOpen();
     RaftServer target = Objects.requireNonNull(server);
+    if (message.kind() == REQUEST_VOTE) {
+      settings.spaceProvider().accept(0);
+    }
     byte[] response =
         switch (message.kind()) {
           case PROBE ->
@@ -150,9 +153,16 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
       throw new IOException("an earlier append is still in progress");
     }
     try {
-      MessageLite reply =
+      AppendEntriesRequestProto append =
           message.kind() == APPEND_ENTRIES
-              ? target.appendEntries(AppendEntriesRequestProto.parseFrom(message.payload()))
+              ? AppendEntriesRequestProto.parseFrom(message.payload())
+              : null;
+      if (append == null || append.getEntriesCount() > 0) {
+        settings.spaceProvider().accept(message.payload().length);
+      }
+      MessageLite reply =
+          append != null
+              ? target.appendEntries(append)
               : target.installSnapshot(InstallSnapshotRequestProto.parseFrom(message.payload()));
       storageSync.syncSegmentNames();
       if (message.kind() == INSTALL_SNAPSHOT) {
@@ -171,6 +181,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         && getTimeSinceLeaderContact().compareTo(settings.getGracePeriod()) < 0) {
       throw new IOException("the leader's grace period has not ended");
     }
+    settings.spaceProvider().accept(0);
     return RequestVoteReplyProto.parseFrom(
         callMember(request.getServerRequest(), REQUEST_VOTE, request));
   }

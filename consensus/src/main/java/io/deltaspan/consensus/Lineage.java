@@ -8,19 +8,34 @@ import java.util.stream.Stream;
  * generation from a position in an earlier one.
  */
 record Lineage(String clusterId, List<Fork> forks) {
-  /** {@code generation} starts with the state that results from the log up to {@code base}. */
-  record Fork(long generation, LogPosition base) {}
+  /**
+   * {@code generation} starts with the state that results from the log up to {@code base}.
+   *
+   * @param rebuilt whether an operator started it, possibly from too few logs
+   */
+  record Fork(long generation, LogPosition base, boolean rebuilt) {}
+
+  /** A rebuild skips this many generations and terms, which the lost voters may have used. */
+  static final long REBUILD_GAP = 1000;
 
   private static final int MAX_FORK_COUNT = 64;
 
   static Lineage createCluster(String clusterId) {
-    return new Lineage(clusterId, List.of(new Fork(1, LogPosition.ORIGIN)));
+    return new Lineage(clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false)));
   }
 
   Lineage addFork(long generation, LogPosition base) {
+    return addFork(new Fork(generation, base, false));
+  }
+
+  Lineage addFork(Fork fork) {
     Stream<Fork> retained = forks.stream().skip(Math.max(0, forks.size() + 1 - MAX_FORK_COUNT));
-    return new Lineage(
-        clusterId, Stream.concat(retained, Stream.of(new Fork(generation, base))).toList());
+    return new Lineage(clusterId, Stream.concat(retained, Stream.of(fork)).toList());
+  }
+
+  /** Returns whether a rebuild has superseded {@code generation}. */
+  boolean hasRebuildAfter(long generation) {
+    return forks.stream().anyMatch(fork -> fork.rebuilt() && fork.generation() > generation);
   }
 
   long computeGeneration() {
@@ -30,7 +45,8 @@ record Lineage(String clusterId, List<Fork> forks) {
   /** Returns the position of the generation's first snapshot. Terms and indexes never restart. */
   LogPosition computeStart() {
     LogPosition base = forks.getLast().base();
-    return new LogPosition(computeGeneration(), base.term() + 1, base.index() + 1);
+    long term = base.term() + (forks.getLast().rebuilt() ? REBUILD_GAP : 1);
+    return new LogPosition(computeGeneration(), term, base.index() + 1);
   }
 
   /** Returns whether a recovery started from a position before the entry at {@code committed}. */

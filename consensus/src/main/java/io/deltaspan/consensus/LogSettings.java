@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * The timeouts and thresholds of the log.
@@ -11,17 +12,19 @@ import java.util.function.IntSupplier;
  * @param electionTimeout the minimum Raft election timeout; the others are multiples of it
  * @param absentVoterDelay how long a recovery waits for each voter that does not respond
  * @param snapshotEntryCount a snapshot is taken after this many entries
- * @param segmentBytes the size of a log file; a snapshot is also taken after four times this size
+ * @param segmentBytes the size of a log file; also that of a message of a snapshot
  * @param timeoutScale lengthens the timeouts while the log runs, which Ratis itself cannot
+ * @param spaceProvider receives the size of each write before it starts, and may free disk space
  */
 record LogSettings(
     Duration electionTimeout,
     Duration absentVoterDelay,
     int snapshotEntryCount,
     int segmentBytes,
-    IntSupplier timeoutScale) {
+    IntSupplier timeoutScale,
+    LongConsumer spaceProvider) {
   static final LogSettings DEFAULT =
-      new LogSettings(Duration.ofMillis(900), Duration.ofSeconds(5), 8192, 8 << 20);
+      new LogSettings(Duration.ofMillis(900), Duration.ofSeconds(5), 8192, 1 << 20);
 
   static final int MAX_COMMAND_BYTES = 16 << 20;
 
@@ -30,7 +33,7 @@ record LogSettings(
       Duration absentVoterDelay,
       int snapshotEntryCount,
       int segmentBytes) {
-    this(electionTimeout, absentVoterDelay, snapshotEntryCount, segmentBytes, () -> 1);
+    this(electionTimeout, absentVoterDelay, snapshotEntryCount, segmentBytes, () -> 1, _ -> {});
   }
 
   /** Applies the current value of {@code scale} to Ratis, and follows its later increases. */
@@ -41,12 +44,28 @@ record LogSettings(
         absentVoterDelay.multipliedBy(factor),
         snapshotEntryCount,
         segmentBytes,
-        () -> Math.ceilDiv(scale.getAsInt(), factor));
+        () -> Math.ceilDiv(scale.getAsInt(), factor),
+        spaceProvider);
+  }
+
+  LogSettings withSpaceProvider(LongConsumer provider) {
+    return new LogSettings(
+        electionTimeout,
+        absentVoterDelay,
+        snapshotEntryCount,
+        segmentBytes,
+        timeoutScale,
+        provider);
   }
 
   /** Returns how much longer than Ratis's election timeout a peer may be silent; often zero. */
   Duration getGracePeriod() {
     return electionTimeout.multipliedBy(timeoutScale.getAsInt() - 1L);
+  }
+
+  /** Returns the size of the entries after which a snapshot is taken, however few they are. */
+  long getSnapshotLogBytes() {
+    return 32L * segmentBytes;
   }
 
   /** Returns the interval of surveys, liveness probes and the leader's maintenance. */

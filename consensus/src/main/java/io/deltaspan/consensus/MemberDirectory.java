@@ -9,27 +9,30 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The files of one member in one generation. Ratis owns the subdirectory of its group. */
-record MemberDirectory(Path path, Member member, Lineage lineage) {
+/**
+ * The files of one member in one generation. Ratis owns the subdirectory of its group.
+ *
+ * @param committed present if the log was restored from memory: its snapshot then includes the
+ *     uncommitted entries, and this is the last committed one
+ */
+record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogPosition committed) {
   /** Every generation uses this Ratis group id; {@link VoterHost} separates their messages. */
   static final UUID GROUP_ID = new UUID(0, 1);
 
   private static final String IDENTITY_FILE = "identity";
 
-  private record Identity(Member member, Lineage lineage) {}
+  private record Identity(Member member, Lineage lineage, @Nullable LogPosition committed) {}
 
-  static MemberDirectory createDirectory(Path path, Member member, Lineage lineage)
-      throws IOException {
-    MemberDirectory directory = new MemberDirectory(path, member, lineage);
-    DurableFiles.createDirectories(directory.getGroupDirectory());
-    CheckedFile.writeFile(path.resolve(IDENTITY_FILE), new Identity(member, lineage), new byte[0]);
-    return directory;
+  void createDirectory() throws IOException {
+    DurableFiles.createDirectories(getSnapshotDirectory());
+    CheckedFile.writeFile(path.resolve(IDENTITY_FILE), new Identity(member, lineage, committed));
   }
 
   static MemberDirectory openDirectory(Path path) throws IOException {
-    Identity identity = CheckedFile.readFile(path.resolve(IDENTITY_FILE), Identity.class).header();
-    return new MemberDirectory(path, identity.member(), identity.lineage());
+    Identity identity = CheckedFile.readFile(path.resolve(IDENTITY_FILE), Identity.class);
+    return new MemberDirectory(path, identity.member(), identity.lineage(), identity.committed());
   }
 
   /** Deletes the identity first, so that a crash cannot leave a readable part of a log. */
@@ -68,12 +71,19 @@ record MemberDirectory(Path path, Member member, Lineage lineage) {
     return new LogPosition(lineage.computeGeneration(), term, index);
   }
 
-  /** Writes the state and the configuration at {@code position}, under the name Ratis expects. */
-  Path writeSnapshot(LogPosition position, Configuration configuration, byte[] state)
+  /** Starts the snapshot at {@code position}, under the name that Ratis expects. */
+  CheckedFile.Writer createSnapshot(LogPosition position, Configuration configuration)
       throws IOException {
-    Path file =
-        getSnapshotDirectory().resolve("snapshot." + position.term() + "_" + position.index());
-    CheckedFile.writeFile(file, configuration, state);
-    return file;
+    return new CheckedFile.Writer(
+        getSnapshotDirectory().resolve("snapshot." + position.term() + "_" + position.index()),
+        configuration);
+  }
+
+  Path writeSnapshot(LogPosition position, Configuration configuration, ReplicatedState state)
+      throws IOException {
+    try (CheckedFile.Writer snapshot = createSnapshot(position, configuration)) {
+      state.saveSnapshot(snapshot.getBody());
+      return snapshot.commitFile();
+    }
   }
 }

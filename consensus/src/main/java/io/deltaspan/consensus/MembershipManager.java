@@ -3,6 +3,8 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.consensus.ReplicatedLog.VoterCheck;
+import io.deltaspan.consensus.VoterMethods.VerifyRequest;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -73,6 +77,8 @@ final class MembershipManager {
         current.stream()
             .filter(
                 address -> !addresses.contains(address) && !address.equals(endpoint.getAddress()))
+            // While a dead voter remains, the removal of a live one would cost a tolerated loss.
+            .sorted(Comparator.comparing(address -> isRunning(leader, address)))
             .collect(Collectors.toCollection(ArrayDeque::new));
     if (current.size() == 1 && !joins.isEmpty()) {
       // The only voter writes the joint entry itself, so the old configuration can never act alone.
@@ -97,6 +103,44 @@ final class MembershipManager {
           ErrorCode.UNAVAILABLE,
           "leadership has moved; repeat the change of voters at the new leader");
     }
+  }
+
+  private static boolean isRunning(RaftMember leader, String address) {
+    return leader
+        .getConfiguration()
+        .findMember(address)
+        .filter(member -> leader.isResponsive(member) && !leader.isStopped(member))
+        .isPresent();
+  }
+
+  /**
+   * A voter that has the last applied entry also has the configuration, unless that is changing.
+   */
+  CompletableFuture<VoterCheck> checkVoters(RaftMember leader) {
+    VoterReport.ServerStatus status = leader.getStatus();
+    Configuration applied = status.appliedConfiguration();
+    Map<String, CompletableFuture<Boolean>> checks = new TreeMap<>();
+    for (Member member : applied.members()) {
+      if (leader.isResponsive(member)) {
+        VerifyRequest request = new VerifyRequest(member, status.applied());
+        checks.put(
+            member.address(),
+            endpoint
+                .call(member.address(), VoterMethods.VERIFY, request, settings.getLeaderTimeout())
+                .exceptionally(_ -> false));
+      }
+    }
+    return CompletableFuture.allOf(checks.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              checks.values().removeIf(check -> !check.join());
+              Configuration latest = leader.getConfiguration();
+              return new VoterCheck(
+                  List.copyOf(checks.keySet()),
+                  !applied.previousMembers().isEmpty()
+                      || !latest.previousMembers().isEmpty()
+                      || !Set.copyOf(latest.members()).equals(Set.copyOf(applied.members())));
+            });
   }
 
   /** A Ratis leader that commits its own removal deadlocks with any concurrent request. */

@@ -8,17 +8,21 @@ import io.deltaspan.consensus.VoterMethods.RaftMessage;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -28,7 +32,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.SizeInBytes;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +49,7 @@ final class RaftMember {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final LocalRaftClient client;
+  private final LogScrubber scrubber;
 
   /** Starts the server. {@code initialMembers} is empty for a member that a leader will add. */
   RaftMember(
@@ -60,7 +64,9 @@ final class RaftMember {
     this.settings = settings;
     StorageSync storageSync = new StorageSync(directory);
     rpc = new EndpointRpc(endpoint, directory.lineage().computeGeneration(), settings, storageSync);
-    adapter = new StateAdapter(directory, state, storageSync, listener, rpc::close);
+    adapter =
+        new StateAdapter(
+            directory, state, storageSync, listener, rpc::close, settings.spaceProvider());
     watchdog = new RatisWatchdog(directory.member(), settings, rpc::close);
 
     server =
@@ -84,6 +90,10 @@ final class RaftMember {
       server.close();
       throw failure;
     }
+    // Restoring a large state may have taken longer than the leader timeout.
+    rpc.recordLeaderContact();
+    scrubber = new LogScrubber(directory, division, adapter, rpc, settings);
+    Thread.ofPlatform().name("voter-scrubber").daemon().start(scrubber::runChecks);
   }
 
   /** Prepares a new directory for Ratis, which deletes the snapshots of an unformatted one. */
@@ -123,6 +133,19 @@ final class RaftMember {
     }
   }
 
+  /** Returns whether the files hold the committed entry at {@code position}, or soon do. */
+  boolean verifyEntry(LogPosition position) {
+    long deadlineNanos = System.nanoTime() + settings.getLeaderTimeout().toNanos();
+    while (division.getRaftLog().getFlushIndex() < position.index()
+        || summarizeLog().filter(log -> !position.isAfter(log.last())).isEmpty()) {
+      if (!isAlive() || System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(settings.getPollInterval().toNanos() / 30);
+    }
+    return scrubber.checkFiles(false) && isAlive();
+  }
+
   long getTerm() {
     return division.getInfo().getCurrentTerm();
   }
@@ -133,8 +156,7 @@ final class RaftMember {
   }
 
   long measureSnapshotBytes() {
-    SnapshotInfo snapshot = adapter.getLatestSnapshot();
-    return snapshot == null ? 0 : snapshot.getFiles().getFirst().getFileSize();
+    return adapter.measureSnapshotBytes();
   }
 
   /** Describes the leader's progress with each follower, for error messages. */
@@ -291,19 +313,23 @@ final class RaftMember {
 
   /** Ratis triggers snapshots by entry count only, which does not bound a log of large entries. */
   boolean needsSnapshot() {
-    return adapter.getBytesSinceSnapshot() > 4L * settings.segmentBytes();
+    return adapter.getBytesSinceSnapshot() > settings.getSnapshotLogBytes();
   }
 
   /**
    * Stops the server. Its messages stop first, so its files hold all that it acknowledged, even if
-   * Ratis does not finish closing.
+   * Ratis does not finish closing, unless they were damaged.
    */
-  void stopServer() {
+  CachedLog stopServer() {
     rpc.close();
+    List<LogEntryProto> entries = new CopyOnWriteArrayList<>();
+    long flushIndex = division.getRaftLog().getFlushIndex();
     FutureTask<Boolean> closing =
         new FutureTask<>(
             () -> {
-              server.close();
+              try (server) {
+                entries.addAll(listUnappliedEntries());
+              }
               return true;
             });
     Thread.ofPlatform().name("voter-stop").daemon().start(closing);
@@ -313,9 +339,31 @@ final class RaftMember {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException failure) {
       LOG.warn("{} did not stop cleanly", directory.member(), failure);
-    } finally {
-      adapter.detachState();
-      client.failPendingRequests();
     }
+    boolean consistent = adapter.detachState();
+    client.failPendingRequests();
+    return new CachedLog(
+        directory,
+        consistent ? adapter.getProgress() : null,
+        getStatus().applied(),
+        List.copyOf(entries),
+        flushIndex);
+  }
+
+  /** Returns the entries after the last applied one, as far as they are cached or readable. */
+  private List<LogEntryProto> listUnappliedEntries() {
+    List<LogEntryProto> entries = new ArrayList<>();
+    RaftLogBase log = (RaftLogBase) division.getRaftLog();
+    try (var _ = log.readLock()) {
+      long appliedIndex = adapter.getProgress().position().index();
+      for (LogEntryProto entry = log.get(appliedIndex + 1);
+          entry != null;
+          entry = log.get(entry.getIndex() + 1)) {
+        entries.add(entry);
+      }
+    } catch (IOException | RuntimeException failure) {
+      LOG.debug("cannot read the last entries of {}", directory.member(), failure);
+    }
+    return entries;
   }
 }

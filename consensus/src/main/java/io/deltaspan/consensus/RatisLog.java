@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ public final class RatisLog implements ReplicatedLog {
   private final LeadershipEvents events;
   private final MembershipManager membership;
   private final CompletableFuture<VoterHost> loadedHost = new CompletableFuture<>();
+  private final CompletableFuture<LogRebuilder> rebuilder = new CompletableFuture<>();
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final AtomicBoolean maintenanceRunning = new AtomicBoolean();
   private volatile String refusalReason = "";
@@ -65,15 +67,29 @@ public final class RatisLog implements ReplicatedLog {
    * Starts this node's access to the log, without blocking. Every node calls it.
    *
    * @param seedAddresses a few nodes to survey besides the stored voters, ideally current voters
+   * @param spaceProvider receives the size of each write before it starts, and may free disk space
    */
   public static ReplicatedLog start(
       Path directory,
       RpcEndpoint endpoint,
       Supplier<List<String>> seedAddresses,
       ReplicatedState state,
-      LeadershipListener listener) {
-    LogSettings settings = LogSettings.DEFAULT.scaleTimeouts(endpoint::getTimeoutScale);
+      LeadershipListener listener,
+      LongConsumer spaceProvider) {
+    LogSettings settings =
+        LogSettings.DEFAULT
+            .scaleTimeouts(endpoint::getTimeoutScale)
+            .withSpaceProvider(spaceProvider);
     return start(directory, endpoint, seedAddresses, state, listener, settings);
+  }
+
+  public static ReplicatedLog start(
+      Path directory,
+      RpcEndpoint endpoint,
+      Supplier<List<String>> seedAddresses,
+      ReplicatedState state,
+      LeadershipListener listener) {
+    return start(directory, endpoint, seedAddresses, state, listener, _ -> {});
   }
 
   static ReplicatedLog start(
@@ -88,6 +104,9 @@ public final class RatisLog implements ReplicatedLog {
     log.registerMethod(VoterMethods.SEAL, VoterHost::handleSeal);
     log.registerMethod(VoterMethods.INSTALL, VoterHost::handleInstall);
     log.registerMethod(VoterMethods.JOIN, VoterHost::handleJoin);
+    log.registerMethod(VoterMethods.VERIFY, VoterHost::handleVerify);
+    log.registerMethod(
+        VoterMethods.REBUILD, (_, holders) -> log.rebuilder.join().handleRebuild(holders));
     log.registerMethod(VoterMethods.RAFT, VoterHost::handleRaftMessage);
     log.registerMethod(VoterMethods.REPORT_CONFLICT, (_, address) -> log.checkConflict(address));
     Thread.ofPlatform()
@@ -105,6 +124,7 @@ public final class RatisLog implements ReplicatedLog {
           "a command of %d bytes exceeds the limit of %d"
               .formatted(command.length, LogSettings.MAX_COMMAND_BYTES));
     }
+    settings.spaceProvider().accept(command.length);
     return callLeader(leader -> leader.getClient().submitCommand(command));
   }
 
@@ -145,11 +165,21 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<VoterCheck> checkVoters() {
+    return callLeader(membership::checkVoters);
+  }
+
+  @Override
+  public Rebuild rebuildLog(boolean dryRun) {
+    return Futures.awaitResult(loadedHost.thenCompose(_ -> rebuilder)).rebuildLog(dryRun);
+  }
+
+  @Override
   public void close() {
     closeSignal.countDown();
     try {
       Futures.awaitResult(loadedHost).closeHost();
-    } catch (DeltaspanException failure) {
+    } catch (IOException | DeltaspanException failure) {
       LOG.warn("the log at {} did not close cleanly", endpoint.getAddress(), failure);
     }
     events.closeEvents();
@@ -167,7 +197,9 @@ public final class RatisLog implements ReplicatedLog {
       loadedHost.completeExceptionally(failure);
       return;
     }
-    RecoveryCoordinator coordinator = new RecoveryCoordinator(host, endpoint, seeds, settings);
+    VoterClient client = new VoterClient(host, endpoint, seeds, settings);
+    rebuilder.complete(new LogRebuilder(host, endpoint, client));
+    RecoveryCoordinator coordinator = new RecoveryCoordinator(host, endpoint, client, settings);
     try {
       do {
         host.awaitVoterRole();
@@ -193,6 +225,7 @@ public final class RatisLog implements ReplicatedLog {
       }
       coordinator.runRound();
       refusalReason = coordinator.getRefusalReason();
+      host.scrubPromise();
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       if (closeSignal.getCount() > 0) {
         LOG.warn(
@@ -213,7 +246,9 @@ public final class RatisLog implements ReplicatedLog {
                     member
                         .getClient()
                         .takeSnapshot()
-                        .orTimeout(settings.getCallTimeout(0).toSeconds(), TimeUnit.SECONDS));
+                        .orTimeout(
+                            settings.getCallTimeout(member.measureSnapshotBytes()).toSeconds(),
+                            TimeUnit.SECONDS));
               }
               if (needsRepair) {
                 membership.repairMembers(member);

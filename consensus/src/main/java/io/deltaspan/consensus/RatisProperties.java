@@ -51,15 +51,17 @@ final class RatisProperties {
         properties, SizeInBytes.valueOf(RatisTypes.MAX_ENTRY_SIZE.getSize() + Long.BYTES));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(settings.segmentBytes()));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(settings.segmentBytes()));
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(settings.segmentBytes() / 32));
-    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(settings.segmentBytes() / 4));
+    Log.setSegmentCacheNumMax(properties, 8);
+    // Each follower that catches up costs the leader several copies of one batch.
+    Log.Appender.setBufferElementLimit(properties, 256);
     // A dead follower must not prevent purging; it receives a snapshot instead.
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);
     Snapshot.setAutoTriggerEnabled(properties, true);
     Snapshot.setAutoTriggerThreshold(properties, settings.snapshotEntryCount());
     Snapshot.setTriggerWhenStopEnabled(properties, false);
-    Snapshot.setRetentionFileNum(properties, 2);
+    Snapshot.setRetentionFileNum(properties, 1);
   }
 
   private static TimeDuration convertDuration(Duration duration) {

@@ -30,7 +30,7 @@ final class RecoveryRules {
   /** The result of a survey. */
   sealed interface Decision {}
 
-  /** A leader exists, and adds this node if it is a voter. */
+  /** A leader exists, or a recovery is about to start one; it adds this node if it is a voter. */
   record FollowLeader() implements Decision {}
 
   /** No recovery is safe with these reports. */
@@ -56,12 +56,13 @@ final class RecoveryRules {
   private RecoveryRules() {}
 
   static Decision decideRecovery(Collection<VoterReport> reports) {
-    if (streamServers(reports).anyMatch(ServerStatus::leaderActive)) {
+    if (streamServers(reports).anyMatch(ServerStatus::leaderActive)
+        || reports.stream().anyMatch(VoterReport::replaying)) {
       return new FollowLeader();
     }
     LogSummary best = findBestLog(streamLogs(reports)).orElse(null);
     if (best == null) {
-      return new Refuse("no node has a readable log");
+      return new Refuse("no node has a readable log that was written at its address");
     }
     Optional<String> conflict = findConflict(best.lineage(), streamLogs(reports));
     if (conflict.isPresent()) {
@@ -128,9 +129,13 @@ final class RecoveryRules {
         && findConflict(remote.lineage(), local.logs().stream()).isEmpty();
   }
 
-  /** Describes a committed entry of {@code logs} that {@code lineage} has forgotten. */
+  /**
+   * Describes a committed entry of {@code logs} that {@code lineage} has forgotten. An operator who
+   * rebuilds the log accepts the loss of earlier entries.
+   */
   static Optional<String> findConflict(Lineage lineage, Stream<LogSummary> logs) {
     return logs.filter(log -> lineage.omitsEntry(log.committed()))
+        .filter(log -> !lineage.hasRebuildAfter(log.committed().generation()))
         .findFirst()
         .map(
             log ->
@@ -146,6 +151,12 @@ final class RecoveryRules {
 
   static Stream<LogSummary> streamLogs(Collection<VoterReport> reports) {
     return reports.stream().flatMap(report -> report.logs().stream());
+  }
+
+  /** Includes the logs that were written at other addresses, which only a rebuild uses. */
+  static Stream<LogSummary> streamAllLogs(Collection<VoterReport> reports) {
+    return Stream.concat(
+        streamLogs(reports), reports.stream().flatMap(report -> report.movedLogs().stream()));
   }
 
   static Stream<ServerStatus> streamServers(Collection<VoterReport> reports) {

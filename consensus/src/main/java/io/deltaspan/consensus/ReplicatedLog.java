@@ -16,6 +16,23 @@ public interface ReplicatedLog extends AutoCloseable {
     void stopLeading();
   }
 
+  /**
+   * The voters as the leader has just found them.
+   *
+   * @param verifiedAddresses the voters whose files hold every entry committed before the check
+   * @param changing whether a change of voters is in progress, so that two majorities may be needed
+   */
+  record VoterCheck(List<String> verifiedAddresses, boolean changing) {}
+
+  /**
+   * The outcome of {@link #rebuildLog}.
+   *
+   * @param sourceAddress the node with the best log, which becomes the first voter
+   * @param logAddresses all nodes that were found with a log
+   * @param complete whether these are a majority of the voters, so that no commit is lost
+   */
+  record Rebuild(String sourceAddress, List<String> logAddresses, boolean complete) {}
+
   /** Commits and applies {@code command}. After a failure it may or may not have been committed. */
   CompletableFuture<byte[]> submitCommand(byte[] command);
 
@@ -39,6 +56,16 @@ public interface ReplicatedLog extends AutoCloseable {
    * {@code addresses} passes leadership on and fails with {@code UNAVAILABLE}.
    */
   CompletableFuture<Void> changeVoters(List<String> addresses);
+
+  /** Leader only: has every voter that responds check its files. */
+  CompletableFuture<VoterCheck> checkVoters();
+
+  /**
+   * The last resort, on any node: starts the log again from the best copy that remains, and keeps
+   * all old copies. Fails with {@code CONFLICT} unless recovery is impossible. If the copy may lack
+   * commits, the new state has seen {@link ReplicatedState#recordPossibleLoss}.
+   */
+  Rebuild rebuildLog(boolean dryRun);
 
   @Override
   void close();

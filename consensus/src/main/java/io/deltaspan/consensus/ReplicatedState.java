@@ -20,4 +20,9 @@ public interface ReplicatedState {
    * closed; an empty one stands for the initial state.
    */
   void restoreSnapshot(InputStream input) throws IOException;
+
+  /**
+   * Called once, before the state is saved, when it is rebuilt from a log that may lack commits.
+   */
+  default void recordPossibleLoss() {}
 }

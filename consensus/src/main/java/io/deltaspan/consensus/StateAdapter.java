@@ -1,7 +1,6 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -17,6 +17,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -25,7 +26,6 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
-import org.apache.ratis.util.function.CheckedSupplier;
 
 /** Presents a {@link ReplicatedState} to Ratis as its state machine. */
 final class StateAdapter extends BaseStateMachine {
@@ -37,10 +37,12 @@ final class StateAdapter extends BaseStateMachine {
   private final StorageSync storageSync;
   private final LeadershipListener listener;
   private final Runnable logFailureHandler;
+  private final LongConsumer spaceProvider;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final Object stateLock = new Object();
   private boolean detached;
+  private boolean stateConsistent;
   private volatile Progress progress =
       new Progress(LogPosition.ORIGIN, Configuration.of(List.of()));
 
@@ -49,7 +51,9 @@ final class StateAdapter extends BaseStateMachine {
       ReplicatedState state,
       StorageSync storageSync,
       LeadershipListener listener,
-      Runnable logFailureHandler) {
+      Runnable logFailureHandler,
+      LongConsumer spaceProvider) {
+    this.spaceProvider = spaceProvider;
     this.logFailureHandler = logFailureHandler;
     this.directory = directory;
     this.state = state;
@@ -61,14 +65,23 @@ final class StateAdapter extends BaseStateMachine {
     return progress;
   }
 
+  long measureSnapshotBytes() {
+    SnapshotInfo snapshot = getLatestSnapshot();
+    return snapshot == null ? 0 : snapshot.getFiles().getFirst().getFileSize();
+  }
+
   long getBytesSinceSnapshot() {
     return bytesSinceSnapshot.get();
   }
 
-  /** Ends all use of the state, which the next member or a recovery may then use. */
-  void detachState() {
+  /**
+   * Ends all use of the state, which the next member or a recovery may then use. Returns whether
+   * the state is exactly that of {@link #getProgress}.
+   */
+  boolean detachState() {
     synchronized (stateLock) {
       detached = true;
+      return stateConsistent;
     }
   }
 
@@ -84,29 +97,38 @@ final class StateAdapter extends BaseStateMachine {
   public void reinitialize() throws IOException {
     SingleFileSnapshotInfo latest = storage.loadLatestSnapshot();
     if (latest != null) {
-      CheckedFile<Configuration> snapshot =
-          CheckedFile.readFile(latest.getFile().getPath(), Configuration.class);
-      useState(
-          () -> {
-            state.restoreSnapshot(new ByteArrayInputStream(snapshot.body()));
-            return snapshot.body();
-          });
-      recordProgress(latest.getTerm(), latest.getIndex(), snapshot.header());
+      synchronized (stateLock) {
+        checkAttached();
+        stateConsistent = false;
+        Configuration configuration =
+            CheckedFile.readFile(
+                latest.getFile().getPath(), Configuration.class, state::restoreSnapshot);
+        recordProgress(latest.getTerm(), latest.getIndex(), configuration);
+        stateConsistent = true;
+      }
     }
   }
 
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    byte[] response;
+    synchronized (stateLock) {
+      checkAttached();
+      stateConsistent = false;
+      response = RatisTypes.applyEntry(entry, state);
+      recordProgress(entry.getTerm(), entry.getIndex(), progress.configuration());
+      stateConsistent = true;
+    }
+    bytesSinceSnapshot.addAndGet(entry.getSerializedSize());
     try {
       // The leader's own copy counts towards the majority that the response acknowledges.
       storageSync.syncSegmentNames();
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      // An exception would close the log, whose cache may hold the only copy of later entries.
+      logFailureHandler.run();
+      return CompletableFuture.failedFuture(failure);
     }
-    byte[] response = useState(() -> RatisTypes.applyEntry(entry, state));
-    bytesSinceSnapshot.addAndGet(entry.getSerializedSize());
-    recordProgress(entry.getTerm(), entry.getIndex(), progress.configuration());
     return CompletableFuture.completedFuture(
         Message.valueOf(UnsafeByteOperations.unsafeWrap(response)));
   }
@@ -128,9 +150,12 @@ final class StateAdapter extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     Progress applied = progress;
     LogPosition position = applied.position();
-    Path file =
-        directory.writeSnapshot(
-            position, applied.configuration(), useState(() -> StoredLog.saveState(state)));
+    spaceProvider.accept(measureSnapshotBytes() + bytesSinceSnapshot.get());
+    Path file;
+    synchronized (stateLock) {
+      checkAttached();
+      file = directory.writeSnapshot(position, applied.configuration(), state);
+    }
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(
             new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile())),
@@ -185,16 +210,9 @@ final class StateAdapter extends BaseStateMachine {
     progress = new Progress(directory.createPosition(term, index), configuration);
   }
 
-  private byte[] useState(CheckedSupplier<byte[], IOException> operation) {
-    synchronized (stateLock) {
-      if (detached) {
-        throw new IllegalStateException("member " + directory.member() + " has stopped");
-      }
-      try {
-        return operation.get();
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      }
+  private void checkAttached() {
+    if (detached) {
+      throw new IllegalStateException("member " + directory.member() + " has stopped");
     }
   }
 }

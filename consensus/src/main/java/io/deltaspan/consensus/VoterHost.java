@@ -11,12 +11,14 @@ import io.deltaspan.consensus.VoterMethods.SealRequest;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,10 @@ import org.slf4j.LoggerFactory;
  * generation.
  */
 final class VoterHost {
+  /** The first snapshot of a member, while its chunks arrive. */
+  private record Installation(
+      MemberDirectory directory, CheckedFile.Writer snapshot, long nextOffset) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(VoterHost.class);
   private static final int MAX_CONTACT_COUNT = 16;
 
@@ -37,8 +43,11 @@ final class VoterHost {
   private final LogSettings settings;
   private final LinkedHashSet<String> contactAddresses = new LinkedHashSet<>();
   private volatile @Nullable RaftMember member;
+  private @Nullable Installation installation;
+  private @Nullable Long replayDeadlineNanos;
   private long sealedGeneration;
   private boolean hasObsoleteLogs;
+  private boolean promiseDamaged;
   private boolean closed;
 
   VoterHost(
@@ -63,6 +72,7 @@ final class VoterHost {
     while (!closed
         && member == null
         && store.getStoppedLogs().isEmpty()
+        && store.getMovedLogs().isEmpty()
         && !store.isBootstrapPending()) {
       wait();
     }
@@ -80,8 +90,10 @@ final class VoterHost {
       return new VoterReport(
           endpoint.getAddress(),
           logs,
+          List.copyOf(store.getMovedLogs().values()),
           store.getPromisedGeneration(),
           sealedGeneration,
+          replayDeadlineNanos != null && System.nanoTime() - replayDeadlineNanos < 0,
           running.map(RaftMember::getStatus).orElse(null),
           List.copyOf(contactAddresses));
     }
@@ -105,12 +117,22 @@ final class VoterHost {
     return running.handleMessage(message);
   }
 
+  boolean handleVerify(VoterMethods.VerifyRequest request) {
+    RaftMember running = member;
+    return running != null
+        && running.getDirectory().member().equals(request.member())
+        && running.getDirectory().lineage().computeGeneration() == request.position().generation()
+        && running.verifyEntry(request.position());
+  }
+
   synchronized boolean handleSeal(SealRequest request) throws IOException {
     checkCluster(request.clusterId());
     if (!RecoveryRules.acceptsSeal(createReport(), request.generation())) {
       return false;
     }
     stopMember();
+    discardInstallation();
+    settings.spaceProvider().accept(0);
     store.promiseGeneration(request.generation());
     sealedGeneration = request.generation();
     return true;
@@ -121,7 +143,7 @@ final class VoterHost {
         createReport(), request.generation().lineage().computeGeneration())) {
       return false;
     }
-    startGeneration(request.generation(), request.state());
+    installChunk(request);
     return true;
   }
 
@@ -130,9 +152,11 @@ final class VoterHost {
     checkCluster(lineage.clusterId());
     RaftMember running = member;
     if (running == null || !isReusable(running, request)) {
+      checkNotReplaying();
       checkSuccessor(lineage);
       stopMember();
       checkSuccessor(lineage);
+      settings.spaceProvider().accept(0);
       Member joining = Member.createAt(endpoint.getAddress());
       running = startMember(store.createMember(joining, lineage), List.of());
     }
@@ -156,7 +180,7 @@ final class VoterHost {
     if (isBootstrapPending()) {
       Lineage lineage = Lineage.createCluster(UUID.randomUUID().toString());
       List<Member> members = List.of(Member.createAt(endpoint.getAddress()));
-      startGeneration(new Generation(lineage, members), new byte[0]);
+      installChunk(new InstallRequest(new Generation(lineage, members), 0, new byte[0], true));
     }
   }
 
@@ -164,17 +188,56 @@ final class VoterHost {
     store.clearBootstrap();
   }
 
-  /** Returns the state that results from all entries of the stopped log {@code source}. */
-  synchronized byte[] replayLog(LogSummary source, long generation) throws IOException {
-    for (Map.Entry<MemberDirectory, LogSummary> stopped : store.getStoppedLogs().entrySet()) {
-      if (sealedGeneration == generation && stopped.getValue().equals(source)) {
-        Optional<StoredLog> log = StoredLog.readLog(stopped.getKey());
-        if (log.isPresent() && log.get().summarize().equals(source)) {
-          return log.get().replayLog(state);
+  /**
+   * Applies all entries of the stopped log {@code source}, and writes the state to {@code output}.
+   * This can take long, so surveys continue meanwhile, and no member starts.
+   *
+   * @param incomplete whether the log may lack commits
+   */
+  void replayLog(LogSummary source, long generation, boolean incomplete, OutputStream output)
+      throws IOException {
+    MemberDirectory directory = startReplay(source, generation);
+    boolean replayed = false;
+    try {
+      replayed = StoredLog.readLog(directory, state).equals(Optional.of(source));
+      if (!replayed) {
+        throw new IOException("the log in " + directory.path() + " has changed");
+      }
+      if (incomplete) {
+        state.recordPossibleLoss();
+      }
+      state.saveSnapshot(output);
+    } finally {
+      synchronized (this) {
+        replayDeadlineNanos = null;
+        if (!replayed) {
+          store.loadLog(directory.path());
         }
       }
     }
-    throw new IOException("the log of " + source.member() + " changed during a recovery");
+  }
+
+  private synchronized MemberDirectory startReplay(LogSummary source, long generation)
+      throws IOException {
+    checkNotReplaying();
+    MemberDirectory directory =
+        Stream.of(store.getStoppedLogs(), store.getMovedLogs())
+            .flatMap(logs -> logs.entrySet().stream())
+            .filter(stopped -> sealedGeneration == generation && stopped.getValue().equals(source))
+            .map(Map.Entry::getKey)
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "the log of " + source.member() + " changed during a recovery"));
+    long byteCount =
+        settings.getSnapshotLogBytes()
+            + StoredLog.findSnapshot(directory)
+                .map(snapshot -> snapshot.file().toFile().length())
+                .orElse(0L);
+    // After this time the other voters assume that the disk hangs, and recover without this node.
+    replayDeadlineNanos = System.nanoTime() + settings.getCallTimeout(byteCount).toNanos();
+    return directory;
   }
 
   /** Stops the server and deletes every log if {@code remote} proves that the node was removed. */
@@ -182,19 +245,23 @@ final class VoterHost {
     VoterReport local = createReport();
     boolean isLeaderless =
         local.server() == null ? !local.logs().isEmpty() : !local.server().leaderActive();
+    if (replayDeadlineNanos != null) {
+      return;
+    }
+    if (remote.leaderActive() && remote.applied().isAfter(LogPosition.ORIGIN)) {
+      store.retainMovedLogs();
+    }
     if (isLeaderless && RecoveryRules.isRemoved(local, remote)) {
       stopMember();
       if (RecoveryRules.isRemoved(createReport(), remote)) {
         LOG.info("{} is no longer a voter", endpoint.getAddress());
         sealedGeneration = 0;
-        store.deleteMembers(null);
+        store.removeMembers(null, remote.lineage());
       }
     }
   }
 
-  /**
-   * Releases a server that closed itself, and deletes the logs that the running member replaced.
-   */
+  /** Releases a server that failed, and removes the logs that the running member replaced. */
   synchronized void maintainMember() throws IOException {
     RaftMember running = member;
     if (running != null && !running.isAlive()) {
@@ -205,25 +272,66 @@ final class VoterHost {
       if (status.applied().isAfter(LogPosition.ORIGIN)
           && applied.previousMembers().isEmpty()
           && applied.members().contains(status.member())) {
-        store.deleteMembers(running.getDirectory().path());
+        store.removeMembers(running.getDirectory().path(), status.lineage());
         hasObsoleteLogs = false;
       }
     }
   }
 
-  synchronized void closeHost() {
+  /** Repairs the promise once two checks have failed, so as not to race with a deletion. */
+  synchronized void scrubPromise() throws IOException {
+    if (promiseDamaged && !closed) {
+      promiseDamaged = false;
+      store.repairPromise();
+    } else {
+      promiseDamaged = !store.hasPromise();
+    }
+  }
+
+  synchronized void closeHost() throws IOException {
     closed = true;
     notifyAll();
     stopMember();
+    discardInstallation();
   }
 
-  private void startGeneration(Generation generation, byte[] initialState) throws IOException {
-    Configuration configuration = Configuration.of(generation.members());
-    Member local = configuration.findMember(endpoint.getAddress()).orElseThrow();
-    sealedGeneration = 0;
-    MemberDirectory directory = store.createMember(local, generation.lineage());
-    directory.writeSnapshot(generation.lineage().computeStart(), configuration, initialState);
-    startMember(directory, generation.members());
+  private void installChunk(InstallRequest request) throws IOException {
+    checkOpen();
+    settings.spaceProvider().accept(request.chunk().length);
+    Generation generation = request.generation();
+    if (request.offset() == 0 && installation == null) {
+      Configuration configuration = Configuration.of(generation.members());
+      Member local = configuration.findMember(endpoint.getAddress()).orElseThrow();
+      MemberDirectory directory = store.createMember(local, generation.lineage());
+      LogPosition start = generation.lineage().computeStart();
+      installation = new Installation(directory, directory.createSnapshot(start, configuration), 0);
+    }
+    Installation current = installation;
+    if (current == null || current.nextOffset() != request.offset()) {
+      throw new IOException("the chunk at offset " + request.offset() + " is out of order");
+    }
+    try {
+      current.snapshot().getBody().write(request.chunk());
+      installation =
+          new Installation(
+              current.directory(), current.snapshot(), request.offset() + request.chunk().length);
+      if (request.last()) {
+        checkNotReplaying();
+        current.snapshot().commitFile();
+        startMember(current.directory(), generation.members());
+      }
+    } catch (IOException failure) {
+      discardInstallation();
+      throw failure;
+    }
+  }
+
+  private void discardInstallation() throws IOException {
+    Installation current = installation;
+    installation = null;
+    if (current != null) {
+      current.snapshot().close();
+    }
   }
 
   private RaftMember startMember(MemberDirectory directory, List<Member> initialMembers)
@@ -232,6 +340,7 @@ final class VoterHost {
     sealedGeneration = 0;
     notifyAll();
     try {
+      discardInstallation();
       store.clearBootstrap();
       RaftMember started =
           new RaftMember(directory, initialMembers, endpoint, state, listener, settings);
@@ -252,10 +361,10 @@ final class VoterHost {
     RaftMember running = member;
     if (running != null) {
       member = null;
-      running.stopServer();
+      CachedLog cached = running.stopServer();
       listener.stopLeading();
       if (!closed) {
-        store.loadLog(running.getDirectory().path());
+        store.loadLog(cached, state);
       }
     }
   }
@@ -279,6 +388,12 @@ final class VoterHost {
         .anyMatch(log -> !log.lineage().clusterId().equals(clusterId))) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, endpoint.getAddress() + " is a voter of another cluster");
+    }
+  }
+
+  private void checkNotReplaying() throws IOException {
+    if (replayDeadlineNanos != null) {
+      throw new IOException(endpoint.getAddress() + " is replaying its log");
     }
   }
 

@@ -19,21 +19,32 @@ final class VoterMethods {
   /** The members of a new generation. */
   record Generation(Lineage lineage, List<Member> members) {}
 
-  /** Asks a sealed node to start its member of {@code generation} from {@code state}. */
-  record InstallRequest(Generation generation, byte[] state) {
+  /**
+   * The bytes of the initial state of {@code generation} from {@code offset}. The last chunk asks
+   * the sealed node to start its member.
+   */
+  record InstallRequest(Generation generation, long offset, byte[] chunk, boolean last) {
     byte[] encode() {
-      return new ByteWriter()
+      return new ByteWriter(chunk.length + 8192)
           .putByteArray(Json.encode(generation))
-          .putByteArray(state)
+          .putVarLong(offset)
+          .putByteArray(chunk)
+          .putByte(last ? 1 : 0)
           .toByteArray();
     }
 
     static InstallRequest decode(byte[] bytes) {
       ByteReader input = new ByteReader(bytes);
       return new InstallRequest(
-          Json.decode(input.getByteArray(), Generation.class), input.getByteArray());
+          Json.decode(input.getByteArray(), Generation.class),
+          input.getVarLong(),
+          input.getByteArray(),
+          input.getByte() != 0);
     }
   }
+
+  /** Asks whether the files of {@code member} hold the committed entry at {@code position}. */
+  record VerifyRequest(Member member, LogPosition position) {}
 
   /** One Raft request for the member {@code memberId} of {@code generation}. */
   record RaftMessage(
@@ -75,6 +86,13 @@ final class VoterMethods {
   /** Returns the leader's voter if the node runs it, and otherwise a member with an empty log. */
   static final RpcMethod<JoinRequest, Member> JOIN =
       RpcMethod.forJson("consensus.join", JoinRequest.class, Member.class);
+
+  static final RpcMethod<VerifyRequest, Boolean> VERIFY =
+      RpcMethod.forJson("consensus.verify", VerifyRequest.class, Boolean.class);
+
+  /** Asks the holder of the best log to rebuild it; the request lists the nodes to seal. */
+  static final RpcMethod<String[], ReplicatedLog.Rebuild> REBUILD =
+      RpcMethod.forJson("consensus.rebuild", String[].class, ReplicatedLog.Rebuild.class);
 
   /** Tells a server that the node at the request's address has a commit that the server lacks. */
   static final RpcMethod<String, Boolean> REPORT_CONFLICT =

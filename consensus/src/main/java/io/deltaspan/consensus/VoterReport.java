@@ -7,16 +7,20 @@ import org.jspecify.annotations.Nullable;
  * A node's response to a survey.
  *
  * @param logs the node's readable logs; there are several while it changes its member id
+ * @param movedLogs its readable logs that were written at another address
  * @param promisedGeneration the highest generation for which the node was ever sealed
  * @param sealedGeneration the generation for which it is still sealed in this process, or 0
+ * @param replaying whether it is replaying its log for a new generation
  * @param server the node's running Raft server
  * @param contactAddresses nodes that recently treated this node as a voter
  */
 record VoterReport(
     String address,
     List<LogSummary> logs,
+    List<LogSummary> movedLogs,
     long promisedGeneration,
     long sealedGeneration,
+    boolean replaying,
     @Nullable ServerStatus server,
     List<String> contactAddresses) {
   /**

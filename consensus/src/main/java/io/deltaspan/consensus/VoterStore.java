@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,10 +20,13 @@ final class VoterStore {
   private static final String BOOTSTRAP_FILE = "bootstrap";
   private static final String PROMISE_FILE = "promise";
   private static final String MEMBER_PREFIX = "member-";
+  private static final Pattern MEMBER_NAME = Pattern.compile(MEMBER_PREFIX + "(\\d{1,18})-");
+  private static final String RETAINED_PREFIX = "retained-";
 
   private final Path root;
   private final String address;
   private final Map<MemberDirectory, LogSummary> stoppedLogs = new LinkedHashMap<>();
+  private final Map<MemberDirectory, LogSummary> movedLogs = new LinkedHashMap<>();
   private long promisedGeneration;
 
   /** Reads every log under {@code root}. A corrupt log counts as missing. */
@@ -33,7 +38,7 @@ final class VoterStore {
     }
     if (Files.exists(root.resolve(PROMISE_FILE))) {
       try {
-        promisedGeneration = CheckedFile.readFile(root.resolve(PROMISE_FILE), Long.class).header();
+        promisedGeneration = CheckedFile.readFile(root.resolve(PROMISE_FILE), Long.class);
       } catch (IOException failure) {
         LOG.warn("ignoring an unreadable promise: {}", failure.toString());
       }
@@ -65,9 +70,33 @@ final class VoterStore {
   void promiseGeneration(long generation) throws IOException {
     if (generation > promisedGeneration) {
       DurableFiles.createDirectories(root);
-      CheckedFile.writeFile(root.resolve(PROMISE_FILE), generation, new byte[0]);
+      CheckedFile.writeFile(root.resolve(PROMISE_FILE), generation);
       promisedGeneration = generation;
     }
+  }
+
+  /** Writes the promise again if it is missing, damaged or rolled back. */
+  void repairPromise() throws IOException {
+    Path file = root.resolve(PROMISE_FILE);
+    if (!hasPromise()) {
+      DurableFiles.createDirectories(root);
+      CheckedFile.writeFile(file, promisedGeneration);
+      LOG.warn("{} was missing or damaged, and has been written again", file);
+    }
+  }
+
+  boolean hasPromise() {
+    try {
+      return promisedGeneration == 0
+          || CheckedFile.readFile(root.resolve(PROMISE_FILE), Long.class) == promisedGeneration;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns the readable logs that were written at another address. */
+  Map<MemberDirectory, LogSummary> getMovedLogs() {
+    return Collections.unmodifiableMap(movedLogs);
   }
 
   Map<MemberDirectory, LogSummary> getStoppedLogs() {
@@ -77,32 +106,92 @@ final class VoterStore {
   MemberDirectory createMember(Member member, Lineage lineage) throws IOException {
     promiseGeneration(lineage.computeGeneration());
     Path path = root.resolve(MEMBER_PREFIX + lineage.computeGeneration() + "-" + member.id());
-    MemberDirectory directory = MemberDirectory.createDirectory(path, member, lineage);
+    MemberDirectory directory = new MemberDirectory(path, member, lineage, null);
+    directory.createDirectory();
     RaftMember.formatStorage(directory);
     return directory;
   }
 
-  /** Adds the log at {@code path}, whose server has stopped, if it is readable and not empty. */
+  /** Reads the log at {@code path}, whose server has stopped; keeps it if it is not empty. */
   void loadLog(Path path) {
+    forgetLog(path);
     try {
       MemberDirectory directory = MemberDirectory.openDirectory(path);
-      if (!directory.member().address().equals(address)) {
-        throw new IOException("it belongs to " + directory.member() + ", not to " + address);
+      boolean moved = !directory.member().address().equals(address);
+      if (moved) {
+        LOG.warn("the log in {} belongs to {}, not to {}", path, directory.member(), address);
       }
-      StoredLog.readLog(directory).ifPresent(log -> stoppedLogs.put(directory, log.summarize()));
+      StoredLog.readLog(directory, null)
+          .ifPresent(log -> (moved ? movedLogs : stoppedLogs).put(directory, log));
     } catch (IOException failure) {
       LOG.warn("ignoring the log in {}: {}", path, failure.toString());
     }
   }
 
-  /** Deletes every member directory except {@code retained}. */
-  void deleteMembers(@Nullable Path retained) throws IOException {
+  /** Reads the log of a member that has just stopped, or restores it if its files lack an entry. */
+  void loadLog(CachedLog cached, ReplicatedState state) {
+    MemberDirectory directory = cached.directory();
+    loadLog(directory.path());
+    LogSummary stored = stoppedLogs.get(directory);
+    if (stored == null ? cached.flushIndex() <= 0 : stored.last().index() >= cached.flushIndex()) {
+      return;
+    }
+    forgetLog(directory.path());
+    Path path = Path.of(directory.path() + "-restored");
+    try {
+      repairPromise();
+      cached.writeLog(
+          new MemberDirectory(path, directory.member(), directory.lineage(), cached.committed()),
+          state);
+      LOG.warn("restored the damaged log from memory, in {}", path);
+      loadLog(path);
+    } catch (IOException | RuntimeException failure) {
+      LOG.warn("cannot restore the log in {}: {}", directory.path(), failure.toString());
+    }
+  }
+
+  /**
+   * Removes every member directory except {@code running}. One that was written at another address,
+   * or before a rebuild in {@code lineage}, may hold commits that were lost, and is only set aside.
+   */
+  void removeMembers(@Nullable Path running, Lineage lineage) throws IOException {
+    retainMovedLogs();
+    stoppedLogs.forEach(
+        (directory, log) -> {
+          if (lineage.omitsEntry(log.committed())) {
+            LOG.warn(
+                "{} has the committed entry {}, which the rebuilt catalog lacks",
+                directory.path(),
+                log.committed());
+          }
+        });
     stoppedLogs.clear();
     for (Path path : listMemberPaths(root)) {
-      if (!path.equals(retained)) {
+      Matcher name = MEMBER_NAME.matcher(String.valueOf(path.getFileName()));
+      if (name.lookingAt() && lineage.hasRebuildAfter(Long.parseLong(name.group(1)))) {
+        retainMember(path);
+      } else if (!path.equals(running)) {
         MemberDirectory.deleteDirectory(path);
       }
     }
+  }
+
+  void retainMovedLogs() throws IOException {
+    for (MemberDirectory directory : List.copyOf(movedLogs.keySet())) {
+      movedLogs.remove(directory);
+      retainMember(directory.path());
+    }
+  }
+
+  private void retainMember(Path path) throws IOException {
+    Path target = Files.createTempDirectory(root, RETAINED_PREFIX).resolve(path.getFileName());
+    Files.move(path, target);
+    LOG.info("keeping the unused log in {}", target);
+  }
+
+  private void forgetLog(Path path) {
+    stoppedLogs.keySet().removeIf(directory -> directory.path().equals(path));
+    movedLogs.keySet().removeIf(directory -> directory.path().equals(path));
   }
 
   private static List<Path> listMemberPaths(Path root) throws IOException {

@@ -133,8 +133,10 @@ final class ModelState {
     return new VoterReport(
         getAddress(index),
         node.disk().logs().stream().map(Log::summary).toList(),
+        List.of(),
         node.disk().promisedGeneration(),
         node.sealedGeneration(),
+        false,
         null,
         List.of());
   }

@@ -43,7 +43,25 @@ final class TestCluster implements AutoCloseable {
 
   /** Responds to a command with its index in the list. */
   static final class CommandList implements ReplicatedState {
+    /** Makes every snapshot span several messages. */
+    private static final int PADDING_BYTES = 20_000;
+
+    private final Duration restoreDelay;
     private long[] commandIds = new long[0];
+    private boolean possibleLoss;
+
+    CommandList(Duration restoreDelay) {
+      this.restoreDelay = restoreDelay;
+    }
+
+    synchronized boolean hasPossibleLoss() {
+      return possibleLoss;
+    }
+
+    @Override
+    public synchronized void recordPossibleLoss() {
+      possibleLoss = true;
+    }
 
     synchronized List<Long> getCommandIds() {
       return Arrays.stream(commandIds).boxed().toList();
@@ -61,11 +79,16 @@ final class TestCluster implements AutoCloseable {
     public synchronized void saveSnapshot(OutputStream output) throws IOException {
       ByteBuffer buffer = ByteBuffer.allocate(commandIds.length * Long.BYTES);
       buffer.asLongBuffer().put(commandIds);
+      output.write(possibleLoss ? 1 : 0);
+      output.write(new byte[PADDING_BYTES]);
       output.write(buffer.array());
     }
 
     @Override
     public synchronized void restoreSnapshot(InputStream input) throws IOException {
+      LockSupport.parkNanos(restoreDelay.toNanos());
+      possibleLoss = input.read() == 1;
+      input.skipNBytes(input.available() == 0 ? 0 : PADDING_BYTES);
       byte[] snapshot = input.readAllBytes();
       commandIds = new long[snapshot.length / Long.BYTES];
       ByteBuffer.wrap(snapshot).asLongBuffer().get(commandIds);
@@ -77,6 +100,8 @@ final class TestCluster implements AutoCloseable {
   final MemoryNetwork network = new MemoryNetwork();
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final Set<Integer> leadingNodes = ConcurrentHashMap.newKeySet();
+  volatile Duration restoreDelay = Duration.ZERO;
+
   private final Path root;
 
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
@@ -141,10 +166,16 @@ final class TestCluster implements AutoCloseable {
             settings.segmentBytes());
   }
 
+  /** Makes the nodes that start from now on keep one segment and their first snapshot. */
+  void disableCompaction() {
+    settings =
+        new LogSettings(settings.electionTimeout(), settings.absentVoterDelay(), 1 << 20, 1 << 20);
+  }
+
   void startNodes(int... indexes) {
     for (int index : indexes) {
       RpcEndpoint endpoint = network.openEndpoint(getAddress(index));
-      CommandList state = new CommandList();
+      CommandList state = new CommandList(restoreDelay);
       ReplicatedLog.LeadershipListener listener =
           new ReplicatedLog.LeadershipListener() {
             @Override
@@ -261,6 +292,16 @@ final class TestCluster implements AutoCloseable {
         && server.applied().isAfter(LogPosition.ORIGIN)
         && server.appliedConfiguration().previousMembers().isEmpty()
         && server.appliedConfiguration().members().contains(server.member());
+  }
+
+  /**
+   * Returns whether the leader finds five voters with complete files, and no change in progress.
+   */
+  boolean hasFullRedundancy() {
+    return findLeader()
+        .map(leader -> leader.log().checkVoters().exceptionally(_ -> null).join())
+        .filter(check -> !check.changing() && check.verifiedAddresses().size() == 5)
+        .isPresent();
   }
 
   /** Submits a new command of {@code byteCount} bytes, and records its acknowledgement. */

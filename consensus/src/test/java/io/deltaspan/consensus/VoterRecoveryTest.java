@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +77,25 @@ final class VoterRecoveryTest {
     cluster.awaitEqualStates(VOTERS);
     assertRecovered();
     assertThat(cluster.surveyNode(index).server().member()).isNotEqualTo(failed);
+  }
+
+  @Test
+  void otherVotersDoNotInterruptALongReplay() {
+    cluster.killNodes(VOTERS);
+    // Longer than any delay after which another voter would start its own recovery.
+    cluster.restoreDelay = Duration.ofSeconds(3);
+    cluster.startNodes(VOTERS);
+    assertRecovered();
+  }
+
+  @Test
+  void recoveryIgnoresALogThatWasDeletedAfterTheStart() throws IOException {
+    cluster.killNodes(VOTERS);
+    cluster.startNodes(0);
+    cluster.surveyNode(0);
+    MemberDirectory.deleteDirectory(cluster.getDirectory(0));
+    cluster.startNodes(1, 2, 3, 4);
+    assertRecovered();
   }
 
   @Test

@@ -1,0 +1,120 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.consensus.ReplicatedLog.Rebuild;
+import io.deltaspan.consensus.VoterMethods.Generation;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The last resort, on an operator's request: a generation with one voter, from the best log that
+ * remains at any address. It is a recovery without the majority, so it may forget commits.
+ */
+final class LogRebuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(LogRebuilder.class);
+  private static final Duration TIMEOUT = Duration.ofHours(1);
+
+  private final VoterHost host;
+  private final RpcEndpoint endpoint;
+  private final VoterClient client;
+
+  LogRebuilder(VoterHost host, RpcEndpoint endpoint, VoterClient client) {
+    this.host = host;
+    this.endpoint = endpoint;
+    this.client = client;
+  }
+
+  /** Finds the best log, and asks its node to rebuild from it unless {@code dryRun} is set. */
+  Rebuild rebuildLog(boolean dryRun) {
+    List<VoterReport> reports = client.surveyNodes(host.createReport());
+    Rebuild plan = planRebuild(reports);
+    if (dryRun) {
+      return plan;
+    }
+    String[] holders = plan.logAddresses().toArray(String[]::new);
+    return Futures.awaitResult(
+        endpoint.call(plan.sourceAddress(), VoterMethods.REBUILD, holders, TIMEOUT));
+  }
+
+  synchronized Rebuild handleRebuild(String[] holders) throws IOException {
+    List<VoterReport> reports =
+        List.copyOf(
+            client
+                .callNodes(
+                    List.of(holders),
+                    VoterMethods.SURVEY,
+                    endpoint.getAddress(),
+                    Duration.ofMinutes(1))
+                .values());
+    planRebuild(reports);
+    LogSummary best = findBestLog(reports);
+    long generation =
+        Math.max(RecoveryRules.chooseGeneration(reports), best.last().generation())
+            + Lineage.REBUILD_GAP;
+    List<VoterReport> sealed =
+        client.sealNodes(List.of(holders), best.lineage().clusterId(), generation);
+    Rebuild plan = planRebuild(sealed);
+    if (sealed.size() < holders.length || !plan.sourceAddress().equals(endpoint.getAddress())) {
+      throw new IOException("the logs changed, or one of " + List.of(holders) + " failed");
+    }
+    LogSummary source = findBestLog(sealed);
+    LOG.warn("rebuilding generation {} from {}: {}", generation, source.last(), plan);
+    Lineage lineage = source.lineage().addFork(new Lineage.Fork(generation, source.last(), true));
+    client.installGeneration(
+        new Generation(lineage, List.of(Member.createAt(endpoint.getAddress()))),
+        List.of(endpoint.getAddress()),
+        source,
+        !plan.complete());
+    return plan;
+  }
+
+  private static Rebuild planRebuild(List<VoterReport> reports) {
+    if (!(RecoveryRules.decideRecovery(reports) instanceof RecoveryRules.Refuse)) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "the catalog needs no rebuild: the cluster has a leader, or enough voters to recover by itself");
+    }
+    LogSummary best = findBestLog(reports);
+    List<LogSummary> logs = RecoveryRules.streamAllLogs(reports).toList();
+    List<VoterReport> holders =
+        reports.stream()
+            .filter(report -> !report.logs().isEmpty() || !report.movedLogs().isEmpty())
+            .toList();
+    if (logs.stream().map(log -> log.lineage().clusterId()).distinct().count() > 1) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "the logs on "
+              + listAddresses(holders)
+              + " belong to several clusters; stop the nodes of the others");
+    }
+    VoterReport source =
+        holders.stream()
+            .filter(report -> report.logs().contains(best) || report.movedLogs().contains(best))
+            .findFirst()
+            .orElseThrow();
+    boolean complete =
+        best.configuration().hasQuorum(logs.stream().map(LogSummary::member).toList())
+            && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
+    return new Rebuild(source.address(), listAddresses(holders), complete);
+  }
+
+  private static LogSummary findBestLog(List<VoterReport> reports) {
+    return RecoveryRules.findBestLog(RecoveryRules.streamAllLogs(reports))
+        .orElseThrow(
+            () ->
+                new DeltaspanException(
+                    ErrorCode.DATA_LOST,
+                    "none of the nodes %s has a readable log; start a former voter with its data directory and one of them in --join"
+                        .formatted(listAddresses(reports))));
+  }
+
+  private static List<String> listAddresses(List<VoterReport> reports) {
+    return reports.stream().map(VoterReport::address).toList();
+  }
+}

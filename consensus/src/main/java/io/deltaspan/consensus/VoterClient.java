@@ -1,0 +1,173 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.Futures;
+import io.deltaspan.consensus.VoterMethods.Generation;
+import io.deltaspan.consensus.VoterMethods.InstallRequest;
+import io.deltaspan.consensus.VoterMethods.SealRequest;
+import io.deltaspan.consensus.VoterReport.ServerStatus;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** The calls to other nodes with which this one surveys them and starts a generation. */
+final class VoterClient {
+  /** Sends a state to sealed nodes in chunks. A node that misses a chunk gets no further one. */
+  private final class StateOutput extends OutputStream {
+    private final Generation generation;
+    private final ByteWriter chunk = new ByteWriter();
+    private List<String> targets;
+    private long offset;
+
+    StateOutput(Generation generation, List<String> targets) {
+      this.generation = generation;
+      this.targets = targets;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int start, int length) throws IOException {
+      for (int position = start; position < start + length; ) {
+        int count = Math.min(start + length - position, settings.segmentBytes() - chunk.getSize());
+        chunk.putBytes(bytes, position, count);
+        position += count;
+        if (chunk.getSize() == settings.segmentBytes()) {
+          sendChunk(false);
+        }
+      }
+    }
+
+    void sendChunk(boolean last) throws IOException {
+      InstallRequest request = new InstallRequest(generation, offset, chunk.toByteArray(), last);
+      offset += chunk.getSize();
+      chunk.clear();
+      // The last call also syncs and restores the whole state.
+      Duration timeout = settings.getCallTimeout(last ? offset : request.chunk().length);
+      targets = listAcceptors(targets, VoterMethods.INSTALL, request, timeout);
+      if (targets.isEmpty()) {
+        throw new IOException(
+            "no node accepted generation " + generation.lineage().computeGeneration());
+      }
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(VoterClient.class);
+
+  private final VoterHost host;
+  private final RpcEndpoint endpoint;
+  private final Supplier<List<String>> seedAddresses;
+  private final LogSettings settings;
+
+  VoterClient(
+      VoterHost host,
+      RpcEndpoint endpoint,
+      Supplier<List<String>> seedAddresses,
+      LogSettings settings) {
+    this.host = host;
+    this.endpoint = endpoint;
+    this.seedAddresses = seedAddresses;
+    this.settings = settings;
+  }
+
+  /** Seals the nodes, and returns the reports of those that are still sealed after that. */
+  List<VoterReport> sealNodes(List<String> addresses, String clusterId, long generation) {
+    Duration timeout = settings.getCallTimeout(0);
+    List<String> acceptors =
+        listAcceptors(
+            addresses, VoterMethods.SEAL, new SealRequest(clusterId, generation), timeout);
+    return RecoveryRules.selectSealed(
+        callNodes(acceptors, VoterMethods.SURVEY, endpoint.getAddress(), timeout).values(),
+        generation);
+  }
+
+  /** Starts {@code generation} on {@code targets} from the local log {@code source}. */
+  void installGeneration(
+      Generation generation, List<String> targets, LogSummary source, boolean incomplete)
+      throws IOException {
+    StateOutput output = new StateOutput(generation, targets);
+    host.replayLog(source, generation.lineage().computeGeneration(), incomplete, output);
+    output.sendChunk(true);
+  }
+
+  private <Q> List<String> listAcceptors(
+      List<String> addresses, RpcMethod<Q, Boolean> method, Q request, Duration timeout) {
+    Map<String, Boolean> responses = callNodes(addresses, method, request, timeout);
+    return addresses.stream().filter(address -> responses.getOrDefault(address, false)).toList();
+  }
+
+  /** Surveys the seeds, then every node that the reports mention, within the local cluster. */
+  List<VoterReport> surveyNodes(VoterReport local) {
+    Map<String, VoterReport> reports = new TreeMap<>(Map.of(local.address(), local));
+    Set<String> surveyed = new HashSet<>(reports.keySet());
+    while (true) {
+      List<String> pending =
+          Stream.concat(seedAddresses.get().stream(), streamMentionedAddresses(reports.values()))
+              .filter(surveyed::add)
+              .toList();
+      if (pending.isEmpty()) {
+        return List.copyOf(reports.values());
+      }
+      callNodes(pending, VoterMethods.SURVEY, local.address(), settings.getLeaderTimeout())
+          .values()
+          .stream()
+          .filter(report -> isSameCluster(local, report))
+          .forEach(report -> reports.put(report.address(), report));
+    }
+  }
+
+  private static Stream<String> streamMentionedAddresses(Collection<VoterReport> reports) {
+    return Stream.concat(
+        reports.stream().flatMap(report -> report.contactAddresses().stream()),
+        RecoveryRules.streamAllLogs(reports)
+            .flatMap(log -> log.configuration().streamAllMembers())
+            .map(Member::address));
+  }
+
+  private static boolean isSameCluster(VoterReport local, VoterReport remote) {
+    List<VoterReport> both = List.of(local, remote);
+    Stream<Lineage> lineages =
+        Stream.concat(
+            RecoveryRules.streamLogs(both).map(LogSummary::lineage),
+            RecoveryRules.streamServers(both).map(ServerStatus::lineage));
+    return lineages.map(Lineage::clusterId).distinct().count() <= 1;
+  }
+
+  /** Calls all {@code addresses} in parallel, and returns the responses of those that succeed. */
+  <Q, R> Map<String, R> callNodes(
+      List<String> addresses, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    Map<String, CompletableFuture<R>> calls = new TreeMap<>();
+    addresses.forEach(
+        address -> calls.put(address, endpoint.call(address, method, request, timeout)));
+    Map<String, R> responses = new TreeMap<>();
+    calls.forEach(
+        (address, call) -> {
+          try {
+            responses.put(address, Futures.awaitResult(call));
+          } catch (DeltaspanException failure) {
+            Level level = method.equals(VoterMethods.INSTALL) ? Level.WARN : Level.DEBUG;
+            LOG.atLevel(level)
+                .log("{} at {} failed: {}", method.name(), address, failure.getMessage());
+          }
+        });
+    return responses;
+  }
+}

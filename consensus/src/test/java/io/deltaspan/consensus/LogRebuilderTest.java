@@ -1,0 +1,142 @@
+package io.deltaspan.consensus;
+
+import static io.deltaspan.consensus.TestCluster.getAddresses;
+import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.consensus.ReplicatedLog.Rebuild;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rebuild of the log from too few voters, or from voters at new addresses. */
+final class LogRebuilderTest {
+  private static final int[] VOTERS = {0, 1, 2, 3, 4};
+
+  private TestCluster cluster;
+
+  @BeforeEach
+  void formCluster(@TempDir Path root) {
+    cluster = new TestCluster(root);
+    cluster.formCluster(7);
+    cluster.commitCommands(3);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesWhileALeaderExists() {
+    cluster.setSeeds(0);
+    assertThatThrownBy(() -> cluster.getNode(5).log().rebuildLog(false))
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.CONFLICT));
+  }
+
+  @Test
+  void usesTheBestOfTwoRunningSurvivorsAndKeepsTheirLogs() {
+    cluster.setSeeds(0);
+    cluster.isolateNodes(0);
+    cluster.commitCommands(5);
+    cluster.awaitEqualStates(1);
+    cluster.killNodes(2, 3, 4);
+    cluster.network.healLinks();
+
+    assertThat(awaitRebuild(5, true).logAddresses()).isEqualTo(getAddresses(0, 1));
+    assertThat(cluster.surveyNode(1).sealedGeneration()).isZero();
+    assertThat(awaitRebuild(5, false).complete()).isFalse();
+
+    cluster.changeVoters(0, 1, 5, 6);
+    cluster.assertNoCommandLost();
+    cluster.awaitEqualStates(5);
+    assertThat(cluster.getNode(5).state().hasPossibleLoss()).isTrue();
+    assertThat(listRetainedLogs(0)).hasSize(1);
+    assertThat(listRetainedLogs(1)).hasSize(1);
+  }
+
+  @Test
+  void votersWithLostCommitsJoinTheRebuiltClusterAndKeepTheirLogs() {
+    cluster.awaitEqualStates(0);
+    List<Long> expected = cluster.getNode(0).state().getCommandIds();
+    cluster.killNodes(0);
+    cluster.commitCommands(5);
+    cluster.killNodes(VOTERS);
+    long lastTerm = cluster.leaderTerms.stream().max(Long::compare).orElseThrow();
+    cluster.startNodes(0);
+    awaitRebuild(0, false);
+    cluster.awaitLeader();
+
+    cluster.startNodes(1, 2, 3, 4);
+    cluster.changeVoters(VOTERS);
+    cluster.awaitEqualStates(VOTERS);
+    assertThat(cluster.getNode(1).state().getCommandIds()).isEqualTo(expected);
+    assertThat(cluster.leaderTerms.getLast()).isGreaterThan(lastTerm);
+    assertThat(listRetainedLogs(1)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void rebuildsAtNewAddresses(int survivorCount) throws IOException {
+    cluster.awaitEqualStates(VOTERS);
+    cluster.close();
+    for (int index = 0; index < survivorCount; index++) {
+      cluster.restoreDisk(10 + index, cluster.backUpDisk(index));
+    }
+    cluster.setSeeds(14);
+    cluster.startNodes(10, 11, 12, 13, 14);
+    waitUntil(
+        "all logs are found", () -> awaitRebuild(13, true).logAddresses().size() == survivorCount);
+
+    assertThat(awaitRebuild(13, false).complete()).isEqualTo(survivorCount == 3);
+    cluster.changeVoters(10, 11, 12, 13, 14);
+    cluster.assertNoCommandLost();
+    assertThat(cluster.awaitLeader().state().hasPossibleLoss()).isEqualTo(survivorCount == 1);
+    assertThat(listRetainedLogs(10)).hasSize(1);
+  }
+
+  /** A rebuild is refused until the survivors miss their leader, or have announced their logs. */
+  private Rebuild awaitRebuild(int index, boolean dryRun) {
+    AtomicReference<Rebuild> rebuild = new AtomicReference<>();
+    waitUntil(
+        "a rebuild is accepted",
+        () -> {
+          try {
+            rebuild.set(cluster.getNode(index).log().rebuildLog(dryRun));
+            return true;
+          } catch (DeltaspanException _) {
+            return false;
+          }
+        });
+    return rebuild.get();
+  }
+
+  private List<LogSummary> listRetainedLogs(int index) {
+    try {
+      List<LogSummary> logs = new ArrayList<>();
+      for (Path file : cluster.listFiles(index)) {
+        if (file.toString().contains("retained-") && file.endsWith("identity")) {
+          StoredLog.readLog(MemberDirectory.openDirectory(file.getParent()), null)
+              .ifPresent(logs::add);
+        }
+      }
+      return logs;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
