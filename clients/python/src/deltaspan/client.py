@@ -72,6 +72,8 @@ class Client:
         decimal_separator: Literal[".", ","] | None = None,
         default_weight: Weight | str | None = None,
         skip_missing_weights: bool = False,
+        direction_values: Mapping[Any, str] | None = None,
+        normalize_ids: bool = False,
         expected_edge_count: int | None = None,
         allow_missing_newline: bool = False,
         allow_uncommitted_files: bool = False,
@@ -95,6 +97,9 @@ class Client:
             decimal_separator: The decimal mark of weights in text; the other separates thousands.
             default_weight: The weight of rows that have none, and of data without a weight column.
             skip_missing_weights: Skip the rows that have no weight.
+            direction_values: What values of the direction column mean, as in ``{"T": "backward"}``.
+                The meanings are ``forward``, ``backward``, ``both`` and ``none``.
+            normalize_ids: Read the spellings of an id, such as 2 and 2.0, as one vertex.
             expected_edge_count: Fail unless ``data`` has exactly this many data rows.
             allow_missing_newline: Accept text from a pipe without a final newline.
             allow_uncommitted_files: Accept Spark's parts without their ``_SUCCESS`` marker, and
@@ -113,6 +118,9 @@ class Client:
             "decimal_separator": decimal_separator,
             "default_weight": format_weight(default_weight),
             "skip_missing_weights": skip_missing_weights or None,
+            "direction_values": [f"{key}={to}" for key, to in (direction_values or {}).items()]
+            or None,
+            "normalize_ids": normalize_ids or None,
             "expected_edge_count": expected_edge_count,
             "allow_missing_newline": allow_missing_newline or None,
             "allow_uncommitted_files": allow_uncommitted_files or None,

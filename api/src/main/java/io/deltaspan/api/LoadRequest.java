@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param decimalSeparator the decimal mark of weights in text, a point or a comma
  * @param defaultWeight the weight of rows that have none, and of files without a weight column
  * @param skipMissingWeights whether to skip the rows that have no weight
+ * @param directionValues entries VALUE=MEANING for the direction column; the meanings are forward,
+ *     backward, both and none
+ * @param normalizeIds whether to read the spellings of an id, such as 2 and 2.0, as one vertex
  * @param expectedEdgeCount the load fails unless the files have this many data rows
  * @param allowMissingNewline whether piped text may lack its final newline
  * @param allowUncommittedFiles whether to import parts that their writer has not marked as whole
@@ -35,6 +38,8 @@ public record LoadRequest(
     @Nullable String decimalSeparator,
     @Nullable String defaultWeight,
     @Nullable Boolean skipMissingWeights,
+    @Nullable List<String> directionValues,
+    @Nullable Boolean normalizeIds,
     @Nullable Long expectedEdgeCount,
     @Nullable Boolean allowMissingNewline,
     @Nullable Boolean allowUncommittedFiles,

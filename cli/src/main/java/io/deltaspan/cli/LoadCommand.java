@@ -36,7 +36,10 @@ final class LoadCommand extends BaseCommand implements Runnable {
       description = "A name not yet in use.")
   String name;
 
-  @Option(names = "--directed", description = "Each row is a one-way edge.")
+  @Option(
+      names = "--directed",
+      description =
+          "Each row is one-way, unless a reverse_weight or direction column says otherwise.")
   boolean directed;
 
   @Option(names = "--undirected", description = "Each row is a two-way edge.")
@@ -78,6 +81,19 @@ final class LoadCommand extends BaseCommand implements Runnable {
 
   @Option(names = "--skip-missing-weights", description = "Skip the rows that have no weight.")
   boolean skipMissingWeights;
+
+  @Option(
+      names = "--direction-values",
+      split = ",",
+      paramLabel = "VALUE=MEANING",
+      description = "What values of the direction column mean: forward, backward, both or none.")
+  @Nullable List<String> directionValues;
+
+  @Option(
+      names = "--normalize-ids",
+      description =
+          "Read the spellings of an id, such as 2 and 2.0, or NFC and NFD, as one vertex.")
+  boolean normalizeIds;
 
   @Option(
       names = "--expected-edge-count",
@@ -127,6 +143,8 @@ final class LoadCommand extends BaseCommand implements Runnable {
             .withDecimalSeparator(decimalSeparator)
             .withDefaultWeight(defaultWeight)
             .withSkipMissingWeights(skipMissingWeights)
+            .withDirectionValues(directionValues)
+            .withNormalizeIds(normalizeIds)
             .withExpectedEdgeCount(expectedEdgeCount)
             .withAllowMissingNewline(allowMissingNewline)
             .withAllowUncommittedFiles(allowUncommittedFiles)

@@ -48,6 +48,14 @@ public record LoadOptions(LoadRequest request) {
     return withField("skip_missing_weights", enabled ? true : null);
   }
 
+  public LoadOptions withDirectionValues(@Nullable List<String> entries) {
+    return withField("direction_values", entries);
+  }
+
+  public LoadOptions withNormalizeIds(boolean enabled) {
+    return withField("normalize_ids", enabled ? true : null);
+  }
+
   public LoadOptions withExpectedEdgeCount(@Nullable Long rowCount) {
     return withField("expected_edge_count", rowCount);
   }

@@ -1,22 +1,64 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.format.EdgeBatch.NO_ARC;
+
+import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
-import io.deltaspan.tables.edges.WeightColumn;
+import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.FileLayout;
+import io.deltaspan.tables.edges.ParsedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
-/** Turns the parsed rows into the edges of the snapshot, without the rows that have no arc. */
-record ArcCollector(Exchange exchange, ParsedInput input) {
+/**
+ * Turns the parsed rows into the edges of the snapshot. It drops the rows that have no arc, and
+ * refuses directions that contradict the request or that have two readings.
+ */
+final class ArcCollector {
+  /** The columns that only osmnx writes beside its column oneway. */
+  private static final Set<String> OSMNX_COLUMNS = Set.of("osmid", "key");
+
+  private final Exchange exchange;
+  private final ParsedInput input;
+  private final LoadRequest request;
+  private final boolean directed;
+
+  /** In an undirected load, the first row of a chunk whose arcs differ. */
+  private final Map<Chunk, Integer> firstAsymmetricRows = new HashMap<>();
+
+  /** The first row of a chunk that only its direction column makes two-way. */
+  private final Map<Chunk, Integer> firstTwoWayRows = new HashMap<>();
+
+  /**
+   * Sums over such rows that are zero if each has a mirror row; the second compares weights too.
+   */
+  private final long[] mirrorSums = new long[2];
+
+  private boolean hasOsmnxRows;
+
+  ArcCollector(Exchange exchange, ParsedInput input, LoadRequest request, boolean directed) {
+    this.exchange = exchange;
+    this.input = input;
+    this.request = request;
+    this.directed = directed;
+  }
+
   /** Moves the rows into {@code store}. A collective call. */
   List<EdgeChunk> collectEdges(WeightFormat format, SpillStore store, List<String> notes) {
     List<EdgeChunk> chunks = new ArrayList<>();
@@ -25,40 +67,133 @@ record ArcCollector(Exchange exchange, ParsedInput input) {
         .forEach(
             (chunk, parsed) -> {
               exchange.checkAborted();
-              EdgeBatch edges =
-                  selectEdges(parsed.takeBatch(format, input.getFirstRowIndex(chunk)));
+              ParsedRows rows = parsed.takeBatch(format, input.getFirstRowIndex(chunk));
+              inspectRows(chunk, rows);
+              EdgeBatch edges = selectEdges(rows);
               if (edges.getEdgeCount() > 0) {
                 chunks.add(EdgeChunk.storeBatch(store, edges));
               }
             });
+    if (!directed) {
+      refuseAsymmetricRows();
+    } else if (request.directionValues() == null || request.directionValues().isEmpty()) {
+      refuseMirroredRows();
+    }
     input.getOwnChunks().clear();
     long edgeCount =
         Reductions.sumValue(exchange, chunks.stream().mapToLong(EdgeChunk::edgeCount).sum());
     if (edgeCount == 0) {
       throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "the input contains no edges, because no row has a weight");
+          ErrorCode.INVALID_INPUT,
+          "the input contains no edges, because no row has an arc with a weight");
     }
     if (edgeCount < input.getRowCount()) {
-      notes.add("skipped %d row(s) without a weight".formatted(input.getRowCount() - edgeCount));
+      notes.add(
+          "skipped %d row(s) that have no arc with a weight"
+              .formatted(input.getRowCount() - edgeCount));
     }
     return chunks;
   }
 
-  private static EdgeBatch selectEdges(EdgeBatch rows) {
-    long[] weights = rows.weights();
-    if (Arrays.stream(weights).noneMatch(weight -> weight == WeightColumn.NO_ARC)) {
-      return rows;
+  private void inspectRows(Chunk chunk, ParsedRows rows) {
+    long[] forward = rows.weights();
+    long[] reverse = rows.reverseWeights();
+    if (reverse == null) {
+      return;
     }
-    int[] kept =
-        IntStream.range(0, weights.length)
-            .filter(row -> weights[row] != WeightColumn.NO_ARC)
-            .toArray();
+    FileLayout layout = input.getLayout(chunk);
+    if (!directed) {
+      int row = Arrays.mismatch(forward, reverse);
+      if (row >= 0) {
+        firstAsymmetricRows.put(chunk, row);
+      }
+    } else if (!layout.hasColumn(ColumnRole.REVERSE_WEIGHT)) {
+      for (int row = forward.length - 1; row >= 0; row--) {
+        long source = rows.sources()[row];
+        long target = rows.targets()[row];
+        if (forward[row] != NO_ARC && reverse[row] != NO_ARC && source != target) {
+          firstTwoWayRows.put(chunk, row);
+          long difference = hashArc(source, target) - hashArc(target, source);
+          mirrorSums[0] += difference;
+          mirrorSums[1] += difference * (Hashing.mixBits(forward[row]) | 1);
+        }
+      }
+      hasOsmnxRows |=
+          firstTwoWayRows.containsKey(chunk)
+              && layout.header().stream().anyMatch(OSMNX_COLUMNS::contains)
+              && layout.getColumnName(ColumnRole.DIRECTION).equals("oneway");
+    }
+  }
+
+  private static long hashArc(long tail, long head) {
+    return Hashing.mixBits(Hashing.mixBits(tail) + head);
+  }
+
+  private void refuseAsymmetricRows() {
+    Optional<String> row = locateFirst(firstAsymmetricRows);
+    if (row.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          row.get()
+              + ": the row's direction or reverse_weight makes it one-way, or gives it two weights, which contradicts"
+              + " --undirected; pass --directed to use these columns, or ignore them with --columns direction=-,reverse_weight=-");
+    }
+  }
+
+  private void refuseMirroredRows() {
+    Optional<String> row = locateFirst(firstTwoWayRows);
+    if (row.isEmpty()) {
+      return;
+    }
+    long[] sums = exchange.allReduce(mirrorSums, Exchange.Reducer.SUM);
+    boolean isMirrored = sums[0] == 0;
+    boolean isOsmnx = Reductions.sumValue(exchange, hasOsmnxRows ? 1 : 0) > 0;
+    // With equal weights both readings give the same distances, so naming the column is enough.
+    boolean isConfirmed =
+        sums[1] == 0
+            && request.columns() != null
+            && request.columns().stream().anyMatch(entry -> entry.strip().startsWith("direction"));
+    if ((isMirrored || isOsmnx) && !isConfirmed) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          row.get()
+              + ": the direction column says two-way, but "
+              + (isMirrored
+                  ? "every such row also has an opposite row, as osmnx writes them"
+                  : "the columns are those of osmnx, which writes a row for each arc")
+              + "; pass --directed --columns direction=- if each row is one arc, or confirm the column's"
+              + " two-way value, as in --direction-values false=both");
+    }
+  }
+
+  private Optional<String> locateFirst(Map<Chunk, Integer> rows) {
+    return input.locateFirstRow(
+        (chunk, _) ->
+            rows.containsKey(chunk) ? OptionalInt.of(rows.get(chunk)) : OptionalInt.empty());
+  }
+
+  private EdgeBatch selectEdges(ParsedRows rows) {
+    long[] forward = rows.weights();
+    long[] reverse = directed ? rows.reverseWeights() : null;
+    int[] kept = new int[forward.length];
+    int keptCount = 0;
+    for (int row = 0; row < forward.length; row++) {
+      if (forward[row] != NO_ARC || (reverse != null && reverse[row] != NO_ARC)) {
+        kept[keptCount++] = row;
+      }
+    }
+    int count = keptCount;
     UnaryOperator<long[]> select =
-        column -> Arrays.stream(kept).mapToLong(row -> column[row]).toArray();
-    return new EdgeBatch(
-        select.apply(rows.sources()),
-        select.apply(rows.targets()),
-        select.apply(weights),
-        select.apply(rows.edgeIds()));
+        column ->
+            count == column.length
+                ? column
+                : Arrays.stream(kept, 0, count).mapToLong(row -> column[row]).toArray();
+    long[] sources = select.apply(rows.sources());
+    long[] targets = select.apply(rows.targets());
+    long[] edgeIds = select.apply(rows.edgeIds());
+    return reverse == null
+        ? new EdgeBatch(sources, targets, select.apply(forward), edgeIds)
+        : EdgeBatch.fromTwoWayRows(
+            sources, targets, select.apply(forward), select.apply(reverse), edgeIds);
   }
 }

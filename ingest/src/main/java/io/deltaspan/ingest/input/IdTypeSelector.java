@@ -1,11 +1,17 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.EndpointColumns;
 import io.deltaspan.tables.edges.EndpointColumns.Name;
+import io.deltaspan.tables.edges.IdSpellings;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.ParsedChunk;
 import java.util.ArrayList;
@@ -13,43 +19,138 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the one id type of a snapshot from the vertex ids of all workers. */
-record IdTypeSelector(Exchange exchange, ParsedInput input, IdType option) {
-  /** Returns whether the ids are text, adding to {@code notes} why. A collective call. */
-  boolean selectText(List<String> notes) {
-    Optional<String> text =
-        option == IdType.AUTO ? locateFirst(EndpointColumns::findText) : Optional.empty();
-    if (option == IdType.TEXT || text.isPresent()) {
-      text.ifPresent(
-          id ->
-              notes.add(
-                  id
-                      + " is not an integer from 0 to 2^63 - 1 in plain digits, so all vertex ids are text"));
-      refuseCommentedRows();
-      locateFirst(EndpointColumns::findMissingValue)
-          .ifPresent(
-              id ->
-                  notes.add(
-                      id
-                          + " may be a missing value, but is read as one vertex that joins all rows with it"));
-      return true;
+record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<String> notes) {
+  /** An id and the file and line of its row. */
+  private record Located(String line, Name name) {
+    String describe() {
+      return line + ": " + name.describe();
     }
-    input
-        .getOwnChunks()
-        .values()
-        .forEach(parsed -> parsed.getEndpoints().convertToIntegers(option == IdType.INTEGER));
-    Optional<String> name = locateFirst(EndpointColumns::findName);
-    if (name.isPresent()) {
+  }
+
+  /**
+   * Converts all ids to integers, and returns null, or to the keys of names. A collective call.
+   *
+   * @param normalize whether to merge the spellings of an id first
+   */
+  @Nullable NameDictionary convertIds(boolean normalize, SpillStore store) {
+    List<EndpointColumns> chunks =
+        input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList();
+    if (normalize) {
+      chunks.forEach(EndpointColumns::normalizeNames);
+    }
+    Optional<Located> text =
+        option == IdType.AUTO ? locateFirst(EndpointColumns::findText) : Optional.empty();
+    if (option != IdType.TEXT && text.isEmpty()) {
+      refuseNonIntegers();
+      chunks.forEach(chunk -> chunk.convertToIntegers(option == IdType.INTEGER));
+      return null;
+    }
+    text.ifPresent(
+        id ->
+            notes.add(
+                id.describe()
+                    + " is not an integer of 64 bits in plain digits, so all vertex ids are text"));
+    refuseCommentedRows();
+    checkMissingValues();
+    NameDictionary names = NameDictionary.collectNames(worker, store, chunks);
+    names.findRespelledId().ifPresent(this::reportSpellings);
+    names.assignKeys(chunks);
+    return names;
+  }
+
+  private void refuseNonIntegers() {
+    Optional<Located> id = locateFirst(chunk -> chunk.findNonInteger(option == IdType.INTEGER));
+    if (id.isPresent()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          name.get()
+          id.get().describe()
               + (option == IdType.INTEGER
-                  ? " is not an integer from 0 to 2^63 - 1 without leading zeros, as --id-type integer requires"
+                  ? " is not an integer from -2^63 to 2^63 - 1 without leading zeros, as --id-type integer requires"
                   : " may be a missing value, a reformatted integer or text; correct it, or pass"
                       + " --id-type integer to read 1e+05 as 100000, or --id-type text to keep ids as written"));
     }
-    return false;
+  }
+
+  private void checkMissingValues() {
+    Optional<Located> id = locateFirst(chunk -> chunk.findMissingValue(false));
+    if (id.isEmpty()) {
+      return;
+    }
+    Optional<Located> refused =
+        option == IdType.TEXT
+            ? Optional.empty()
+            : locateFirst(chunk -> chunk.findMissingValue(true)).or(this::locateUnquotedNa);
+    if (refused.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          refused.get().describe()
+              + " marks a missing value, and as an id it would join all such rows at one vertex; remove these"
+              + " rows, or pass --id-type text if it is an id");
+    }
+    notes.add(
+        id.get().describe()
+            + " may be a missing value, but is read as one vertex that joins all rows with it");
+  }
+
+  /** Finds NA without quotes in a file that quotes all its other text ids. */
+  private Optional<Located> locateUnquotedNa() {
+    // Per file: 0 without text ids, 1 if all are quoted, and 2 if one is not.
+    long[] quoting = new long[input.getFileCount()];
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) -> {
+              EndpointColumns ids = parsed.getEndpoints();
+              quoting[chunk.fileIndex()] =
+                  Math.max(
+                      quoting[chunk.fileIndex()],
+                      ids.hasUnquotedText() ? 2 : ids.hasQuotedText() ? 1 : 0);
+            });
+    long[] allQuoting = worker.getExchange().allReduce(quoting, Exchange.Reducer.MAX);
+    return locateFirst(
+        chunk -> allQuoting[chunk.fileIndex()] == 1, EndpointColumns::findUnquotedNa);
+  }
+
+  /** Refuses two spellings of the id {@code normal}, or notes them if the user chose text. */
+  private void reportSpellings(String normal) {
+    Predicate<String> isSpelling = name -> IdSpellings.normalizeId(name).equals(normal);
+    Located first = locateFirst(chunk -> chunk.findName(isSpelling)).orElseThrow();
+    Optional<Located> second =
+        locateFirst(
+            chunk -> chunk.findName(isSpelling.and(name -> !name.equals(first.name().text()))));
+    if (second.isEmpty()) {
+      // Only the keys of two normal forms were equal.
+      return;
+    }
+    String cause =
+        "%s and %s (%s) may be two spellings of one id"
+            .formatted(
+                second.get().describe() + escapeText(second.get()),
+                first.name().describe() + escapeText(first),
+                first.line());
+    if (option != IdType.TEXT) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          cause
+              + "; pass --normalize-ids to read them as one vertex, or --id-type text to read them as two");
+    }
+    notes.add(cause + ", but are read as two vertices; --normalize-ids merges them");
+  }
+
+  /** Shows the code points of an id that is not ASCII, since its spellings may look alike. */
+  private static String escapeText(Located id) {
+    String escaped =
+        id.name()
+            .text()
+            .codePoints()
+            .mapToObj(code -> code < 0x80 ? Character.toString(code) : "<U+%04X>".formatted(code))
+            .collect(Collectors.joining());
+    return escaped.equals(id.name().text()) ? "" : " = " + quoteText(escaped);
   }
 
   /** Among text ids, a line such as {@code #12,#13,5} may be a row, and must not vanish. */
@@ -65,7 +166,7 @@ record IdTypeSelector(Exchange exchange, ParsedInput input, IdType option) {
                         line ->
                             lines.add(
                                 Proposal.ofText(chunk.index(), input.describeLine(chunk, line)))));
-    Optional<Proposal> first = new Agreement(exchange).selectFirst(lines);
+    Optional<Proposal> first = new Agreement(worker.getExchange()).selectFirst(lines);
     if (first.isPresent()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
@@ -75,16 +176,26 @@ record IdTypeSelector(Exchange exchange, ParsedInput input, IdType option) {
     }
   }
 
-  private Optional<String> locateFirst(Function<EndpointColumns, Optional<Name>> finder) {
+  private Optional<Located> locateFirst(Function<EndpointColumns, Optional<Name>> finder) {
+    return locateFirst(_ -> true, finder);
+  }
+
+  private Optional<Located> locateFirst(
+      Predicate<InputPlan.Chunk> chunks, Function<EndpointColumns, Optional<Name>> finder) {
     List<Proposal> rows = new ArrayList<>();
     for (Map.Entry<InputPlan.Chunk, ParsedChunk> entry : input.getOwnChunks().entrySet()) {
-      Optional<Name> name = finder.apply(entry.getValue().getEndpoints());
+      Optional<Name> name =
+          chunks.test(entry.getKey())
+              ? finder.apply(entry.getValue().getEndpoints())
+              : Optional.empty();
       if (name.isPresent()) {
         Proposal row = input.proposeRow(entry.getKey(), name.get().row());
-        rows.add(Proposal.ofText(row.order(), row.getText() + ": " + name.get().description()));
+        rows.add(new Proposal(row.order(), Json.encode(new Located(row.getText(), name.get()))));
         break;
       }
     }
-    return new Agreement(exchange).selectFirst(rows).map(Proposal::getText);
+    return new Agreement(worker.getExchange())
+        .selectFirst(rows)
+        .map(row -> Json.decode(row.content(), Located.class));
   }
 }

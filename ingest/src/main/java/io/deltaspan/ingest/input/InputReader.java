@@ -12,7 +12,6 @@ import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.IdType;
-import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.ValueOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,16 +51,13 @@ public final class InputReader {
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
     NameDictionary names =
-        new IdTypeSelector(exchange, input, IdType.parse(request.idType())).selectText(notes)
-            ? NameDictionary.assignKeys(
-                worker,
-                memory.store(),
-                input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList())
-            : null;
+        new IdTypeSelector(worker, input, IdType.parse(request.idType()), notes)
+            .convertIds(Boolean.TRUE.equals(request.normalizeIds()), memory.store());
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, notes);
     List<EdgeChunk> chunks =
-        new ArcCollector(exchange, input).collectEdges(format, memory.store(), notes);
+        new ArcCollector(exchange, input, request, directed)
+            .collectEdges(format, memory.store(), notes);
     EdgeBalancer.balanceEdges(exchange, chunks, memory.store());
     return new LoadedEdges(chunks, declaredVertices, format, directed, names, List.copyOf(notes));
   }

@@ -55,7 +55,8 @@ public final class LoadRequestValidator {
         WeightOptions.parse(request.weightType(), request.weightDecimals()),
         request.decimalSeparator(),
         request.defaultWeight(),
-        Boolean.TRUE.equals(request.skipMissingWeights()));
+        Boolean.TRUE.equals(request.skipMissingWeights()),
+        request.directionValues());
   }
 
   private static void requireInput(boolean condition, String message) {

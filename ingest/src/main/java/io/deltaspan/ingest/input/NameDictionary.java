@@ -13,14 +13,18 @@ import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.EndpointColumns;
+import io.deltaspan.tables.edges.IdSpellings;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -64,8 +68,9 @@ public final class NameDictionary {
     offsetOfKey.defaultReturnValue(ABSENT);
   }
 
-  /** Replaces the ids in {@code chunks} by their keys. A collective call. */
-  static NameDictionary assignKeys(Worker worker, SpillStore store, List<EndpointColumns> chunks) {
+  /** Partitions the ids in {@code chunks}, which it converts to names. A collective call. */
+  static NameDictionary collectNames(
+      Worker worker, SpillStore store, List<EndpointColumns> chunks) {
     Exchange exchange = worker.getExchange();
     chunks.forEach(EndpointColumns::convertToNames);
     for (int seed = 0; seed < MAX_SEED_COUNT; seed++) {
@@ -81,16 +86,65 @@ public final class NameDictionary {
           (_, records) -> dictionary.addNames(records.getBytes(records.getRemaining())));
       long[] collisions = {dictionary.hasCollision ? 1 : 0};
       if (exchange.allReduce(collisions, Exchange.Reducer.MAX)[0] == 0) {
-        dictionary.storedNames.appendBytes(
-            dictionary.names.getArray(), 0, dictionary.names.getSize());
-        dictionary.clearNames();
-        chunks.forEach(chunk -> chunk.convertToKeys(dictionary.seed));
         return dictionary;
       }
     }
     throw new DeltaspanException(
         ErrorCode.INVALID_INPUT,
         "the hashes of two text ids collide under each of " + MAX_SEED_COUNT + " seeds");
+  }
+
+  /** Replaces the names in {@code chunks} by their keys. */
+  void assignKeys(List<EndpointColumns> chunks) {
+    storedNames.appendBytes(names.getArray(), 0, names.getSize());
+    clearNames();
+    chunks.forEach(chunk -> chunk.convertToKeys(seed));
+  }
+
+  /**
+   * Returns the normal form of an id that has two spellings, if there is one. Each name that is not
+   * normal goes to the owner of its normal form's key. A collective call, before {@link
+   * #assignKeys}.
+   */
+  Optional<String> findRespelledId() {
+    LongOpenHashSet receivedKeys = new LongOpenHashSet();
+    SortedMap<Long, String> smallestMatch = new TreeMap<>();
+    exchange.exchangeRecords(
+        this::sendRespelledNames,
+        (_, records) -> {
+          while (records.hasRemaining()) {
+
+            byte[] normal = records.getByteArray();
+            long key = TextIds.computeKey(seed, normal, 0, normal.length);
+            if (offsetOfKey.containsKey(key) || !receivedKeys.add(key)) {
+              smallestMatch.put(key, new String(normal, StandardCharsets.UTF_8));
+              smallestMatch.tailMap(smallestMatch.firstKey() + 1).clear();
+            }
+          }
+        });
+    return new Agreement(exchange)
+        .selectFirst(
+            smallestMatch.entrySet().stream()
+                .map(match -> Agreement.Proposal.ofText(match.getKey(), match.getValue()))
+                .toList())
+        .map(Agreement.Proposal::getText);
+  }
+
+  private void sendRespelledNames(Exchange.Outbox outbox) {
+    byte[] bytes = names.getArray();
+    for (int position = 0; position < names.getSize(); position = findEnd(bytes, position)) {
+      int start = findStart(bytes, position);
+      int end = findEnd(bytes, position);
+      if (IdSpellings.mayBeRespelled(bytes, start, end)) {
+        String name = new String(bytes, start, end - start, StandardCharsets.UTF_8);
+        byte[] normal = IdSpellings.normalizeId(name).getBytes(StandardCharsets.UTF_8);
+        if (!Arrays.equals(bytes, start, end, normal, 0, normal.length)) {
+          outbox
+              .beginRecord(getOwner(TextIds.computeKey(seed, normal, 0, normal.length)))
+              .putByteArray(normal);
+        }
+      }
+    }
   }
 
   /** Notes a cell that this worker writes. */
@@ -151,7 +205,7 @@ public final class NameDictionary {
   private void addNames(byte[] frame) {
     for (int position = 0; position < frame.length; ) {
       int end = findEnd(frame, position);
-      int start = position + (frame[position] < 0 ? 2 : 1);
+      int start = findStart(frame, position);
       int offset =
           offsetOfKey.putIfAbsent(TextIds.computeKey(seed, frame, start, end), names.getSize());
       if (offset == ABSENT) {
@@ -162,6 +216,10 @@ public final class NameDictionary {
       }
       position = end;
     }
+  }
+
+  private static int findStart(byte[] bytes, int offset) {
+    return offset + (bytes[offset] < 0 ? 2 : 1);
   }
 
   /** Returns the end of the name whose length, of one or two bytes, is at {@code offset}. */

@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import io.deltaspan.tables.edges.InvalidRowException;
@@ -45,6 +46,10 @@ final class ParsedInput {
 
   Map<Chunk, ParsedChunk> getOwnChunks() {
     return ownChunks;
+  }
+
+  int getFileCount() {
+    return plan.getFileCount();
   }
 
   int getChunkCount() {
@@ -168,11 +173,14 @@ final class ParsedInput {
       }
       return requested;
     }
-    Optional<String> unstated = findFile(layout -> !layout.isGraphFormat());
+    Predicate<FileLayout> isStated =
+        layout ->
+            layout.isGraphFormat()
+                || layout.hasColumn(ColumnRole.REVERSE_WEIGHT)
+                || layout.hasColumn(ColumnRole.DIRECTION);
+    Optional<String> unstated = findFile(isStated.negate());
     Optional<String> directed =
-        findFile(
-            layout ->
-                layout.dialect() == Dialect.DIMACS || layout.dialect() == Dialect.GENERAL_MATRIX);
+        findFile(isStated.and(layout -> layout.dialect() != Dialect.SYMMETRIC_MATRIX));
     if (unstated.isPresent()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,

@@ -3,14 +3,13 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.WeightColumn;
 import io.deltaspan.tables.edges.WeightOptions;
 import io.deltaspan.tables.edges.WeightRange;
+import io.deltaspan.tables.edges.WeightReader;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,9 +24,11 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
     Arrays.fill(maxMantissas, WeightColumn.ABSENT);
     long roundedCount = 0;
     for (ParsedChunk parsed : input.getOwnChunks().values()) {
-      maxMantissas =
-          Exchange.Reducer.MAX.merge(maxMantissas, parsed.getWeights().getMaxMantissas());
-      roundedCount += parsed.getWeights().getRoundedCount();
+      for (WeightReader reader : parsed.getWeightReaders()) {
+        maxMantissas =
+            Exchange.Reducer.MAX.merge(maxMantissas, reader.getColumn().getMaxMantissas());
+        roundedCount += reader.getColumn().getRoundedCount();
+      }
     }
     WeightRange range = new WeightRange(exchange.allReduce(maxMantissas, Exchange.Reducer.MAX));
     roundedCount = exchange.allReduce(new long[] {roundedCount}, Exchange.Reducer.SUM)[0];
@@ -80,16 +81,17 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
   }
 
   private String locateMaxWeight(WeightRange range, int decimalCount) {
-    List<Proposal> rows = new ArrayList<>();
-    input
-        .getOwnChunks()
-        .forEach(
-            (chunk, parsed) -> {
-              WeightColumn weights = parsed.getWeights();
-              if (weights.getMaxMantissas()[decimalCount] == range.maxMantissas()[decimalCount]) {
-                rows.add(input.proposeRow(chunk, weights.getMaxMantissaRow(decimalCount)));
-              }
-            });
-    return new Agreement(exchange).selectFirst(rows).orElseThrow().getText();
+    return input
+        .locateFirstRow(
+            (_, parsed) ->
+                parsed.getWeightReaders().stream()
+                    .map(WeightReader::getColumn)
+                    .filter(
+                        weights ->
+                            weights.getMaxMantissas()[decimalCount]
+                                == range.maxMantissas()[decimalCount])
+                    .mapToInt(weights -> weights.getMaxMantissaRow(decimalCount))
+                    .min())
+        .orElseThrow();
   }
 }

@@ -7,6 +7,7 @@ import io.deltaspan.api.LoadRequest.InputFile;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,7 +165,7 @@ abstract class LoadFixture {
                             + ">"
                             + names.get(batch.targets()[i])
                             + ":"
-                            + loaded.weightFormat().format(batch.weights()[i]);
+                            + formatWeights(batch, i, loaded.weightFormat());
                     assertThat(edges.put(batch.edgeIds()[i], edge)).isNull();
                   }
                 }
@@ -182,6 +184,19 @@ abstract class LoadFixture {
         first.format(),
         first.directed(),
         first.notes());
+  }
+
+  /**
+   * Prints a row's weight, or those of its two arcs as {@code forward/reverse}, with - for none.
+   */
+  private static String formatWeights(EdgeBatch batch, int row, WeightFormat format) {
+    if (batch.arcCodes() == null) {
+      return format.format(batch.weights()[row]);
+    }
+    return Stream.of(false, true)
+        .map(reverse -> ArcCodes.decodeWeight(batch.weights()[row], batch.arcCodes()[row], reverse))
+        .map(weight -> weight == EdgeBatch.NO_ARC ? "-" : format.format(weight))
+        .collect(Collectors.joining("/"));
   }
 
   /**

@@ -13,6 +13,9 @@ public final class ChunkParser {
   public static final int MAX_RECORD_SIZE_BYTES = 1 << 20;
   private static final int MIN_ROW_SIZE_BYTES = "0 0 0\n".length();
 
+  private static final String BACKSLASH_HINT =
+      "; the row has a backslash escape, \\\", but a quote in a quoted field must be doubled: in Spark, write with .option(\"escape\", \"\\\"\"), or write Parquet";
+
   private final byte[] bytes;
   private final FileLayout layout;
   private final boolean endsFile;
@@ -33,12 +36,15 @@ public final class ChunkParser {
   /** Parses up to the end of the chunk or its first bad line. */
   public ParsedChunk parseChunk() {
     FastRowScanner scanner = new FastRowScanner(bytes, layout, output);
+    int offset = scanner.scanRows(0);
     try {
-      for (int offset = scanner.scanRows(0); offset < bytes.length; ) {
+      while (offset < bytes.length) {
         offset = scanner.scanRows(parseRecord(offset));
       }
     } catch (InvalidRowException e) {
-      output.setError(e.getMessage());
+      boolean hasEscape =
+          Lines.decodeText(bytes, offset, Lines.findTerminator(bytes, offset)).contains("\\\"");
+      output.setError(e.getMessage() + (hasEscape ? BACKSLASH_HINT : ""));
       guessRemainder();
     }
     return output.finishRows();

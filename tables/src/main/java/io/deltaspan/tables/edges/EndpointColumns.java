@@ -8,10 +8,10 @@ import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.TextIds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +19,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sources and targets of one chunk, kept as written until all chunks have been seen and an id
  * type is chosen. An integer in plain digits is stored as itself. Any other id is a name, stored as
- * the complement of its offset in a buffer of length-prefixed UTF-8.
+ * {@code Long.MIN_VALUE} plus its offset in a buffer of length-prefixed UTF-8. The few integers in
+ * that range are names until {@link #convertToIntegers}.
  */
 public final class EndpointColumns {
   public static final int MAX_NAME_BYTES = 1024;
 
   private static final int MAX_DIGIT_COUNT = 19;
   private static final int LENGTH_BYTES = 2;
-  private static final long NO_INTEGER = -1;
+  private static final long NO_INTEGER = Long.MIN_VALUE;
+  private static final long MIN_PLAIN_INTEGER = Long.MIN_VALUE + Integer.MAX_VALUE;
+  private static final byte[] R_MISSING_VALUE = {'N', 'A'};
 
-  /** An id that is no integer, described by its column and text. */
-  public record Name(int row, String description) {}
+  /** An id of the column of {@code role}, as it was written. */
+  public record Name(int row, ColumnRole role, String text) {
+    public String describe() {
+      return role.getName() + " " + quoteText(text);
+    }
+  }
 
   /** Receives the name in {@code bytes[start, end)}. */
   public interface NameConsumer {
@@ -49,6 +56,9 @@ public final class EndpointColumns {
   private ByteWriter names = new ByteWriter();
   private @Nullable Stored stored;
   private boolean hasMissingValue;
+  private boolean hasQuotedText;
+  private boolean hasUnquotedText;
+  private @Nullable Name firstUnquotedNa;
 
   EndpointColumns(int capacity) {
     sourceColumn = new LongColumn(capacity);
@@ -98,50 +108,105 @@ public final class EndpointColumns {
     return (stored == null ? names.getSize() : stored.names().getSize()) > 0;
   }
 
-  long encodeId(String id, ColumnRole role) {
-    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    return encodeId(bytes, 0, bytes.length, role);
+  long encodeId(long id, ColumnRole role) {
+    return isName(id) ? encodeId(Long.toString(id), role, false) : id;
   }
 
-  /** Returns the value that stands for the id in {@code bytes[start, end)}. */
-  long encodeId(byte[] bytes, int start, int end, ColumnRole role) {
+  long encodeId(String id, ColumnRole role, boolean quoted) {
+    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    return encodeId(bytes, 0, bytes.length, role, quoted);
+  }
+
+  /** Returns the value that stands for the id in {@code bytes[start, end)}, of the next row. */
+  long encodeId(byte[] bytes, int start, int end, ColumnRole role, boolean quoted) {
     long integer = parseInteger(bytes, start, end);
-    if (integer != NO_INTEGER) {
+    if (!isName(integer)) {
       return integer;
     }
     validateName(bytes, start, end, role);
-    hasMissingValue = hasMissingValue || NullMarkers.mayBeMissing(bytes, start, end);
+    boolean mayBeMissing = NullMarkers.mayBeMissing(bytes, start, end);
+    hasMissingValue |= mayBeMissing;
+    if (quoted) {
+      hasQuotedText = true;
+    } else if (!mayBeMissing) {
+      hasUnquotedText |= bytes[start] != '-' && !Character.isDigit(bytes[start]);
+    } else if (firstUnquotedNa == null
+        && Arrays.equals(bytes, start, end, R_MISSING_VALUE, 0, R_MISSING_VALUE.length)) {
+      firstUnquotedNa = new Name(sources.size(), role, "NA");
+    }
     return appendName(bytes, start, end);
   }
 
-  /** Returns the first name that could not be a misprinted integer or a missing value. */
+  public boolean hasQuotedText() {
+    return hasQuotedText;
+  }
+
+  /** Returns whether an id without quotes is neither a number nor possibly a missing value. */
+  public boolean hasUnquotedText() {
+    return hasUnquotedText;
+  }
+
+  /** Returns the first NA without quotes, which is how R writes a missing value among strings. */
+  public Optional<Name> findUnquotedNa() {
+    return Optional.ofNullable(firstUnquotedNa);
+  }
+
+  /** Returns the first name that could not be an integer, a misprinted one or a missing value. */
   public Optional<Name> findText() {
-    return findName(name -> !NumberParser.isAmbiguousId(name));
+    return findName(
+        name -> parseIntegerName(name, false).isEmpty() && !NumberParser.isAmbiguousId(name));
   }
 
-  /** Returns the first name that programs print for a missing value, such as NULL. */
-  public Optional<Name> findMissingValue() {
-    return hasMissingValue ? findName(NullMarkers::mayBeMissing) : Optional.empty();
+  /**
+   * Returns the first name that programs print for a missing value; only NULL and its like if
+   * {@code likely}, else also NA.
+   */
+  public Optional<Name> findMissingValue(boolean likely) {
+    return hasMissingValue
+        ? findName(likely ? NullMarkers::isLikelyMissing : NullMarkers::mayBeMissing)
+        : Optional.empty();
   }
 
-  public Optional<Name> findName() {
-    return findName(_ -> true);
+  /** Returns the first name that {@link #convertToIntegers} does not accept. */
+  public Optional<Name> findNonInteger(boolean anyNotation) {
+    return findName(name -> parseIntegerName(name, anyNotation).isEmpty());
   }
 
   /** Replaces names such as 12.0 by their integers; with {@code anyNotation} also 1e+05. */
   public void convertToIntegers(boolean anyNotation) {
-    Function<String, OptionalLong> parser =
-        anyNotation ? NumberParser::findIntegralId : NumberParser::findPrintedDoubleId;
     if (hasNames()) {
-      replaceValues(value -> value >= 0 ? value : parser.apply(getName(value)).orElse(value));
+      replaceValues(
+          value ->
+              isName(value) ? parseIntegerName(getName(value), anyNotation).orElseThrow() : value);
+      clearNames();
     }
+  }
+
+  /** Replaces each name by its {@linkplain IdSpellings#normalizeId normal form}. */
+  public void normalizeNames() {
+    if (hasNames()) {
+      replaceValues(
+          value ->
+              isName(value)
+                      && IdSpellings.mayBeRespelled(
+                          names.getArray(), getStart(value), getEnd(value))
+                  ? encodeNormalized(
+                      IdSpellings.normalizeId(getName(value)).getBytes(StandardCharsets.UTF_8))
+                  : value);
+    }
+  }
+
+  private long encodeNormalized(byte[] id) {
+    long integer = parseInteger(id, 0, id.length);
+    hasMissingValue |= NullMarkers.mayBeMissing(id, 0, id.length);
+    return isName(integer) ? appendName(id, 0, id.length) : integer;
   }
 
   /** Replaces integers by names of their digits. */
   public void convertToNames() {
     replaceValues(
         value -> {
-          if (value < 0) {
+          if (isName(value)) {
             return value;
           }
           byte[] digits = Long.toString(value).getBytes(StandardCharsets.US_ASCII);
@@ -164,6 +229,10 @@ public final class EndpointColumns {
   public void convertToKeys(int seed) {
     replaceValues(
         value -> TextIds.computeKey(seed, names.getArray(), getStart(value), getEnd(value)));
+    clearNames();
+  }
+
+  private void clearNames() {
     names = new ByteWriter();
     if (stored != null) {
       stored.names().clear();
@@ -185,7 +254,12 @@ public final class EndpointColumns {
     names = new ByteWriter();
   }
 
-  private Optional<Name> findName(Predicate<String> condition) {
+  public Optional<Name> findName() {
+    return findName(_ -> true);
+  }
+
+  /** Returns the first name that satisfies {@code condition}. */
+  public Optional<Name> findName(Predicate<String> condition) {
     return hasNames() ? readUnpacked().scanNames(condition) : Optional.empty();
   }
 
@@ -193,11 +267,11 @@ public final class EndpointColumns {
     for (int row = 0; row < sources.size(); row++) {
       long source = sources.getLong(row);
       long target = targets.getLong(row);
-      if (source < 0 && condition.test(getName(source))) {
-        return Optional.of(new Name(row, "source " + quoteText(getName(source))));
+      if (isName(source) && condition.test(getName(source))) {
+        return Optional.of(new Name(row, ColumnRole.SOURCE, getName(source)));
       }
-      if (target < 0 && condition.test(getName(target))) {
-        return Optional.of(new Name(row, "target " + quoteText(getName(target))));
+      if (isName(target) && condition.test(getName(target))) {
+        return Optional.of(new Name(row, ColumnRole.TARGET, getName(target)));
       }
     }
     return Optional.empty();
@@ -207,7 +281,20 @@ public final class EndpointColumns {
     int offset = names.getSize();
     int length = end - start;
     names.putByte(length).putByte(length >>> Byte.SIZE).putBytes(bytes, start, length);
-    return ~offset;
+    return Long.MIN_VALUE + offset;
+  }
+
+  private static boolean isName(long value) {
+    return value < MIN_PLAIN_INTEGER;
+  }
+
+  private static OptionalLong parseIntegerName(String name, boolean anyNotation) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    long integer = parseInteger(bytes, 0, bytes.length);
+    if (integer != NO_INTEGER || name.equals("" + NO_INTEGER)) {
+      return OptionalLong.of(integer);
+    }
+    return anyNotation ? NumberParser.findIntegralId(name) : NumberParser.findPrintedDoubleId(name);
   }
 
   private String getName(long value) {
@@ -216,34 +303,43 @@ public final class EndpointColumns {
   }
 
   private static int getStart(long value) {
-    return (int) ~value + LENGTH_BYTES;
+    return (int) value + LENGTH_BYTES;
   }
 
   private int getEnd(long value) {
     byte[] bytes = names.getArray();
-    int offset = (int) ~value;
+    int offset = (int) value;
     return getStart(value) + ((bytes[offset] & 0xff) | bytes[offset + 1] << Byte.SIZE);
   }
 
   private static long parseInteger(byte[] bytes, int start, int end) {
-    int length = end - start;
-    if (length == 0 || length > MAX_DIGIT_COUNT || (bytes[start] == '0' && length > 1)) {
+    boolean negative = start < end && bytes[start] == '-';
+    int digitStart = negative ? start + 1 : start;
+    int digitCount = end - digitStart;
+    if (digitCount == 0
+        || digitCount > MAX_DIGIT_COUNT
+        || (bytes[digitStart] == '0' && end - start > 1)) {
       return NO_INTEGER;
     }
     long value = 0;
-    for (int offset = start; offset < end; offset++) {
+    for (int offset = digitStart; offset < end; offset++) {
       int digit = bytes[offset] - '0';
       if (digit < 0 || digit > 9) {
         return NO_INTEGER;
       }
       value = 10 * value + digit;
     }
-    return Math.max(value, NO_INTEGER);
+    return value < 0 ? NO_INTEGER : negative ? -value : value;
   }
 
   private static void validateName(byte[] bytes, int start, int end, ColumnRole role) {
     if (start == end) {
       throw new InvalidRowException(role.getName() + " is empty");
+    }
+    if (IdSpellings.isRounded(bytes, start, end)) {
+      throw new InvalidRowException(
+          "%s %s is a rounded number that may stand for several ids; export the column again with all digits, in a spreadsheet as text"
+              .formatted(role.getName(), quoteText(Lines.decodeText(bytes, start, end))));
     }
     int offset = start;
     while (offset < end && bytes[offset] > 0) {

@@ -3,6 +3,7 @@ package io.deltaspan.tables.edges;
 import static io.deltaspan.tables.edges.WeightColumn.POWERS_OF_TEN;
 
 import io.deltaspan.common.LittleEndian;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -30,6 +31,8 @@ final class FastRowScanner {
   private final boolean plainLayout;
   private final boolean allowsNames;
   private final boolean hasWeights;
+  private final boolean hasReverseWeights;
+  private final boolean hasDirections;
   private final byte decimalMark;
   private final ParsedChunk output;
 
@@ -40,6 +43,8 @@ final class FastRowScanner {
   private long target;
   private long edgeId;
   private final ScannedWeight weight;
+  private final ScannedWeight reverseWeight;
+  private Direction direction = Direction.FORWARD;
 
   /** The names of the columns. A line that repeats one may be a header. */
   private final byte[][] header;
@@ -56,7 +61,7 @@ final class FastRowScanner {
     }
 
     void addToColumn() {
-      if (mantissa == WeightColumn.NO_ARC) {
+      if (mantissa == EdgeBatch.NO_ARC) {
         reader.getColumn().addNoArc();
       } else {
         reader.markNotation(notation);
@@ -75,7 +80,10 @@ final class FastRowScanner {
     allowsNames = !layout.isGraphFormat();
     plainLayout = !dimacs && layout.roles().equals(ColumnResolver.DEFAULT_ROLES);
     hasWeights = layout.hasColumn(ColumnRole.WEIGHT);
-    weight = new ScannedWeight(output.getWeightReader());
+    hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
+    hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
+    weight = new ScannedWeight(output.getWeightReader(ColumnRole.WEIGHT));
+    reverseWeight = new ScannedWeight(output.getWeightReader(ColumnRole.REVERSE_WEIGHT));
     decimalMark = (byte) (weight.reader.hasDecimalComma() ? ',' : '.');
     header =
         layout.header().stream()
@@ -106,6 +114,12 @@ final class FastRowScanner {
         output.addRow(source, target, edgeId);
         if (hasWeights) {
           weight.addToColumn();
+        }
+        if (hasReverseWeights) {
+          reverseWeight.addToColumn();
+        }
+        if (hasDirections) {
+          output.addDirection(direction);
         }
         offset = next;
       }
@@ -187,8 +201,10 @@ final class FastRowScanner {
       return DECLINED;
     }
     int offset = quoted ? start + 1 : start;
-    if (role == ColumnRole.WEIGHT) {
-      offset = scanWeight(offset, quoted, weight);
+    if (role == ColumnRole.WEIGHT || role == ColumnRole.REVERSE_WEIGHT) {
+      offset = scanWeight(offset, quoted, role == ColumnRole.WEIGHT ? weight : reverseWeight);
+    } else if (role == ColumnRole.DIRECTION) {
+      offset = scanDirection(offset, quoted);
     } else if (role == ColumnRole.IGNORED) {
       offset = skipText(offset, quoted);
     } else {
@@ -241,7 +257,7 @@ final class FastRowScanner {
       }
     }
     try {
-      value = output.getEndpoints().encodeId(bytes, start, last + 1, roles[column]);
+      value = output.getEndpoints().encodeId(bytes, start, last + 1, roles[column], quoted);
       return end;
     } catch (InvalidRowException _) {
       return DECLINED;
@@ -255,7 +271,7 @@ final class FastRowScanner {
     int end = scanDigits(digitStart);
     int integerDigitCount = end - digitStart;
     if (integerDigitCount == 0) {
-      result.mantissa = WeightColumn.NO_ARC;
+      result.mantissa = EdgeBatch.NO_ARC;
       return result.reader.skipsMissing() ? scanNull(start, quoted) : DECLINED;
     }
     int decimalCount = 0;
@@ -281,10 +297,23 @@ final class FastRowScanner {
     result.decimalCount = decimalCount;
     end = isExponent(end) ? scanExponent(end + 1, result) : end;
     if (negative && result.mantissa > 0) {
-      result.mantissa = WeightColumn.NO_ARC;
+      result.mantissa = EdgeBatch.NO_ARC;
       return result.reader.allowsNegative() ? end : DECLINED;
     }
     return negative ? DECLINED : end;
+  }
+
+  private int scanDirection(int start, boolean quoted) {
+    int end = skipText(start, quoted);
+    if (end == DECLINED) {
+      return DECLINED;
+    }
+    try {
+      direction = output.getDirectionReader().parseValue(bytes, start, end);
+      return end;
+    } catch (InvalidRowException _) {
+      return DECLINED;
+    }
   }
 
   private int scanNull(int start, boolean quoted) {

@@ -22,7 +22,7 @@ public final class InvalidRowException extends RuntimeException {
   }
 
   /** Quotes user text for a message: shortened, and without control characters. */
-  static String quoteText(String text) {
+  public static String quoteText(String text) {
     String shortened =
         text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
     return "'" + shortened.replaceAll("\\p{Cc}", " ") + "'";

@@ -24,7 +24,7 @@ public final class NumberParser {
   private static final Pattern GROUPED =
       Pattern.compile("-?[1-9][0-9]{0,2}([, '\u00a0\u202f][0-9]{3}){1,9}(\\.[0-9]*)?");
 
-  private static final Pattern PRINTED_DOUBLE = Pattern.compile("(0|[1-9][0-9]{0,14})\\.0");
+  private static final Pattern PRINTED_DOUBLE = Pattern.compile("(0|-?[1-9][0-9]{0,14})\\.0");
   private static final Pattern PLAIN_INTEGER = Pattern.compile("-?[0-9]+");
 
   private NumberParser() {}
@@ -54,7 +54,7 @@ public final class NumberParser {
       return OptionalLong.empty();
     }
     BigDecimal value = new BigDecimal(name).stripTrailingZeros();
-    return value.signum() >= 0 && value.scale() <= 0 && value.doubleValue() < 0x1p53
+    return value.scale() <= 0 && Math.abs(value.doubleValue()) < 0x1p53
         ? OptionalLong.of(value.longValueExact())
         : OptionalLong.empty();
   }
@@ -78,13 +78,15 @@ public final class NumberParser {
     if (field.isEmpty()) {
       throw new InvalidRowException(role.getName() + " is empty");
     }
-    if (role == ColumnRole.EDGE_ID && PRINTED_DOUBLE.matcher(field).matches()) {
+    if (role == ColumnRole.EDGE_ID
+        && !field.startsWith("-")
+        && PRINTED_DOUBLE.matcher(field).matches()) {
       return findPrintedDoubleId(field).orElseThrow();
     }
     String subject = role.getName() + " " + quoteText(field);
     String limitation =
         role == ColumnRole.EDGE_ID
-            ? "; to number the edges by row, name the other columns with --columns source=NAME,target=NAME,weight=NAME"
+            ? "; to number the edges by row, ignore the column with --columns edge_id=-"
             : "";
     if (!DIGITS.matcher(field).matches()) {
       throw new InvalidRowException(

@@ -30,12 +30,14 @@ final class ParquetColumnReader {
     FLOATING,
     TEXT,
     UUID,
+    BOOLEAN,
     UNSUPPORTED
   }
 
   private final ColumnRole role;
   private final ParsedChunk output;
   private final boolean isWeight;
+  private final boolean isDirection;
   private final LongArrayList ids;
   private final WeightReader weightReader;
   private final WeightColumn weights;
@@ -49,9 +51,10 @@ final class ParquetColumnReader {
   ParquetColumnReader(ColumnRole role, ParsedChunk output) {
     this.role = role;
     this.output = output;
-    isWeight = role == ColumnRole.WEIGHT;
+    isWeight = role == ColumnRole.WEIGHT || role == ColumnRole.REVERSE_WEIGHT;
+    isDirection = role == ColumnRole.DIRECTION;
     ids = role == ColumnRole.EDGE_ID ? output.getEdgeIds() : output.getEndpoints().getColumn(role);
-    weightReader = output.getWeightReader();
+    weightReader = output.getWeightReader(role);
     weights = weightReader.getColumn();
   }
 
@@ -60,7 +63,8 @@ final class ParquetColumnReader {
   }
 
   static void validateType(ColumnSchema schema, ColumnRole role) {
-    if (classifyType(schema) == Kind.UNSUPPORTED) {
+    Kind kind = classifyType(schema);
+    if (kind == Kind.UNSUPPORTED || (kind == Kind.BOOLEAN && role != ColumnRole.DIRECTION)) {
       Object type = Objects.requireNonNullElse(schema.logicalType(), schema.type());
       throw new InvalidRowException(
           "the %s column %s has the type %s; cast it to a number or a string"
@@ -83,6 +87,7 @@ final class ParquetColumnReader {
           switch (schema.type()) {
             case INT32, INT64 -> Kind.SCALED;
             case FLOAT, DOUBLE -> Kind.FLOATING;
+            case BOOLEAN -> Kind.BOOLEAN;
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> Kind.TEXT;
             default -> Kind.UNSUPPORTED;
           };
@@ -153,14 +158,17 @@ final class ParquetColumnReader {
   }
 
   private int getCount() {
-    return isWeight ? weights.getCount() : ids.size();
+    return isWeight ? weights.getCount() : isDirection ? output.getDirectionCount() : ids.size();
   }
 
   private void addNull() {
-    if (!isWeight) {
+    if (isWeight) {
+      weightReader.addMissing("is null");
+    } else if (isDirection) {
+      addText("");
+    } else {
       throw new InvalidRowException(role.getName() + " is null");
     }
-    weightReader.addMissing("is null");
   }
 
   private void addBatch(ColumnReader values, int start, int end) {
@@ -189,6 +197,12 @@ final class ParquetColumnReader {
           addFloating(batch[index], false);
         }
       }
+      case BOOLEAN -> {
+        boolean[] batch = values.getBooleans();
+        for (int index = start; index < end; index++) {
+          addText(Boolean.toString(batch[index]));
+        }
+      }
       default -> addBinaries(values, start, end);
     }
   }
@@ -196,8 +210,14 @@ final class ParquetColumnReader {
   private void addScaled(long unscaled) {
     if (unscaled >= 0 && isWeight && scale <= WeightColumn.MAX_DECIMAL_COUNT) {
       weights.addWeight(unscaled, scale);
+    } else if (isDirection && scale == 0) {
+      addText(Long.toString(unscaled));
     } else if (unscaled >= 0 && scale == 0) {
       ids.add(unscaled);
+    } else if (scale == 0
+        && !unsigned
+        && (role == ColumnRole.SOURCE || role == ColumnRole.TARGET)) {
+      ids.add(output.getEndpoints().encodeId(unscaled, role));
     } else if (unsigned) {
       addText(Long.toUnsignedString(unscaled));
     } else {
@@ -216,7 +236,7 @@ final class ParquetColumnReader {
   }
 
   private void addFloating(double value, boolean isFloat) {
-    if (isWeight && !Double.isFinite(value)) {
+    if (isDirection || (isWeight && !Double.isFinite(value))) {
       addText(Double.toString(value));
     } else if (isWeight && value >= 0) {
       weights.addShortestDecimal(value, isFloat);
@@ -238,7 +258,7 @@ final class ParquetColumnReader {
     byte[] bytes = values.getBinaryValues();
     int[] starts = values.getBinaryStarts();
     int[] ends = values.getBinaryEnds();
-    int[] entries = isWeight ? null : values.getDictionaryIds();
+    int[] entries = isWeight || isDirection ? null : values.getDictionaryIds();
     for (int index = start; index < end; index++) {
       if (entries == null) {
         addBinary(bytes, starts[index], ends[index]);
@@ -269,7 +289,7 @@ final class ParquetColumnReader {
       ByteBuffer bits = ByteBuffer.wrap(bytes, start, end - start);
       addText(new UUID(bits.getLong(), bits.getLong()).toString());
     } else if (role == ColumnRole.SOURCE || role == ColumnRole.TARGET) {
-      ids.add(output.getEndpoints().encodeId(bytes, start, end, role));
+      ids.add(output.getEndpoints().encodeId(bytes, start, end, role, false));
     } else {
       addText(new String(bytes, start, end - start, StandardCharsets.UTF_8).strip());
     }
@@ -277,9 +297,10 @@ final class ParquetColumnReader {
 
   private void addText(String text) {
     switch (role) {
-      case WEIGHT -> weightReader.addText(text);
+      case WEIGHT, REVERSE_WEIGHT -> weightReader.addText(text);
+      case DIRECTION -> output.addDirection(output.getDirectionReader().parseValue(text));
       case EDGE_ID -> ids.add(NumberParser.parseId(text, role));
-      default -> ids.add(output.getEndpoints().encodeId(text, role));
+      default -> ids.add(output.getEndpoints().encodeId(text, role, false));
     }
   }
 }

@@ -17,7 +17,15 @@ public final class ParsedChunk {
   private final LongArrayList targets;
   private final LongColumn edgeIds;
   private final WeightReader weights;
+  private final WeightReader reverseWeights;
+  private final DirectionReader directionReader;
+
+  /** The {@link Direction#mask} of each row. */
+  private final LongColumn directions;
+
   private final boolean hasWeights;
+  private final boolean hasReverseWeights;
+  private final boolean hasDirections;
   private final boolean hasEdgeIds;
 
   /** The rows that follow lines without an edge, and the total of such lines before each. */
@@ -32,12 +40,19 @@ public final class ParsedChunk {
 
   ParsedChunk(FileLayout layout, ValueOptions options, int capacity) {
     hasWeights = layout.hasColumn(ColumnRole.WEIGHT);
+    hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
+    hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
     hasEdgeIds = layout.hasEdgeIds();
     endpoints = new EndpointColumns(capacity);
     sources = endpoints.getColumn(ColumnRole.SOURCE);
     targets = endpoints.getColumn(ColumnRole.TARGET);
     edgeIds = new LongColumn(hasEdgeIds ? capacity : 0);
     weights = new WeightReader(ColumnRole.WEIGHT, layout, options, capacity);
+    reverseWeights =
+        new WeightReader(
+            ColumnRole.REVERSE_WEIGHT, layout, options, hasReverseWeights ? capacity : 0);
+    directionReader = new DirectionReader(layout, options);
+    directions = new LongColumn(hasDirections ? capacity : 0);
   }
 
   public int getRowCount() {
@@ -80,11 +95,23 @@ public final class ParsedChunk {
 
   /** Returns the readers of the chunk's weight columns. */
   public List<WeightReader> getWeightReaders() {
-    return List.of(weights);
+    return hasReverseWeights ? List.of(weights, reverseWeights) : List.of(weights);
   }
 
-  WeightReader getWeightReader() {
-    return weights;
+  WeightReader getWeightReader(ColumnRole role) {
+    return role == ColumnRole.REVERSE_WEIGHT ? reverseWeights : weights;
+  }
+
+  DirectionReader getDirectionReader() {
+    return directionReader;
+  }
+
+  void addDirection(Direction direction) {
+    directions.getValues().add(direction.mask);
+  }
+
+  int getDirectionCount() {
+    return directions.getValues().size();
   }
 
   /** Returns the values of the edge_id column, which are none if the file has no such column. */
@@ -98,6 +125,7 @@ public final class ParsedChunk {
     endpoints.moveToStore(store);
     getWeightReaders().forEach(reader -> reader.getColumn().moveToStore(store));
     edgeIds.moveToStore(store);
+    directions.moveToStore(store);
   }
 
   /** Releases the columns in the store. */
@@ -105,21 +133,31 @@ public final class ParsedChunk {
     endpoints.discardRows();
     getWeightReaders().forEach(reader -> reader.getColumn().discardRows());
     var _ = edgeIds.takeValues();
+    var _ = directions.takeValues();
   }
 
-  /**
-   * Moves the rows into a batch, numbering them from {@code firstRowIndex} if they have no ids. A
-   * weight may be {@link WeightColumn#NO_ARC}.
-   */
-  public EdgeBatch takeBatch(WeightFormat format, long firstRowIndex) {
+  /** Removes the rows, numbering them from {@code firstRowIndex} if they have no ids. */
+  public ParsedRows takeBatch(WeightFormat format, long firstRowIndex) {
     long[] ids = hasEdgeIds ? edgeIds.takeValues() : new long[getRowCount()];
     for (int row = 0; !hasEdgeIds && row < ids.length; row++) {
       ids[row] = firstRowIndex + row;
     }
-    return new EdgeBatch(
+    long[] forward = getWeights().encodeWeights(format);
+    long[] reverse = hasReverseWeights ? reverseWeights.getColumn().encodeWeights(format) : null;
+    long[] masks = directions.takeValues();
+    if (hasDirections) {
+      reverse = reverse == null ? forward.clone() : reverse;
+      for (int row = 0; row < masks.length; row++) {
+        forward[row] = (masks[row] & Direction.FORWARD.mask) == 0 ? EdgeBatch.NO_ARC : forward[row];
+        reverse[row] =
+            (masks[row] & Direction.BACKWARD.mask) == 0 ? EdgeBatch.NO_ARC : reverse[row];
+      }
+    }
+    return new ParsedRows(
         endpoints.takeColumn(ColumnRole.SOURCE),
         endpoints.takeColumn(ColumnRole.TARGET),
-        getWeights().encodeWeights(format),
+        forward,
+        reverse,
         ids);
   }
 

@@ -57,11 +57,16 @@ final class RecordParser {
               + InvalidRowException.quoteText(record));
     }
     checkFieldCount(fields, record);
-    long source = parseId(fields, ColumnRole.SOURCE);
-    long target = parseId(fields, ColumnRole.TARGET);
-    long edgeId = layout.hasEdgeIds() ? parseId(fields, ColumnRole.EDGE_ID) : 0;
-    if (weightIndex >= 0) {
-      output.getWeightReader().addText(fields.get(weightIndex));
+    long source = parseId(record, fields, ColumnRole.SOURCE);
+    long target = parseId(record, fields, ColumnRole.TARGET);
+    long edgeId = layout.hasEdgeIds() ? parseId(record, fields, ColumnRole.EDGE_ID) : 0;
+    for (int column = 0; column < layout.roles().size(); column++) {
+      ColumnRole role = layout.roles().get(column);
+      if (role == ColumnRole.WEIGHT || role == ColumnRole.REVERSE_WEIGHT) {
+        output.getWeightReader(role).addText(fields.get(column));
+      } else if (role == ColumnRole.DIRECTION) {
+        output.addDirection(output.getDirectionReader().parseValue(fields.get(column)));
+      }
     }
     output.addRow(source, target, edgeId);
     return true;
@@ -101,10 +106,24 @@ final class RecordParser {
     }
   }
 
-  private long parseId(List<String> fields, ColumnRole role) {
-    String field = fields.get(layout.roles().indexOf(role));
+  private long parseId(String record, List<String> fields, ColumnRole role) {
+    int column = layout.roles().indexOf(role);
+    String field = fields.get(column);
     return role == ColumnRole.EDGE_ID || layout.isGraphFormat()
         ? NumberParser.parseId(field, role)
-        : output.getEndpoints().encodeId(field, role);
+        : output.getEndpoints().encodeId(field, role, isQuoted(record, field, column));
+  }
+
+  /** The CSV library drops the quotes, but only a quoted field changes with the text in them. */
+  private boolean isQuoted(String record, String field, int column) {
+    String quoted = '"' + field.replace("\"", "\"\"") + '"';
+    if (!record.contains(quoted) || !field.equals("NA")) {
+      return record.contains(quoted);
+    }
+    return !layout
+        .separator()
+        .splitRecord(record.replace(quoted, "\"na\""))
+        .get(column)
+        .equals(field);
   }
 }

@@ -5,6 +5,12 @@ import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,21 +19,35 @@ import org.jspecify.annotations.Nullable;
  * @param decimalComma whether the decimal mark is a comma, or null to detect it in each file
  * @param defaultWeight the weight of a row that has none
  * @param skipsMissingWeights whether a row without a weight is skipped
+ * @param directionValues the meanings that the user gave to lower-case values of a direction column
  */
 public record ValueOptions(
     WeightOptions weights,
     @Nullable Boolean decimalComma,
     @Nullable BigDecimal defaultWeight,
-    boolean skipsMissingWeights) {
+    boolean skipsMissingWeights,
+    Map<String, Direction> directionValues) {
+  private static final Pattern DIRECTION_ENTRY =
+      Pattern.compile("(?i)(.*)=\\s*(forward|backward|both|none)\\s*");
+
   public static final ValueOptions DEFAULT =
-      parse(new WeightOptions(false, null), null, null, false);
+      parse(new WeightOptions(false, null), null, null, false, null);
+
+  static ValueOptions parse(
+      WeightOptions weights,
+      @Nullable String decimalSeparator,
+      @Nullable String defaultWeight,
+      boolean skipMissingWeights) {
+    return parse(weights, decimalSeparator, defaultWeight, skipMissingWeights, null);
+  }
 
   /** Validates the values of the options of the same names. */
   public static ValueOptions parse(
       WeightOptions weights,
       @Nullable String decimalSeparator,
       @Nullable String defaultWeight,
-      boolean skipMissingWeights) {
+      boolean skipMissingWeights,
+      @Nullable List<String> directionValues) {
     if (decimalSeparator != null && !decimalSeparator.matches("[.,]")) {
       throw createError(
           "--decimal-separator must be '.' or ',', but is " + quoteText(decimalSeparator));
@@ -39,7 +59,25 @@ public record ValueOptions(
         weights,
         decimalSeparator == null ? null : decimalSeparator.equals(","),
         defaultWeight == null ? null : parseDefaultWeight(defaultWeight),
-        skipMissingWeights);
+        skipMissingWeights,
+        directionValues == null ? Map.of() : parseDirectionValues(directionValues));
+  }
+
+  private static Map<String, Direction> parseDirectionValues(List<String> entries) {
+    Map<String, Direction> directions = new HashMap<>();
+    for (String entry : entries) {
+      Matcher parts = DIRECTION_ENTRY.matcher(String.valueOf(entry));
+      if (!parts.matches()
+          || directions.put(
+                  DirectionReader.normalizeValue(parts.group(1)).toLowerCase(Locale.ROOT),
+                  Direction.valueOf(parts.group(2).toUpperCase(Locale.ROOT)))
+              != null) {
+        throw createError(
+            "--direction-values needs VALUE=MEANING entries with distinct values and the meanings forward, backward, both or none, but has "
+                + quoteText(String.valueOf(entry)));
+      }
+    }
+    return directions;
   }
 
   private static BigDecimal parseDefaultWeight(String text) {

@@ -1,5 +1,7 @@
 package io.deltaspan.tables.edges;
 
+import static io.deltaspan.format.EdgeBatch.NO_ARC;
+
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.PackedColumn;
@@ -26,9 +28,6 @@ public final class WeightColumn {
 
   /** The largest mantissa of a decimal count that no weight has. */
   public static final long ABSENT = -1;
-
-  /** The mantissa, and the encoded weight, of a row whose arc does not exist. */
-  public static final long NO_ARC = -1;
 
   static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(MAX_DECIMAL_COUNT + 1).toArray();

@@ -35,7 +35,7 @@ public final class WeightReader {
     this.role = role;
     this.options = options;
     decimalComma = Objects.requireNonNullElse(options.decimalComma(), layout.decimalComma());
-    hasReverseWeights = false;
+    hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
     column = new WeightColumn(options.weights(), capacity);
   }
 
