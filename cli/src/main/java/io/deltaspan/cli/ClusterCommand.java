@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -91,7 +92,11 @@ final class ClusterCommand extends BaseCommand {
       name = "wait",
       description =
           "Wait until the cluster has all its copies and voters, and no node is draining. Fails after the timeout.",
-      footer = {"%nExample:", "  deltaspan cluster drain 7 && deltaspan cluster wait --timeout 1h"})
+      footer = {
+        "%nExamples:",
+        "  deltaspan cluster drain 7 && deltaspan cluster wait --timeout 1h",
+        "  ssh b systemctl restart deltaspan && deltaspan cluster wait --machine b"
+      })
   void waitForRedundancy(
       @Option(
               names = "--timeout",
@@ -99,10 +104,32 @@ final class ClusterCommand extends BaseCommand {
               defaultValue = "10m",
               converter = DurationConverter.class,
               description = "Such as 90s or 1h (default: 10m).")
-          Duration timeout) {
+          Duration timeout,
+      @Option(
+              names = "--machine",
+              paramLabel = "NAME",
+              description =
+                  "Also wait until every node of this machine is up; use it after a restart. Repeatable.")
+          @Nullable List<String> machines) {
     DeltaspanClient client = new DeltaspanClient(getMain().readConfig(), Duration.ofSeconds(1));
     ClusterStatus status =
-        Redundancy.waitUntilFull(client::getClusterStatus, timeout, getConsole()::printNote);
+        Redundancy.waitUntilFull(
+            client::getClusterStatus,
+            Objects.requireNonNullElse(machines, List.of()),
+            timeout,
+            getConsole()::printNote);
+    List<String> downMachines =
+        status.nodes().stream()
+            .filter(node -> node.state().equals("down"))
+            .map(ClusterStatus.Node::machine)
+            .distinct()
+            .toList();
+    if (!downMachines.isEmpty()) {
+      getConsole()
+          .printNote(
+              "warning: nodes are down on %s, and others have taken their copies; after a restart, wait with --machine"
+                  .formatted(String.join(", ", downMachines)));
+    }
     getConsole().printResult(status, "redundancy is full");
   }
 

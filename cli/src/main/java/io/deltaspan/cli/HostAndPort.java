@@ -28,9 +28,11 @@ record HostAndPort(String host, int port) {
     try {
       return InetAddress.getLocalHost().getHostName();
     } catch (UnknownHostException failure) {
+      // At boot the resolver may not be ready yet, and systemd never restarts after a usage error.
       throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "this host's name does not resolve; pass the machine label and addresses explicitly",
+          ErrorCode.UNAVAILABLE,
+          "this host's name does not resolve (%s); try again later, or pass the machine label and addresses explicitly"
+              .formatted(failure.getMessage()),
           failure);
     }
   }

@@ -3,6 +3,7 @@ package io.deltaspan.cli;
 import io.deltaspan.cli.launcher.ByteSizeConverter;
 import io.deltaspan.cli.launcher.ClusterBootstrap;
 import io.deltaspan.cli.launcher.NodeResources;
+import io.deltaspan.server.DataDirectory;
 import io.deltaspan.server.EssentialThreads;
 import io.deltaspan.server.NodeConfig;
 import io.deltaspan.server.NodeServer;
@@ -116,12 +117,18 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
   @Option(names = "--print-java-options", hidden = true)
   boolean printJavaOptions;
 
+  /** deploy/install-node asks whether the node would refuse to start. */
+  @Option(names = "--check-upgrade", hidden = true)
+  boolean checkUpgrade;
+
   @Override
   public Integer call() throws Exception {
     NodeResources resources = NodeResources.divideHost(1).override(heapBytes, threadCount);
     NodeConfig config = createConfig(resources);
     if (printJavaOptions) {
       commandSpec.commandLine().getOut().println(String.join(" ", resources.listJavaOptions()));
+    } else if (checkUpgrade) {
+      DataDirectory.checkUpgrade(config);
     } else {
       EssentialThreads.installHandler();
       NodeServer.start(config).awaitTermination();

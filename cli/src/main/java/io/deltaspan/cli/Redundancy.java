@@ -5,6 +5,7 @@ import io.deltaspan.cli.launcher.Polling;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,13 +37,33 @@ final class Redundancy {
         .or(() -> Optional.ofNullable(status.writeRefusal()));
   }
 
+  /** Returns what keeps {@code machine} from serving with all its nodes, if anything. */
+  static Optional<String> findMachineDeficit(ClusterStatus status, String machine) {
+    List<ClusterStatus.Node> nodes =
+        status.nodes().stream()
+            .filter(node -> node.machine().equals(machine) && !node.state().equals("drained"))
+            .toList();
+    return nodes.isEmpty()
+        ? Optional.of("machine '%s' has no node in the cluster".formatted(machine))
+        : nodes.stream()
+            .filter(node -> !node.state().equals("up"))
+            .map(
+                node -> "node %d of machine '%s' is %s".formatted(node.id(), machine, node.state()))
+            .findFirst();
+  }
+
   /**
    * Returns the status once it has had no deficit for {@link #STABLE_PERIOD}, and reports each new
    * deficit. An unreachable cluster counts as one, since its nodes may still be starting. Fails on
    * a deficit after {@code timeout}.
+   *
+   * @param machines must be up too, although the cluster restores its redundancy without them
    */
   static ClusterStatus waitUntilFull(
-      Supplier<ClusterStatus> statusSupplier, Duration timeout, Consumer<String> listener) {
+      Supplier<ClusterStatus> statusSupplier,
+      List<String> machines,
+      Duration timeout,
+      Consumer<String> listener) {
     long startNanos = System.nanoTime();
     long deficitNanos = startNanos;
     String reportedDeficit = "";
@@ -50,7 +71,12 @@ final class Redundancy {
       String deficit;
       try {
         ClusterStatus status = statusSupplier.get();
-        deficit = findDeficit(status).orElse(null);
+        deficit =
+            machines.stream()
+                .flatMap(machine -> findMachineDeficit(status, machine).stream())
+                .findFirst()
+                .or(() -> findDeficit(status))
+                .orElse(null);
         if (deficit == null) {
           if (hasElapsed(deficitNanos, STABLE_PERIOD)) {
             return status;
@@ -66,7 +92,11 @@ final class Redundancy {
       if (hasElapsed(startNanos, timeout)) {
         throw new DeltaspanException(
             ErrorCode.INTERNAL,
-            "redundancy is not full after %d s: %s".formatted(timeout.toSeconds(), deficit));
+            "%s after %d s: %s"
+                .formatted(
+                    machines.isEmpty() ? "redundancy is not full" : "the cluster is not ready",
+                    timeout.toSeconds(),
+                    deficit));
       }
       if (!deficit.equals(reportedDeficit)) {
         listener.accept("waiting: " + deficit);

@@ -55,6 +55,22 @@ class RedundancyTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "down, machine-5, node 5 of machine 'machine-5' is down",
+    "excluded, machine-5, node 5 of machine 'machine-5' is excluded",
+    "drained, machine-5, machine 'machine-5' has no node",
+    "up, machine-6, machine 'machine-6' has no node"
+  })
+  void failsForMachineThatOthersHaveReplaced(String state, String machine, String expected) {
+    ClusterStatus status = createStatus(0, "up", "up", "up", "up", "up", state);
+    assertThat(Redundancy.findDeficit(status)).isEmpty();
+    List<String> machines = List.of("machine-0", machine);
+    assertThatThrownBy(
+            () -> Redundancy.waitUntilFull(() -> status, machines, Duration.ZERO, _ -> {}))
+        .hasMessageContaining(expected);
+  }
+
   @Test
   void waitsForStartAndForLossThatTheLeaderNoticesLate() {
     ClusterStatus full = createStatus(0, "up", "up", "up", "up", "up");
@@ -68,12 +84,13 @@ class RedundancyTest {
               default -> full;
             };
     List<String> messages = new ArrayList<>();
-    assertThat(Redundancy.waitUntilFull(statuses, Duration.ofMinutes(5), messages::add))
+    assertThat(Redundancy.waitUntilFull(statuses, List.of(), Duration.ofMinutes(5), messages::add))
         .isSameAs(full);
     assertThat(messages)
         .containsExactly(
             "waiting: the cluster is unreachable", "waiting: parts are under-replicated");
-    assertThatThrownBy(() -> Redundancy.waitUntilFull(() -> degraded, Duration.ZERO, messages::add))
+    assertThatThrownBy(
+            () -> Redundancy.waitUntilFull(() -> degraded, List.of(), Duration.ZERO, messages::add))
         .hasMessageContaining("not full after 0 s");
   }
 }

@@ -9,6 +9,7 @@ import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LoopbackPorts;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.common.Futures;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -203,15 +204,52 @@ class ScriptTest {
   }
 
   @Test
+  void exitsWithRestartableCodeWhileHostNameDoesNotResolve() throws IOException {
+    Path data = Files.createDirectory(directory.resolve("unresolved"));
+    ClusterCredentials.generate().write(data.resolve("credentials.json"));
+    assertThat(release.resolve("deploy/deltaspan.service"))
+        .content()
+        .contains("RestartPreventExitStatus=2\n");
+    for (String options : List.of("--listen=0.0.0.0:", "--machine=a --listen=node-a:")) {
+      ProcessBuilder node =
+          createCommand(
+              "node --data-dir unresolved --memory=128m "
+                  + options
+                  + LoopbackPorts.findFreeRange(2));
+      // With an empty hosts file the JVM resolves no name, and asks no server.
+      node.environment().put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=/dev/null");
+      runProcess(node, "").requireFailure(4, "resolve");
+    }
+  }
+
+  @Test
   void createsUserAndStartsService() throws IOException {
+    int port = LoopbackPorts.findFreeRange(2);
     String options =
-        "--start --credentials=/dev/stdin --join=127.0.0.1:7400 --advertise=127.0.0.1:7400 --machine=a";
-    installNode("service", options + " --memroy 2g", "{}").requireFailure(2, "--memory");
+        "--start --credentials=/dev/stdin --join=127.0.0.1:%d --advertise=127.0.0.1:%<d --machine=a --no-tls"
+            .formatted(port);
+    ClusterCredentials secrets = ClusterCredentials.generate();
+    secrets.write(directory.resolve("credentials.json"));
+    String credentials = Files.readString(directory.resolve("credentials.json"));
+    installNode("service", options + " --memroy 2g", credentials).requireFailure(2, "--memory");
+    installNode("service", options, "{}").requireFailure(2, "as cluster credentials");
+    try (var _ = new ReleasedNodeMock(port, secrets)) {
+      installNode("service", options, credentials).requireFailure(2, "full stop");
+    }
     assertThat(listCalls()).isEmpty();
     assertThat(directory.resolve("service")).doesNotExist();
 
-    installNode("service", options, "{}").requireSuccess();
-    installNode("service", "--start", "").requireSuccess();
+    installNode("service", options, credentials).requireSuccess();
+    Path installedJar =
+        Files.writeString(directory.resolve("service/opt/deltaspan/lib/deltaspan.jar"), "previous");
+    try (var _ = new ReleasedNodeMock(port, secrets)) {
+      installNode("service", "--start", "").requireFailure(2, "full stop");
+      assertThat(installedJar).hasContent("previous");
+    }
+    // A node of another cluster is no obstacle.
+    try (var _ = new ReleasedNodeMock(port, ClusterCredentials.generate())) {
+      installNode("service", "--start", "").requireSuccess();
+    }
     assertThat(listCalls())
         .filteredOn(call -> !call.matches("(id|runuser) .*"))
         .containsExactly(

@@ -5,6 +5,7 @@ import io.deltaspan.client.LocalFiles;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.FileModes;
 import io.deltaspan.server.NodeServer;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
@@ -36,6 +37,7 @@ public final class ClusterBootstrap {
     }
     try {
       DurableFiles.createDirectories(firstNodeDirectory);
+      FileModes.restrictPath(firstNodeDirectory);
       NodeServer.formatCluster(firstNodeDirectory);
       ClusterCredentials.generate().write(credentialsFile);
     } catch (IOException failure) {

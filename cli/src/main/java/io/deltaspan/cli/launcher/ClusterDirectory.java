@@ -5,6 +5,7 @@ import io.deltaspan.client.LocalFiles;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.FileModes;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 /** The files of a {@link LocalCluster} that belong to no node; {@code path} is a real path. */
 record ClusterDirectory(Path path) {
   private static final String SETTINGS_FILE_NAME = "cluster.json";
+  private static final String LOCK_FILE_NAME = "launcher.lock";
 
   /** Opens {@code path}, which is created if it is missing. */
   static ClusterDirectory create(Path path) {
@@ -81,13 +83,25 @@ record ClusterDirectory(Path path) {
     ClusterBootstrap.formatCluster(getCredentialsFile(), nodes.getFirst().getDataDirectory());
   }
 
+  /** Keeps the directory and the launcher's files from other users; nodes restrict their own. */
+  void restrictModes() {
+    try {
+      FileModes.restrictPath(path);
+      for (String name : List.of(LOCK_FILE_NAME, "logs", "run")) {
+        FileModes.restrictTree(path.resolve(name));
+      }
+    } catch (IOException failure) {
+      throw LocalFiles.describeFailure("cannot restrict the access to " + path, failure);
+    }
+  }
+
   /** Excludes other launchers of this directory, which could format or start a node twice. */
   <T> T runLocked(Supplier<T> action) {
     // A file lock excludes only other processes.
     synchronized (ClusterDirectory.class) {
       try (FileChannel lockFile =
               FileChannel.open(
-                  path.resolve("launcher.lock"),
+                  path.resolve(LOCK_FILE_NAME),
                   StandardOpenOption.CREATE,
                   StandardOpenOption.WRITE);
           FileLock _ = lockFile.lock()) {

@@ -94,6 +94,7 @@ public final class LocalCluster {
           } else {
             startInStages();
           }
+          directory.restrictModes();
           return this;
         });
     new ClusterReadiness(getClientConfigFile(), nodes)

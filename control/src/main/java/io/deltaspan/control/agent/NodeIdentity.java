@@ -24,7 +24,12 @@ public final class NodeIdentity {
       int version, String diskId, @Nullable String clusterId, List<String> voterAddresses) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
-  private static final int FORMAT_VERSION = 1;
+
+  /** The version of the whole data directory: a release stops at a later one than its own. */
+  private static final int FORMAT_VERSION = 2;
+
+  /** It has the same fields. */
+  private static final int RELEASED_VERSION = 1;
 
   private final Path file;
   private volatile Content content;
@@ -33,18 +38,32 @@ public final class NodeIdentity {
   public NodeIdentity(Path file) {
     this.file = file;
     content = new Content(FORMAT_VERSION, UUID.randomUUID().toString(), null, List.of());
-    try {
-      Optional<Content> stored =
-          Files.exists(file) ? parseContent(Files.readAllBytes(file)) : Optional.empty();
-      if (stored.isPresent()) {
-        FormatVersion.check(file.toString(), stored.get().version(), FORMAT_VERSION);
-        content = stored.get();
-      } else {
-        writeContent(content);
+    Content stored = readContent(file).orElse(null);
+    if (stored == null) {
+      if (Files.exists(file)) {
+        LOG.warn("{} is damaged; the node registers under a new id", file);
       }
-    } catch (IOException failure) {
-      throw new UncheckedIOException("cannot read " + file, failure);
+      writeContent(content);
+      return;
     }
+    content =
+        new Content(FORMAT_VERSION, stored.diskId(), stored.clusterId(), stored.voterAddresses());
+    if (stored.version() == RELEASED_VERSION) {
+      try {
+        writeContent(content);
+      } catch (UncheckedIOException failure) {
+        // A node with a full disk still serves its copies.
+        LOG.warn("cannot convert {}: {}", file, String.valueOf(failure.getCause()));
+      }
+    }
+  }
+
+  /** Returns the voters that {@code file} names, if any, unless this release has written it. */
+  public static Optional<List<String>> findVotersIfUnconverted(Path file) {
+    Optional<Content> stored = readContent(file);
+    return stored.isEmpty()
+        ? Optional.of(List.of())
+        : stored.filter(old -> old.version() == RELEASED_VERSION).map(Content::voterAddresses);
   }
 
   public String getDiskId() {
@@ -79,14 +98,23 @@ public final class NodeIdentity {
     }
   }
 
-  private Optional<Content> parseContent(byte[] bytes) {
-    String text = new String(bytes, StandardCharsets.UTF_8);
+  /** Returns nothing if {@code file} is absent or damaged. */
+  private static Optional<Content> readContent(Path file) {
+    String text;
+    try {
+      text = Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : "";
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot read " + file, failure);
+    }
     String json = text.lines().findFirst().orElse("");
     if (!text.equals(appendChecksum(json))) {
-      LOG.warn("{} is damaged; the node registers under a new id", file);
       return Optional.empty();
     }
-    return Optional.of(Json.decode(json.getBytes(StandardCharsets.UTF_8), Content.class));
+    Content stored = Json.decode(json.getBytes(StandardCharsets.UTF_8), Content.class);
+    if (stored.version() != RELEASED_VERSION) {
+      FormatVersion.check(file.toString(), stored.version(), FORMAT_VERSION);
+    }
+    return Optional.of(stored);
   }
 
   private static String appendChecksum(String json) {

@@ -1,5 +1,6 @@
 package io.deltaspan.transport.connection;
 
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -9,8 +10,12 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Mutual challenge and response on the cluster secret. Each side contributes a nonce and proves an
@@ -19,7 +24,11 @@ import javax.crypto.spec.SecretKeySpec;
 public final class Handshake {
   static final int MAX_PAYLOAD_BYTES = 512;
 
-  private static final int PROTOCOL_VERSION = 1;
+  /** Raise it with every change of a message, or of the effect of a log entry, after a release. */
+  static final int PROTOCOL_VERSION = 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
+  private static final AtomicLong WARNED_MINUTE = new AtomicLong();
   private static final int NONCE_BYTES = 32;
   private static final String ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -32,9 +41,14 @@ public final class Handshake {
   }
 
   public Message createHello(String localAddress) {
+    return createHello(PROTOCOL_VERSION, localAddress);
+  }
+
+  /** Every version begins with these fields. */
+  Message createHello(int version, String localAddress) {
     byte[] hello =
         new ByteWriter()
-            .putByte(PROTOCOL_VERSION)
+            .putByte(version)
             .putString(localAddress)
             .putByteArray(generateNonce())
             .toByteArray();
@@ -46,8 +60,22 @@ public final class Handshake {
   String readHello(Message hello) {
     checkType(hello, Message.Type.HELLO);
     transcript.putByteArray(hello.payload());
-    return FormatVersion.openPart(hello.payload(), "the peer's protocol", PROTOCOL_VERSION)
-        .getString();
+    ByteReader fields = new ByteReader(hello.payload());
+    int version = fields.getByte();
+    String address = fields.getString();
+    // A PreviousReleaseProbe has no address. The peer is not authenticated, and retries at once.
+    if (version != PROTOCOL_VERSION && address.matches("\\p{Graph}+")) {
+      long minute = TimeUnit.MILLISECONDS.toMinutes(System.currentTimeMillis());
+      if (WARNED_MINUTE.getAndSet(minute) != minute) {
+        LOG.warn(
+            "refused the node at {}: it has protocol version {}, and this node {}; run the same release on all nodes",
+            address,
+            version,
+            PROTOCOL_VERSION);
+      }
+    }
+    FormatVersion.check("the peer's protocol", version, PROTOCOL_VERSION);
+    return address;
   }
 
   Message createChallenge() {

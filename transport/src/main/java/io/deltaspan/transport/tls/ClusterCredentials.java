@@ -114,7 +114,7 @@ public record ClusterCredentials(
         ErrorCode.INVALID_INPUT, "invalid cluster certificate or key: " + failure, failure);
   }
 
-  X509Certificate parseCertificate() throws GeneralSecurityException {
+  public X509Certificate parseCertificate() throws GeneralSecurityException {
     byte[] content = certificatePem.getBytes(StandardCharsets.US_ASCII);
     return (X509Certificate)
         CertificateFactory.getInstance("X.509")

@@ -1,0 +1,134 @@
+package io.deltaspan.server;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.FileModes;
+import io.deltaspan.control.agent.NodeIdentity;
+import io.deltaspan.transport.connection.PreviousReleaseProbe;
+import io.deltaspan.transport.tls.ClusterCredentials;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's exclusive use of its data directory: the lock, the file modes and the disk reserve. */
+public final class DataDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String LOCK_FILE = "node.lock";
+  private static final String LOG_DIRECTORY = "raft";
+  private static final Duration RESERVE_INTERVAL = Duration.ofMillis(500);
+
+  /** With the stored voters, a few seeds suffice; a thousand nodes may start at once. */
+  private static final int MAX_PROBED_SEED_COUNT = 8;
+
+  /** What earlier releases and operators created with a wider mode. Other entries are not ours. */
+  private static final List<String> RESTRICTED_NAMES =
+      List.of(LOCK_FILE, LOG_DIRECTORY, "blobs", "uploads", "credentials.json", "client.json");
+
+  private final FileChannel lockFile;
+  private final DiskReserve reserve;
+  private final Thread reserveThread;
+
+  private DataDirectory(Path path, FileChannel lockFile) {
+    this.lockFile = lockFile;
+    reserve =
+        new DiskReserve(
+            path.resolve("reserve"),
+            path.resolve(LOG_DIRECTORY),
+            path.toFile()::getUsableSpace,
+            System::nanoTime);
+    reserve.provideSpace(0);
+    reserveThread = Thread.ofPlatform().name("reserve").daemon().start(this::maintainReserve);
+  }
+
+  /** Creates or opens the directory; changes nothing if {@link #checkUpgrade} fails. */
+  static DataDirectory open(NodeConfig config) throws IOException {
+    checkUpgrade(config);
+    FileModes.restrictNewFiles();
+    Path path = config.dataDirectory();
+    DurableFiles.createDirectories(path);
+    FileChannel lockFile =
+        FileChannel.open(
+            path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lockFile.tryLock() == null) {
+      lockFile.close();
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT, "another node is using the data directory " + path);
+    }
+    restrictModes(path);
+    return new DataDirectory(path, lockFile);
+  }
+
+  /**
+   * Fails with {@code CONFLICT} if this release has not used the directory yet and the previous one
+   * still runs in its cluster. That release could not read the directory again. Writes nothing.
+   */
+  public static void checkUpgrade(NodeConfig config) {
+    List<String> addresses =
+        NodeIdentity.findVotersIfUnconverted(config.dataDirectory().resolve("node.json")).stream()
+            .flatMap(
+                voters ->
+                    Stream.concat(
+                        voters.stream(),
+                        config.joinAddresses().stream().limit(MAX_PROBED_SEED_COUNT)))
+            .distinct()
+            .toList();
+    List<String> previousNodes =
+        addresses.isEmpty()
+            ? List.of()
+            : PreviousReleaseProbe.findNodes(
+                addresses, ClusterCredentials.read(config.credentialsFile()), config.tls());
+    if (!previousNodes.isEmpty()) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "an older release of deltaspan still runs at %s, and the two cannot run together. This upgrade needs a full stop: stop all nodes of the cluster, then start this release on each. %s is unchanged, so the older release can still use it"
+              .formatted(String.join(", ", previousNodes), config.dataDirectory()));
+    }
+  }
+
+  private static void restrictModes(Path path) {
+    for (String name : Stream.concat(Stream.of(""), RESTRICTED_NAMES.stream()).toList()) {
+      try {
+        if (name.isEmpty()) {
+          FileModes.restrictPath(path);
+        } else {
+          FileModes.restrictTree(path.resolve(name));
+        }
+      } catch (IOException failure) {
+        LOG.warn("other users may be able to read {}: {}", path.resolve(name), failure.toString());
+      }
+    }
+  }
+
+  /** See {@link DiskReserve#provideSpace}. */
+  void provideSpace(long byteCount) {
+    reserve.provideSpace(byteCount);
+  }
+
+  private void maintainReserve() {
+    try {
+      while (true) {
+        try {
+          reserve.maintainSize();
+        } catch (OutOfMemoryError _) {
+          // A job has exhausted the heap; the next round continues.
+        }
+        Thread.sleep(RESERVE_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      LOG.debug("the reserve is no longer maintained");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    reserveThread.interrupt();
+    lockFile.close();
+  }
+}

@@ -1,0 +1,62 @@
+package io.deltaspan.system;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.transport.tls.ClusterCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Answers a hello of protocol version 1 as commit 68553c8 does, without TLS. */
+final class ReleasedNodeMock implements AutoCloseable {
+  private final ServerSocket listener;
+  private final ClusterCredentials credentials;
+
+  ReleasedNodeMock(int port, ClusterCredentials credentials) throws IOException {
+    this.credentials = credentials;
+    listener = new ServerSocket(port, 16, InetAddress.getLoopbackAddress());
+    Thread.ofPlatform().daemon().start(this::acceptConnections);
+  }
+
+  private void acceptConnections() {
+    while (!listener.isClosed()) {
+      try (Socket socket = listener.accept()) {
+        int length = new ByteReader(socket.getInputStream().readNBytes(6)).getInt();
+        byte[] hello = socket.getInputStream().readNBytes(length);
+        if (hello[0] == 1) {
+          socket.getOutputStream().write(createChallenge(hello));
+        }
+      } catch (IOException | GeneralSecurityException _) {
+        // The peer sees a closed connection.
+      }
+    }
+  }
+
+  private byte[] createChallenge(byte[] hello) throws GeneralSecurityException {
+    byte[] nonce = new byte[32];
+    Mac mac = Mac.getInstance("HmacSHA256");
+    byte[] secret = credentials.clusterSecret().getBytes(StandardCharsets.UTF_8);
+    mac.init(new SecretKeySpec(secret, "HmacSHA256"));
+    mac.update(
+        new ByteWriter().putString("acceptor").putString(credentials.clusterId()).toByteArray());
+    byte[] proof =
+        mac.doFinal(new ByteWriter().putByteArray(hello).putByteArray(nonce).toByteArray());
+    return new ByteWriter()
+        .putInt(proof.length)
+        .putByte(nonce.length)
+        .putByte(1)
+        .putBytes(nonce, 0, nonce.length)
+        .putBytes(proof, 0, proof.length)
+        .toByteArray();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}
