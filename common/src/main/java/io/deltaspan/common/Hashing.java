@@ -1,6 +1,9 @@
 package io.deltaspan.common;
 
-/** Deterministic 64-bit hashing. Stored formats depend on these values. */
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** Deterministic hashing. Stored formats depend on these values. */
 public final class Hashing {
   private Hashing() {}
 
@@ -10,6 +13,14 @@ public final class Hashing {
     bits = (bits ^ (bits >>> 30)) * 0xbf58476d1ce4e5b9L;
     bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
     return bits ^ (bits >>> 31);
+  }
+
+  public static byte[] computeSha256(byte[] content) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(content);
+    } catch (NoSuchAlgorithmException failure) {
+      throw DeltaspanException.from(failure);
+    }
   }
 
   /** Maps {@code value} uniformly to {@code [0, bucketCount)}. */

@@ -28,6 +28,10 @@ public final class Json {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
+  /** For log entries and job specifications, where an ignored field would change the effect. */
+  public static final ObjectMapper STRICT_MAPPER =
+      MAPPER.copy().enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
   private Json() {}
 
   public static byte[] encode(Object value) {
@@ -40,8 +44,17 @@ public final class Json {
 
   /** Parses {@code content}; malformed JSON fails with {@code INVALID_INPUT}. */
   public static <T> T decode(byte[] content, Class<T> type) {
+    return decodeWith(MAPPER, content, type);
+  }
+
+  /** Like {@link #decode}, but also fails at a field that {@code type} lacks. */
+  public static <T> T decodeStrictly(byte[] content, Class<T> type) {
+    return decodeWith(STRICT_MAPPER, content, type);
+  }
+
+  private static <T> T decodeWith(ObjectMapper mapper, byte[] content, Class<T> type) {
     try {
-      return MAPPER.readValue(content, type);
+      return mapper.readValue(content, type);
     } catch (IOException failure) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT, "malformed JSON: " + failure.getMessage(), failure);

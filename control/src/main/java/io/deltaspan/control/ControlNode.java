@@ -79,7 +79,7 @@ public final class ControlNode implements AutoCloseable {
             settings.dataDirectory().toAbsolutePath().toString());
     LeaderClient leader =
         new LeaderClient(endpoint, identity, settings.joinAddresses(), timings, tasks);
-    controlPlane = new RemoteControlPlane(leader);
+    controlPlane = new RemoteControlPlane(leader, blobClient);
     AssignmentCodec assignments = new AssignmentCodec(endpoint, timings.callTimeout());
     steps = new StepHost(driver, assignments::decodeAssignment);
     ReplicaHost blobs = new ReplicaHost(store, blobClient, registration.incarnation());
@@ -93,7 +93,12 @@ public final class ControlNode implements AutoCloseable {
             steps,
             blobs,
             timings);
-    leaderService = new LeaderService(endpoint, timings, assignments);
+    leaderService =
+        new LeaderService(
+            endpoint,
+            timings,
+            assignments,
+            new LeaderService.NodeServices(controlPlane, blobClient, driver));
     log =
         RatisLog.start(
             settings.dataDirectory().resolve(LOG_DIRECTORY),

@@ -1,14 +1,18 @@
 package io.deltaspan.control;
 
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The catalog, from any node. Calls are linearizable: they go to the leader, retry for a bounded
@@ -18,12 +22,32 @@ public interface ControlPlane {
   /** Returns after the commit; refuses with {@code BUSY} or {@code INSUFFICIENT_CAPACITY}. */
   JobRecord submitJob(JobRequest request);
 
+  /**
+   * Returns the job that the key created, if any. Fails with {@code CONFLICT} if that job had
+   * another request or has been deleted.
+   */
+  Optional<JobRecord> findSubmission(String user, String idempotencyKey, long requestDigest);
+
   JobRecord getJob(String jobId);
+
+  /** Unlike {@link #getJob}, reads no blob. */
+  JobStatus getJobStatus(String jobId);
 
   /** Returns as soon as the job is terminal, or in its current state after {@code timeout}. */
   JobRecord awaitJob(String jobId, Duration timeout);
 
-  List<JobRecord> listJobs();
+  /** Returns jobs in order of submission. The stream reads one page at a time. */
+  Stream<JobStatus> streamJobs(JobFilter filter);
+
+  default List<JobStatus> listJobs() {
+    return streamJobs(JobFilter.ALL).toList();
+  }
+
+  default List<SnapshotRecord> listSnapshots() {
+    return streamSnapshots("").toList();
+  }
+
+  CatalogTotals getTotals();
 
   /** Cancels the job unless it is terminal, and returns it. */
   JobRecord cancelJob(String jobId);
@@ -33,7 +57,8 @@ public interface ControlPlane {
 
   SnapshotRecord getSnapshot(String name);
 
-  List<SnapshotRecord> listSnapshots();
+  /** Returns the snapshots whose name sorts after {@code afterName}, one page at a time. */
+  Stream<SnapshotRecord> streamSnapshots(String afterName);
 
   /** Deletes a snapshot and its index; {@code CONFLICT} while a job or a result pins it. */
   void deleteSnapshot(String name);

@@ -23,4 +23,9 @@ public interface StepDriver {
 
   /** Does not block. */
   RunningStep startStep(StepAssignment assignment);
+
+  /** Returns the few bytes that a list of jobs needs of {@code job}'s details. */
+  default byte[] summarizeJob(JobRecord job) {
+    return new byte[0];
+  }
 }

@@ -2,7 +2,7 @@ package io.deltaspan.control;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
@@ -66,9 +66,9 @@ final class FakeStepDriver implements StepDriver {
               writer.writePart(part, createContent(new BlobId(assignment.artifactId(), part)));
             }
             int stepCount = assignment.job().steps().size() + 1;
-            boolean lastStep = stepCount == assignment.job().request().spec().asInt();
+            boolean lastStep = stepCount == assignment.job().request().spec().unpack(Integer.class);
             result.complete(
-                new StepResult(writer.awaitDurable(), Json.toTree(stepCount), lastStep));
+                new StepResult(writer.awaitDurable(), PackedJson.pack(stepCount), lastStep));
           } catch (RuntimeException failure) {
             result.completeExceptionally(failure);
           }
@@ -91,6 +91,11 @@ final class FakeStepDriver implements StepDriver {
         result.completeExceptionally(cause);
       }
     };
+  }
+
+  @Override
+  public byte[] summarizeJob(JobRecord job) {
+    return new byte[] {(byte) job.steps().size()};
   }
 
   private void readPart(StepAssignment assignment, int part) {

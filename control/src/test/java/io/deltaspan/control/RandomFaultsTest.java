@@ -3,6 +3,7 @@ package io.deltaspan.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.Futures;
+import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
@@ -59,9 +60,11 @@ class RandomFaultsTest {
       clients.forEach(Futures::awaitResult);
       cluster.waitUntilDisksMatch(
           TestCluster.listArtifactIds(snapshot, retainedJobs.toArray(JobRecord[]::new)));
-      assertThat(cluster.getControlPlane().listJobs())
-          .filteredOn(job -> job.request().kind() == JobKind.SSSP)
-          .containsExactlyInAnyOrderElementsOf(retainedJobs);
+      ControlPlane control = cluster.getControlPlane();
+      assertThat(control.streamJobs(JobFilter.ALL).filter(job -> job.kind() == JobKind.SSSP))
+          .extracting(job -> control.getJob(job.jobId()).details())
+          .containsExactlyInAnyOrderElementsOf(
+              retainedJobs.stream().map(JobRecord::details).toList());
     }
   }
 

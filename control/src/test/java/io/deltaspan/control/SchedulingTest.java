@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
@@ -19,8 +19,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,8 +60,49 @@ class SchedulingTest {
     JobRequest request = createQuery("ana", snapshot, 3);
     JobRecord job = cluster.runJob(request);
     assertThat(job.state()).isEqualTo(JobState.COMPLETE);
-    assertThat(job.steps()).extracting(step -> step.output().asInt()).containsExactly(1, 2, 3);
-    assertThat(control.submitJob(request)).isEqualTo(job);
+    assertThat(job.steps())
+        .extracting(step -> step.output().unpack(Integer.class))
+        .containsExactly(1, 2, 3);
+    assertThat(control.submitJob(request).jobId()).isEqualTo(job.jobId());
+  }
+
+  @Test
+  void readsTheSameDetailsFromTheirBlobAndDeletesItWithTheJob() {
+    TestCluster.waitUntil(
+        "earlier jobs allocate no more ids", () -> control.getTotals().unmovedJobCount() == 0);
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 2));
+    TestCluster.waitUntil(
+        "the details have moved", () -> control.getJobStatus(job.jobId()).summary() != null);
+    assertThat(control.getJobStatus(job.jobId()).summary()).containsExactly(2);
+    assertThat(control.getJob(job.jobId()).details()).isEqualTo(job.details());
+    control.deleteJob(job.jobId());
+    long firstId = job.steps().getFirst().artifactId();
+    TestCluster.waitUntil(
+        "the steps and the details are deleted",
+        () -> LongStream.range(firstId, firstId + 10).noneMatch(SchedulingTest::hasBlobs));
+  }
+
+  @Test
+  void retriesAFailedIndexBuildButNotACancelledOne() {
+    StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
+    cluster.runJob(createLoad("cancelled", createIndexBuild()));
+    String cancelledId = control.cancelJob(control.getSnapshot("cancelled").indexJobId()).jobId();
+    gate.openGate();
+    Set<String> buildIds = ConcurrentHashMap.newKeySet();
+    cluster.setHook(
+        (assignment, _, _) -> {
+          if (assignment.job().request().kind() == JobKind.INDEX
+              && assignment.job().request().snapshotName().equals("retried")) {
+            buildIds.add(assignment.job().jobId());
+            if (buildIds.size() < 3) {
+              throw new DeltaspanException(ErrorCode.INTERNAL, "the planted failure");
+            }
+          }
+        });
+    cluster.runJob(createLoad("retried", createIndexBuild()));
+    TestCluster.waitUntil("the index exists", () -> control.getSnapshot("retried").index() != null);
+    assertThat(buildIds).hasSize(3);
+    assertThat(control.getSnapshot("cancelled").indexJobId()).isEqualTo(cancelledId);
   }
 
   @Test
@@ -101,7 +145,19 @@ class SchedulingTest {
     StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
     JobRequest build =
         new JobRequest(
-            JobKind.INDEX, "ana", "", "", 0, null, null, false, false, 2000, 0, Json.toTree(1));
+            JobKind.INDEX,
+            "ana",
+            "",
+            0,
+            "",
+            0,
+            null,
+            null,
+            false,
+            false,
+            2000,
+            0,
+            PackedJson.pack(1));
     cluster.runJob(createLoad("rail", build));
     gate.waitUntilHeld(3);
     JobRecord indexed = control.submitJob(createQuery("ana", control.getSnapshot("rail"), 1));
@@ -138,7 +194,7 @@ class SchedulingTest {
     gate.waitUntilHeld(3);
     TestCluster.waitUntil(
         "progress arrives",
-        () -> new JobRecord.Progress("rank 0", 0.5).equals(control.getJob(jobId).progress()));
+        () -> new JobRecord.Progress("rank 0", 0.5).equals(control.getJobStatus(jobId).progress()));
     long artifactId = control.getJob(jobId).steps().getFirst().artifactId();
     assertThat(hasBlobs(artifactId)).isTrue();
     assertThat(control.cancelJob(jobId).state()).isEqualTo(JobState.CANCELLED);

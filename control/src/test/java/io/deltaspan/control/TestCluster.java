@@ -2,6 +2,8 @@ package io.deltaspan.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.CommittedStep;
@@ -178,15 +180,25 @@ final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Waits until the running nodes hold exactly the copies that the catalog lists for the artifacts.
+   * Waits until the running nodes hold exactly the copies that the catalog lists for the artifacts,
+   * and for the details of each complete job.
    */
   void waitUntilDisksMatch(List<Long> artifactIds) {
     waitUntilHealthy();
     waitUntil(
         "the disks match the catalog",
         () -> {
+          List<ArtifactRecord> artifacts = findStoredArtifacts();
+          long detailsCount = getControlPlane().getTotals().jobCounts().get(JobState.COMPLETE);
+          if (artifacts.size() != artifactIds.size() + detailsCount
+              || !artifacts.stream()
+                  .map(ArtifactRecord::artifactId)
+                  .toList()
+                  .containsAll(artifactIds)) {
+            return false;
+          }
           Set<List<Object>> expected = new HashSet<>();
-          for (ArtifactRecord artifact : getControlPlane().getArtifacts(artifactIds)) {
+          for (ArtifactRecord artifact : artifacts) {
             for (PartPlacement part : artifact.parts()) {
               Arrays.stream(part.nodeIds())
                   .forEach(
@@ -207,8 +219,25 @@ final class TestCluster implements AutoCloseable {
                               blobId -> actual.add(List.of(node.control().getNodeId(), blobId))));
           return actual.equals(expected)
               && actual.size()
-                  == artifactIds.size() * FakeStepDriver.PART_COUNT * (faultTolerance + 1);
+                  == (artifactIds.size() * (long) FakeStepDriver.PART_COUNT + detailsCount)
+                      * (faultTolerance + 1);
         });
+  }
+
+  /** Returns the artifacts that have a blob on a running node, or none if one is uncommitted. */
+  private List<ArtifactRecord> findStoredArtifacts() {
+    try {
+      return getControlPlane()
+          .getArtifacts(
+              nodes.values().stream()
+                  .flatMap(node -> node.store().listBlobs().stream())
+                  .map(BlobId::artifactId)
+                  .distinct()
+                  .toList());
+    } catch (DeltaspanException failure) {
+      assertThat(failure.getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+      return List.of();
+    }
   }
 
   JobRecord awaitJob(JobRecord job) {

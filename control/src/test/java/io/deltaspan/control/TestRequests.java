@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
@@ -28,6 +28,7 @@ public final class TestRequests {
         JobKind.LOAD,
         "ana",
         UUID.randomUUID().toString(),
+        0,
         name,
         0,
         null,
@@ -36,12 +37,12 @@ public final class TestRequests {
         false,
         0,
         0,
-        Json.toTree(1));
+        PackedJson.pack(1));
   }
 
   public static JobRequest createIndexBuild() {
     return new JobRequest(
-        JobKind.INDEX, "ana", "", "", 0, null, null, false, false, 0, 0, Json.toTree(1));
+        JobKind.INDEX, "ana", "", 0, "", 0, null, null, false, false, 0, 0, PackedJson.pack(1));
   }
 
   /** The spec is the number of steps. */
@@ -65,6 +66,7 @@ public final class TestRequests {
         JobKind.SSSP,
         user,
         UUID.randomUUID().toString(),
+        0,
         snapshot.name(),
         snapshot.load().artifactId(),
         null,
@@ -73,7 +75,7 @@ public final class TestRequests {
         interactive,
         memoryBytes,
         diskBytes,
-        Json.toTree(stepCount));
+        PackedJson.pack(stepCount));
   }
 
   public static void assertFails(ErrorCode expectedCode, String expectedText, Runnable action) {

@@ -1,21 +1,33 @@
 package io.deltaspan.control.agent;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.Paging;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.JobDetails;
+import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The {@link ControlPlane} as calls to the leader. */
@@ -24,9 +36,11 @@ public final class RemoteControlPlane implements ControlPlane {
   private static final long MAX_WAIT_MILLIS = 2000;
 
   private final LeaderClient leader;
+  private final BlobClient blobs;
 
-  public RemoteControlPlane(LeaderClient leader) {
+  public RemoteControlPlane(LeaderClient leader, BlobClient blobs) {
     this.leader = leader;
+    this.blobs = blobs;
   }
 
   @Override
@@ -35,7 +49,25 @@ public final class RemoteControlPlane implements ControlPlane {
     if (submission.refusal() != null) {
       throw submission.refusal().toException();
     }
-    return Objects.requireNonNull(submission.job());
+    JobStatus job = Objects.requireNonNull(submission.job());
+    return job.state() == JobState.QUEUED
+        ? new JobRecord(job, JobDetails.fromRequest(request))
+        : getJob(job.jobId());
+  }
+
+  @Override
+  public Optional<JobRecord> findSubmission(
+      String user, String idempotencyKey, long requestDigest) {
+    LeaderProtocol.KeyQuery query =
+        new LeaderProtocol.KeyQuery(user, idempotencyKey, requestDigest);
+    return Stream.of(leader.callLeader(LeaderProtocol.FIND_SUBMISSION, query))
+        .findFirst()
+        .map(job -> getJob(job.jobId()));
+  }
+
+  @Override
+  public JobStatus getJobStatus(String jobId) {
+    return queryJob(jobId, 0, false).status();
   }
 
   @Override
@@ -49,22 +81,34 @@ public final class RemoteControlPlane implements ControlPlane {
     while (true) {
       long remainingMillis = timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
       long waitMillis = Math.clamp(remainingMillis, 0, MAX_WAIT_MILLIS);
-      JobRecord job =
-          leader.callLeader(LeaderProtocol.GET_JOB, new LeaderProtocol.JobQuery(jobId, waitMillis));
-      if (job.state().isTerminal() || remainingMillis <= MAX_WAIT_MILLIS) {
-        return job;
+      LeaderProtocol.JobReply reply = queryJob(jobId, waitMillis, true);
+      if (reply.status().state().isTerminal() || remainingMillis <= MAX_WAIT_MILLIS) {
+        return new JobRecord(
+            reply.status(), reply.details() != null ? reply.details() : readDetails(reply));
       }
     }
   }
 
   @Override
-  public List<JobRecord> listJobs() {
-    return List.of(leader.callLeader(LeaderProtocol.LIST_JOBS, true));
+  public Stream<JobStatus> streamJobs(JobFilter filter) {
+    return Paging.streamPages(
+        filter,
+        query -> List.of(leader.callLeader(LeaderProtocol.LIST_JOBS, query)),
+        JobFilter.PAGE_SIZE,
+        JobFilter::continueAfter);
+  }
+
+  @Override
+  public CatalogTotals getTotals() {
+    return leader.callLeader(LeaderProtocol.GET_TOTALS, true);
   }
 
   @Override
   public JobRecord cancelJob(String jobId) {
-    return Json.fromTree(commitCommand(new Command.CancelJob(jobId)), JobRecord.class);
+    JobStatus job = Json.fromTree(commitCommand(new Command.CancelJob(jobId)), JobStatus.class);
+    return job.state() == JobState.COMPLETE
+        ? getJob(jobId)
+        : new JobRecord(job, JobDetails.fromStatus(job));
   }
 
   @Override
@@ -78,8 +122,12 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public List<SnapshotRecord> listSnapshots() {
-    return List.of(leader.callLeader(LeaderProtocol.LIST_SNAPSHOTS, true));
+  public Stream<SnapshotRecord> streamSnapshots(String afterName) {
+    return Paging.streamPages(
+        afterName,
+        name -> List.of(leader.callLeader(LeaderProtocol.LIST_SNAPSHOTS, name)),
+        LeaderProtocol.SNAPSHOT_PAGE_SIZE,
+        (_, page) -> page.getLast().name());
   }
 
   @Override
@@ -122,6 +170,39 @@ public final class RemoteControlPlane implements ControlPlane {
   @Override
   public void revokeToken(String name) {
     commitCommand(new Command.RevokeToken(UUID.randomUUID().toString(), name));
+  }
+
+  private LeaderProtocol.JobReply queryJob(String jobId, long waitMillis, boolean withDetails) {
+    return leader.callLeader(
+        LeaderProtocol.GET_JOB, new LeaderProtocol.JobQuery(jobId, waitMillis, withDetails));
+  }
+
+  private JobDetails readDetails(LeaderProtocol.JobReply reply) {
+    try {
+      return readDetailsBlob(reply);
+    } catch (DeltaspanException _) {
+      // The job may have been deleted since the reply, or its blob moved.
+      return readDetailsBlob(queryJob(reply.status().jobId(), 0, true));
+    }
+  }
+
+  /** Asks all holders at once, since a paused one must not delay the status of a job. */
+  private JobDetails readDetailsBlob(LeaderProtocol.JobReply reply) {
+    BlobId id = new BlobId(reply.detailsId(), 0);
+    Function<List<StorageNode>, byte[]> read =
+        holders -> blobs.readRange(id, 0, Integer.MAX_VALUE, holders);
+    CompletableFuture<byte[]> content = new CompletableFuture<>();
+    CompletableFuture<?>[] reads =
+        reply.holders().stream()
+            .map(
+                holder ->
+                    CompletableFuture.runAsync(
+                        () -> content.complete(read.apply(List.of(holder))),
+                        Thread::startVirtualThread))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.anyOf(content, CompletableFuture.allOf(reads)).handle((_, _) -> true).join();
+    // After failures of all, one read in turn reports every holder's cause.
+    return JobDetails.decodeBlob(content.isDone() ? content.join() : read.apply(reply.holders()));
   }
 
   private JsonNode commitCommand(Command command) {

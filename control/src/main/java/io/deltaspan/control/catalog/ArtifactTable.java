@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Artifact ids, placements and tombstones.
@@ -22,7 +24,12 @@ import java.util.TreeMap;
  */
 final class ArtifactTable {
   /** The serialized table. */
-  record Image(long lastId, List<StoredArtifact> artifacts, Map<Long, Long> tombstoneRanges) {}
+  record Image(
+      long lastId,
+      List<StoredArtifact> artifacts,
+      Map<Long, Long> tombstoneRanges,
+      @Nullable Map<Long, List<Long>> references,
+      @Nullable Map<Long, Integer> retainCounts) {}
 
   /** An artifact whose placement is encoded against that of its base. */
   record StoredArtifact(long id, long baseId, long version, byte[] placement) {}
@@ -33,6 +40,11 @@ final class ArtifactTable {
 
   /** Maps the first id of each range of tombstones to its last id. */
   private final TreeMap<Long, Long> tombstoneRanges = new TreeMap<>();
+
+  private final Map<Long, List<Long>> references = new TreeMap<>();
+
+  /** The references to each artifact beyond that of its first owner. */
+  private final Map<Long, Integer> retainCounts = new TreeMap<>();
 
   private long lastId;
 
@@ -58,6 +70,35 @@ final class ArtifactTable {
 
   void addArtifact(ArtifactEntry artifact) {
     artifacts.put(artifact.id(), artifact);
+  }
+
+  int countArtifacts() {
+    return artifacts.size();
+  }
+
+  List<Long> getReferences(long id) {
+    return references.getOrDefault(id, List.of());
+  }
+
+  /** Keeps artifact {@code toId} as long as artifact {@code fromId} exists. */
+  void addReference(long fromId, long toId) {
+    retain(toId);
+    references.put(fromId, Stream.concat(getReferences(fromId).stream(), Stream.of(toId)).toList());
+  }
+
+  void retain(long id) {
+    retainCounts.merge(id, 1, Integer::sum);
+  }
+
+  /** Removes one reference; without any, the artifact is deleted and releases what it refers to. */
+  void release(long id) {
+    if (retainCounts.containsKey(id)) {
+      retainCounts.compute(id, (_, count) -> count == null || count == 1 ? null : count - 1);
+    } else {
+      addTombstone(id);
+      getReferences(id).forEach(this::release);
+      references.remove(id);
+    }
   }
 
   void moveParts(Command.Move move) {
@@ -100,11 +141,18 @@ final class ArtifactTable {
       stored.add(
           new StoredArtifact(artifact.id(), artifact.baseId(), artifact.version(), placement));
     }
-    return new Image(lastId, stored, new TreeMap<>(tombstoneRanges));
+    return new Image(
+        lastId,
+        stored,
+        new TreeMap<>(tombstoneRanges),
+        new TreeMap<>(references),
+        new TreeMap<>(retainCounts));
   }
 
   void restoreImage(Image image) {
     lastId = image.lastId();
+    references.putAll(Objects.requireNonNullElse(image.references(), Map.of()));
+    retainCounts.putAll(Objects.requireNonNullElse(image.retainCounts(), Map.of()));
     tombstoneRanges.putAll(image.tombstoneRanges());
     // A base has a lower id than its dependents, so it is restored before them.
     for (StoredArtifact stored : image.artifacts()) {

@@ -1,16 +1,20 @@
 package io.deltaspan.control.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import io.deltaspan.consensus.ReplicatedState;
+import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.TokenRecord;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +22,10 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,27 +39,48 @@ public final class Catalog implements ReplicatedState {
   /** The response to a log entry. */
   record Response(@Nullable JsonNode value, JobRecord.@Nullable Failure failure) {}
 
-  /** The serialized catalog. */
+  /** The serialized catalog; {@code logVersion} is that of its last entry. */
   record Image(
+      int logVersion,
       long term,
       NodeTable.Image nodes,
       ArtifactTable.Image artifacts,
       IdempotencyTable.Image idempotency,
       JobTable.Image jobs,
+      List<SnapshotRecord> snapshots,
       TokenTable.Image tokens) {}
+
+  /**
+   * The estimated heap of the catalog.
+   *
+   * @param entryBytes what stays until users delete it
+   * @param detailBytes the details of jobs that are unfinished, or not yet moved into blobs
+   */
+  public record Size(int jobCount, long entryBytes, long detailBytes) {
+    public long getTotalBytes() {
+      return entryBytes + detailBytes;
+    }
+  }
 
   /**
    * Covers the effect of each entry as well as its encoding, since voters replay the log. {@code
    * CatalogReplayTest} pins both.
    */
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  private static final int RELEASED_VERSION = 1;
+  private static final int BYTES_PER_JOB = 512;
+  private static final int BYTES_PER_ARTIFACT = 256;
 
   private final Runnable changeListener;
   private NodeTable nodes = new NodeTable();
   private ArtifactTable artifacts = new ArtifactTable();
   private IdempotencyTable idempotency = new IdempotencyTable();
-  private JobTable jobs = new JobTable(nodes, artifacts, idempotency);
+  private SnapshotTable snapshots = new SnapshotTable(artifacts);
+  private JobIndex jobIndex = new JobIndex();
+  private JobTable jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
   private TokenTable tokens = new TokenTable();
+  private int logVersion = RELEASED_VERSION;
   private long term;
 
   /**
@@ -62,7 +91,8 @@ public final class Catalog implements ReplicatedState {
   }
 
   public static byte[] encodeCommand(long term, long timeMillis, Command command) {
-    return encodeVersioned(new LogEntry(term, timeMillis, command));
+    byte[] entry = Json.encode(new LogEntry(term, timeMillis, command));
+    return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(entry).toByteArray();
   }
 
   /** Returns a command's value, which is {@code true} if it has none, or throws its refusal. */
@@ -76,11 +106,13 @@ public final class Catalog implements ReplicatedState {
 
   @Override
   public byte[] applyCommand(byte[] command) {
-    // An entry of an unknown version throws: a voter that skipped it would diverge.
-    LogEntry entry = decodeVersioned(command, "the catalog's log", LogEntry.class);
+    // An unknown version or field throws: a voter that skipped it would diverge.
+    ByteReader input = new ByteReader(command);
+    int version = checkVersion("the catalog's log", input.getByte());
+    LogEntry entry = Json.decodeStrictly(input.getByteArray(), LogEntry.class);
     Response response;
     try {
-      response = new Response(Json.toTree(applyEntry(entry)), null);
+      response = new Response(Json.toTree(applyEntry(version, entry)), null);
     } catch (DivergedLogException divergence) {
       throw divergence;
     } catch (RuntimeException refusal) {
@@ -92,27 +124,39 @@ public final class Catalog implements ReplicatedState {
 
   @Override
   public void saveSnapshot(OutputStream output) throws IOException {
-    output.write(encodeVersioned(saveImage()));
+    output.write(FORMAT_VERSION);
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
+      Json.MAPPER.writeValue(new DeflaterOutputStream(output, deflater, 1 << 16), saveImage());
+    }
   }
 
   @Override
   public synchronized void restoreSnapshot(InputStream input) throws IOException {
-    byte[] snapshot = input.readAllBytes();
     nodes = new NodeTable();
     artifacts = new ArtifactTable();
     idempotency = new IdempotencyTable();
-    jobs = new JobTable(nodes, artifacts, idempotency);
+    snapshots = new SnapshotTable(artifacts);
+    jobIndex = new JobIndex();
+    jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
     tokens = new TokenTable();
+    logVersion = RELEASED_VERSION;
     term = 0;
-    if (snapshot.length > 0) {
-      Image image = decodeVersioned(snapshot, "the catalog's snapshot", Image.class);
-      term = image.term();
-      nodes.restoreImage(image.nodes());
-      artifacts.restoreImage(image.artifacts());
-      idempotency.restoreImage(image.idempotency());
-      jobs.restoreImage(image.jobs());
-      tokens.restoreImage(image.tokens());
+    int version = input.read();
+    if (version < 0) {
+      return;
     }
+    Image image =
+        checkVersion("the catalog's snapshot", version) == RELEASED_VERSION
+            ? ReleasedImage.readImage(input)
+            : Json.STRICT_MAPPER.readValue(new InflaterInputStream(input), Image.class);
+    logVersion = image.logVersion();
+    term = image.term();
+    nodes.restoreImage(image.nodes());
+    artifacts.restoreImage(image.artifacts());
+    idempotency.restoreImage(image.idempotency());
+    jobs.restoreImage(image.jobs());
+    image.snapshots().forEach(snapshots::putSnapshot);
+    tokens.restoreImage(image.tokens());
   }
 
   public synchronized ClusterSettings getSettings() {
@@ -125,40 +169,92 @@ public final class Catalog implements ReplicatedState {
   }
 
   public synchronized Optional<JobEntry> findJob(String jobId) {
-    return jobs.findJob(jobId);
+    return jobIndex.findJob(jobId);
   }
 
-  public synchronized JobRecord getJob(String jobId) {
-    return jobs.getJob(jobId).job();
+  public synchronized JobEntry getEntry(String jobId) {
+    return jobIndex.getJob(jobId);
   }
 
-  public synchronized List<JobRecord> listJobs() {
-    return jobs.listJobs();
+  /** Returns the first page of the jobs that {@code filter} selects. */
+  public synchronized List<JobEntry> listJobs(JobFilter filter) {
+    return jobIndex.listJobs(filter);
+  }
+
+  public synchronized List<JobEntry> listAllJobs() {
+    return jobIndex.streamJobs().toList();
   }
 
   public synchronized List<JobEntry> listUnfinishedJobs() {
-    return jobs.listUnfinishedJobs();
+    return jobIndex.listUnfinishedJobs();
+  }
+
+  /** Returns the oldest complete jobs whose details are not yet in blobs. */
+  public synchronized List<JobEntry> listUnmovedJobs(int maxCount, long maxBytes) {
+    return jobIndex.listUnmovedJobs(maxCount, maxBytes);
+  }
+
+  public synchronized int countUnmovedJobs() {
+    return jobIndex.countUnmovedJobs();
+  }
+
+  /** Returns the failed builds that have left a snapshot without an index. */
+  public synchronized List<JobRecord> listFailedIndexBuilds() {
+    return snapshots
+        .streamSnapshots("")
+        .filter(snapshot -> snapshot.index() == null)
+        .flatMap(snapshot -> Stream.ofNullable(snapshot.indexJobId()))
+        .map(jobIndex::getJob)
+        .filter(entry -> entry.status().state() == JobState.FAILED)
+        .map(JobEntry::job)
+        .toList();
+  }
+
+  public synchronized Size estimateSize() {
+    return new Size(
+        jobIndex.countJobs(),
+        (long) BYTES_PER_JOB * jobIndex.countJobs()
+            + (long) BYTES_PER_ARTIFACT * artifacts.countArtifacts()
+            + snapshots.getDescriptorBytes(),
+        jobIndex.getDetailBytes());
+  }
+
+  /** Returns the job that the key created, if any; fails if the key cannot be used again. */
+  public synchronized Optional<JobStatus> findSubmission(
+      String user, String idempotencyKey, long requestDigest) {
+    return jobs.findSubmission(user, idempotencyKey, requestDigest);
   }
 
   /** Returns the job that {@code request} repeats, or nothing if it may be added; else fails. */
-  public synchronized Optional<JobRecord> checkSubmission(JobRequest request) {
+  public synchronized Optional<JobStatus> checkSubmission(JobRequest request) {
     return jobs.checkSubmission(request);
   }
 
-  public synchronized SnapshotRecord getSnapshot(String name) {
-    return jobs.getSnapshot(name);
+  /** Returns the artifacts that the next step of {@code request} reads, the snapshot's first. */
+  public synchronized List<Long> listInputIds(JobRequest request, SnapshotRecord snapshot) {
+    return jobs.listInputIds(request, snapshot);
   }
 
-  public synchronized List<SnapshotRecord> listSnapshots() {
-    return jobs.listSnapshots();
+  public synchronized SnapshotRecord getSnapshot(String name) {
+    return snapshots.getSnapshot(name);
+  }
+
+  /** Returns the first snapshots whose name sorts after {@code afterName}. */
+  public synchronized List<SnapshotRecord> listSnapshots(String afterName, int limit) {
+    return snapshots.streamSnapshots(afterName).limit(limit).toList();
   }
 
   public synchronized List<TokenRecord> listTokens() {
     return tokens.listTokens();
   }
 
+  /** Returns whether the snapshot has no index yet, and one is being built. */
   public synchronized boolean hasPendingIndex(String snapshotName) {
-    return jobs.hasPendingIndex(snapshotName);
+    return snapshots
+        .findSnapshot(snapshotName)
+        .filter(
+            snapshot -> snapshot.index() == null && jobIndex.isUnfinished(snapshot.indexJobId()))
+        .isPresent();
   }
 
   public synchronized Optional<ArtifactEntry> findArtifact(long artifactId) {
@@ -188,15 +284,17 @@ public final class Catalog implements ReplicatedState {
 
   private synchronized Image saveImage() {
     return new Image(
+        logVersion,
         term,
         nodes.saveImage(),
         artifacts.saveImage(),
         idempotency.saveImage(),
         jobs.saveImage(),
+        snapshots.listSnapshots(),
         tokens.saveImage());
   }
 
-  private synchronized Object applyEntry(LogEntry entry) {
+  private synchronized Object applyEntry(int version, LogEntry entry) {
     if (entry.term() < term) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
@@ -205,6 +303,14 @@ public final class Catalog implements ReplicatedState {
     term = entry.term();
     long nowMillis = entry.timeMillis();
     idempotency.removeExpired(nowMillis);
+    if (version > RELEASED_VERSION) {
+      if (logVersion == RELEASED_VERSION) {
+        // Every voter does this at the same entry, wherever it took its last version-1 image.
+        ReleasedImage.addReferences(jobIndex, snapshots, artifacts);
+        logVersion = version;
+      }
+      idempotency.removeSurplus();
+    }
     Object value = true;
     switch (entry.command()) {
       case Command.RegisterNode register -> value = nodes.registerNode(register);
@@ -213,8 +319,13 @@ public final class Catalog implements ReplicatedState {
       case Command.FinishDrain drain ->
           nodes.finishDrain(drain.nodeId(), artifacts.listArtifacts());
       case Command.SubmitJob submit -> value = jobs.submitJob(submit.request(), nowMillis);
-      case Command.StartAttempt start -> value = jobs.startAttempt(start.jobId(), term, nowMillis);
+      case Command.StartAttempt start ->
+          value = jobs.openStage(start.jobId(), StagePlan.createStep(List.of()), term, nowMillis);
+      case Command.OpenStage open ->
+          value = jobs.openStage(open.jobId(), open.plan(), term, nowMillis);
       case Command.CommitStep commit -> jobs.commitStep(commit, nowMillis);
+      case Command.OpenDetails open -> value = jobs.openDetails(open.jobIds(), term, nowMillis);
+      case Command.CommitDetails commit -> jobs.commitDetails(commit.blobs());
       case Command.FailJob fail ->
           jobs.abandonJob(fail.jobId(), JobState.FAILED, fail.failure(), nowMillis);
       case Command.CancelJob cancel ->
@@ -234,12 +345,10 @@ public final class Catalog implements ReplicatedState {
     return value;
   }
 
-  private static byte[] encodeVersioned(Object value) {
-    return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(Json.encode(value)).toByteArray();
-  }
-
-  private static <T> T decodeVersioned(byte[] content, String formatName, Class<T> type) {
-    return Json.decode(
-        FormatVersion.openPart(content, formatName, FORMAT_VERSION).getByteArray(), type);
+  private static int checkVersion(String formatName, int version) {
+    if (version != RELEASED_VERSION) {
+      FormatVersion.check(formatName, version, FORMAT_VERSION);
+    }
+    return version;
   }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.storage.PartPlacement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.FinishDrain.class, name = "finish_drain"),
   @JsonSubTypes.Type(value = Command.SubmitJob.class, name = "submit_job"),
   @JsonSubTypes.Type(value = Command.StartAttempt.class, name = "start_attempt"),
+  @JsonSubTypes.Type(value = Command.OpenStage.class, name = "open_stage"),
   @JsonSubTypes.Type(value = Command.CommitStep.class, name = "commit_step"),
+  @JsonSubTypes.Type(value = Command.OpenDetails.class, name = "open_details"),
+  @JsonSubTypes.Type(value = Command.CommitDetails.class, name = "commit_details"),
   @JsonSubTypes.Type(value = Command.FailJob.class, name = "fail_job"),
   @JsonSubTypes.Type(value = Command.CancelJob.class, name = "cancel_job"),
   @JsonSubTypes.Type(value = Command.DeleteJob.class, name = "delete_job"),
@@ -44,14 +48,17 @@ public sealed interface Command {
 
   record FinishDrain(int nodeId) implements Command {}
 
-  /** Responds with the job. */
+  /** Responds with the job's status. */
   record SubmitJob(JobRequest request) implements Command {}
 
-  /** Aborts the job's open intent, opens a new one, and responds with its artifact id. */
+  /** Version 1 of {@link OpenStage}, without a plan. */
   record StartAttempt(String jobId) implements Command {}
 
+  /** Aborts the job's open stage, opens a new one, and responds with its artifact id. */
+  record OpenStage(String jobId, StagePlan plan) implements Command {}
+
   /**
-   * Publishes the artifact of an open intent.
+   * Publishes the artifact of an open stage.
    *
    * @param placement encoded by {@link PlacementCodec} against the job's snapshot
    * @param baseVersion the version of the snapshot's placement that it was encoded against
@@ -60,9 +67,21 @@ public sealed interface Command {
       String jobId, CommittedStep step, boolean lastStep, byte[] placement, long baseVersion)
       implements Command {}
 
+  /**
+   * Aborts the open moves of these jobs' details, and responds with a new artifact id for each job.
+   * Fails if one of them has been deleted or moved.
+   */
+  record OpenDetails(List<String> jobIds) implements Command {}
+
+  /** Replaces details by their durable blobs. Ignores the blobs of aborted moves. */
+  record CommitDetails(List<DetailsBlob> blobs) implements Command {}
+
+  /** {@code placement} is encoded by {@link PlacementCodec}, without a base. */
+  record DetailsBlob(String jobId, long artifactId, byte[] summary, byte[] placement) {}
+
   record FailJob(String jobId, JobRecord.Failure failure) implements Command {}
 
-  /** Responds with the job. */
+  /** Responds with the job's status. */
   record CancelJob(String jobId) implements Command {}
 
   /** A repeated {@code requestId} gets the first response and changes nothing. */

@@ -1,12 +1,16 @@
 package io.deltaspan.control.catalog;
 
+import io.deltaspan.common.DeletedJobConflict;
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
+import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers requests, so that a retry gets the first response instead of a second effect. */
@@ -15,37 +19,47 @@ final class IdempotencyTable {
   record Image(List<DeletedJob> deletedJobs, List<Deletion> deletions) {}
 
   /** The idempotency key of a job that no longer exists. */
-  record DeletedJob(Key key, String jobId, long timeMillis) {}
+  record DeletedJob(UUID keyDigest, String user, long jobNumber, long timeMillis) {
+    DeletedJob {
+      user = user.intern();
+    }
+  }
 
   /** The outcome of a delete request. */
   record Deletion(String requestId, JobRecord.@Nullable Failure failure, long timeMillis) {}
 
-  /** Idempotency keys are scoped by user. */
-  record Key(String user, String idempotencyKey) {
-    static Key fromRequest(JobRequest request) {
-      return new Key(request.user(), request.idempotencyKey());
-    }
-  }
-
   static final Duration RETENTION = Duration.ofDays(7);
 
-  private final LinkedHashMap<Key, DeletedJob> deletedJobs = new LinkedHashMap<>();
+  static final int MAX_DELETED_JOBS = 200_000;
+
+  /** A node repeats a request id only within its call timeout. */
+  private static final int MAX_DELETIONS = 20_000;
+
+  private final LinkedHashMap<UUID, DeletedJob> deletedJobs = new LinkedHashMap<>();
   private final LinkedHashMap<String, Deletion> deletions = new LinkedHashMap<>();
 
-  void rememberDeletedJob(JobRecord job, long nowMillis) {
-    Key key = Key.fromRequest(job.request());
-    deletedJobs.put(key, new DeletedJob(key, job.jobId(), nowMillis));
+  /** Returns 128 bits for a key of any length. Keys are scoped by user. */
+  static UUID digestKey(String user, String idempotencyKey) {
+    ByteBuffer digest =
+        ByteBuffer.wrap(Hashing.computeSha256(Json.encode(List.of(user, idempotencyKey))));
+    return new UUID(digest.getLong(), digest.getLong());
   }
 
-  /** Fails with {@code CONFLICT} if {@code request} repeats the key of a deleted job. */
-  void checkKeyUnused(JobRequest request) {
-    DeletedJob deleted = deletedJobs.get(Key.fromRequest(request));
+  void rememberDeletedJob(UUID keyDigest, JobStatus job, long nowMillis) {
+    deletedJobs.put(keyDigest, new DeletedJob(keyDigest, job.user(), job.jobNumber(), nowMillis));
+  }
+
+  /** Fails with {@code CONFLICT} if the key is that of a deleted job. */
+  void checkKeyUnused(UUID keyDigest, String idempotencyKey) {
+    DeletedJob deleted = deletedJobs.get(keyDigest);
     if (deleted != null) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
-          "idempotency key %s created %s, which has been deleted; submit with a new key"
-              .formatted(request.idempotencyKey(), deleted.jobId()));
+      throw DeletedJobConflict.createException(
+          idempotencyKey, JobStatus.formatId(deleted.jobNumber()));
     }
+  }
+
+  void removeKeys(String user) {
+    deletedJobs.values().removeIf(job -> job.user().equals(user));
   }
 
   /** Runs {@code deletion} once per {@code requestId}, and repeats its failure on every call. */
@@ -77,12 +91,22 @@ final class IdempotencyTable {
     }
   }
 
+  /** Bounds the table after a large prune, by forgetting the oldest entries early. */
+  void removeSurplus() {
+    while (deletedJobs.size() > MAX_DELETED_JOBS) {
+      deletedJobs.pollFirstEntry();
+    }
+    while (deletions.size() > MAX_DELETIONS) {
+      deletions.pollFirstEntry();
+    }
+  }
+
   Image saveImage() {
     return new Image(List.copyOf(deletedJobs.values()), List.copyOf(deletions.values()));
   }
 
   void restoreImage(Image image) {
-    image.deletedJobs().forEach(job -> deletedJobs.put(job.key(), job));
+    image.deletedJobs().forEach(job -> deletedJobs.put(job.keyDigest(), job));
     image.deletions().forEach(deletion -> deletions.put(deletion.requestId(), deletion));
   }
 }

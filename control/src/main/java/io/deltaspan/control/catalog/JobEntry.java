@@ -1,75 +1,118 @@
 package io.deltaspan.control.catalog;
 
 import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobDetails;
+import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.StagePlan;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A job with the state that only the scheduler needs.
+ * A job in the catalog. A finished job's entry has a fixed size, once its details have left it.
  *
- * @param intentId the artifact id of the only attempt that may commit, or 0
- * @param stepAttemptCount attempts started since the last committed step
+ * @param keyDigest the user and the idempotency key; null once the job has changed its user
+ * @param details null once they are in a blob or dropped
+ * @param detailsId the artifact whose only part is the details, and which refers to the job's
+ *     results; or 0
+ * @param stage the only stage, or move of the details, that may commit
+ * @param stepAttemptCount stages opened since the last committed one
  */
-public record JobEntry(JobRecord job, long intentId, int stepAttemptCount) {
-  static JobEntry createQueued(String jobId, JobRequest request, long nowMillis) {
+public record JobEntry(
+    JobStatus status,
+    @Nullable UUID keyDigest,
+    @Nullable JobDetails details,
+    long detailsId,
+    @Nullable Stage stage,
+    int stepAttemptCount) {
+
+  /** An open stage, which writes the artifact {@code artifactId}. */
+  public record Stage(long artifactId, StagePlan plan) {}
+
+  static JobEntry createQueued(long jobNumber, JobRequest request, long nowMillis) {
     return new JobEntry(
-        new JobRecord(jobId, request, JobState.QUEUED, List.of(), 0, nowMillis, 0, 0, null, null),
+        JobStatus.createQueued(jobNumber, request, nowMillis),
+        IdempotencyTable.digestKey(request.user(), request.idempotencyKey()),
+        JobDetails.fromRequest(request),
         0,
+        null,
         0);
   }
 
-  JobEntry startAttempt(long artifactId, long nowMillis) {
-    boolean queued = job.state() == JobState.QUEUED;
-    return new JobEntry(
-        new JobRecord(
-            job.jobId(),
-            job.request(),
+  /** A failed index build keeps its small request, from which the leader retries it. */
+  static boolean keepsDetails(JobKind kind, JobState state) {
+    return state != JobState.CANCELLED && (state != JobState.FAILED || kind == JobKind.INDEX);
+  }
+
+  /** Returns the job; its details must not be in a blob. */
+  public JobRecord job() {
+    if (detailsId != 0) {
+      throw new IllegalStateException("the details of " + status.jobId() + " are in a blob");
+    }
+    return new JobRecord(status, details != null ? details : JobDetails.fromStatus(status));
+  }
+
+  /** Returns the artifact id of the open stage, or 0. */
+  public long intentId() {
+    return stage == null ? 0 : stage.artifactId();
+  }
+
+  JobEntry openStage(Stage newStage, long nowMillis) {
+    boolean queued = status.state() == JobState.QUEUED;
+    JobStatus running =
+        status.withState(
             JobState.RUNNING,
-            job.steps(),
-            job.attemptCount() + (queued || intentId != 0 ? 1 : 0),
-            job.submittedAtMillis(),
-            queued ? nowMillis : job.startedAtMillis(),
+            status.attemptCount() + (queued || stage != null ? 1 : 0),
+            queued ? nowMillis : status.startedAtMillis(),
             0,
-            null,
-            null),
-        artifactId,
-        stepAttemptCount + 1);
+            null);
+    return new JobEntry(running, keyDigest, details, 0, newStage, stepAttemptCount + 1);
   }
 
-  JobEntry commitStep(CommittedStep step, boolean lastStep, long nowMillis) {
-    List<CommittedStep> steps = Stream.concat(job.steps().stream(), Stream.of(step)).toList();
-    return lastStep
-        ? closeIntent(JobState.COMPLETE, steps, nowMillis, null)
-        : closeIntent(JobState.RUNNING, steps, 0, null);
+  JobEntry commitStage(CommittedStep step, StagePlan.Output output) {
+    return new JobEntry(status, keyDigest, job().details().addStep(step, output), 0, null, 0);
   }
 
-  /** Ends the job without results. */
-  JobEntry abandonJob(JobState state, JobRecord.@Nullable Failure failure, long nowMillis) {
-    return closeIntent(state, List.of(), nowMillis, failure);
-  }
-
-  private JobEntry closeIntent(
-      JobState state,
-      List<CommittedStep> steps,
-      long finishedAtMillis,
-      JobRecord.@Nullable Failure failure) {
+  /** Ends the job; only a complete one keeps its steps. */
+  JobEntry finishJob(JobState state, JobRecord.@Nullable Failure failure, long nowMillis) {
+    List<CommittedStep> steps = state == JobState.COMPLETE ? job().steps() : List.of();
     return new JobEntry(
-        new JobRecord(
-            job.jobId(),
-            job.request(),
-            state,
-            steps,
-            job.attemptCount(),
-            job.submittedAtMillis(),
-            job.startedAtMillis(),
-            finishedAtMillis,
-            failure,
-            null),
+        status.withState(
+            state, status.attemptCount(), status.startedAtMillis(), nowMillis, failure),
+        keyDigest,
+        keepsDetails(status.kind(), state)
+            ? new JobDetails(job().request(), steps, List.of())
+            : null,
         0,
+        null,
         0);
+  }
+
+  JobEntry openDetails(long artifactId) {
+    Stage move = new Stage(artifactId, StagePlan.createStep(List.of()));
+    return new JobEntry(status, keyDigest, details, 0, move, 0);
+  }
+
+  JobEntry commitDetails(byte[] summary) {
+    return new JobEntry(status.withReport(summary, null), keyDigest, null, intentId(), null, 0);
+  }
+
+  JobEntry changeUser(String user) {
+    return new JobEntry(status.withUser(user), null, details, detailsId, stage, stepAttemptCount);
+  }
+
+  /** Returns the artifacts of the job's result; a build's artifact belongs to its snapshot. */
+  List<Long> listResultIds() {
+    return status.kind().isBuild()
+        ? List.of()
+        : job().steps().stream().map(CommittedStep::artifactId).toList();
+  }
+
+  List<Long> listCheckpointIds() {
+    return job().details().checkpoints().stream().map(CommittedStep::artifactId).toList();
   }
 }

@@ -7,24 +7,26 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.storage.PartPlacement;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Jobs and the snapshots that they bind and pin. Every method checks all its conditions before its
- * first change, so a refused command leaves no trace.
+ * The life cycle of jobs, and its effects on snapshots and artifacts. Every method checks all its
+ * conditions before its first change, so a refused command leaves no trace.
  */
 final class JobTable {
   /** The serialized table. */
-  record Image(long lastJobNumber, List<JobEntry> jobs, List<SnapshotRecord> snapshots) {}
+  record Image(long lastJobNumber, List<JobEntry> jobs) {}
 
   static final int MAX_UNFINISHED_JOBS = 256;
   static final int MAX_UNFINISHED_JOBS_PER_USER = 64;
@@ -32,103 +34,80 @@ final class JobTable {
   private final NodeTable nodes;
   private final ArtifactTable artifacts;
   private final IdempotencyTable idempotency;
-  private final Map<String, JobEntry> jobs = new LinkedHashMap<>();
-  private final Map<String, JobEntry> unfinishedJobs = new LinkedHashMap<>();
-  private final Map<IdempotencyTable.Key, String> jobIdsByKey = new HashMap<>();
-  private final Map<String, SnapshotRecord> snapshots = new TreeMap<>();
+  private final SnapshotTable snapshots;
+  private final JobIndex jobs;
   private long lastJobNumber;
 
-  JobTable(NodeTable nodes, ArtifactTable artifacts, IdempotencyTable idempotency) {
+  JobTable(
+      NodeTable nodes,
+      ArtifactTable artifacts,
+      IdempotencyTable idempotency,
+      SnapshotTable snapshots,
+      JobIndex jobs) {
     this.nodes = nodes;
     this.artifacts = artifacts;
     this.idempotency = idempotency;
+    this.snapshots = snapshots;
+    this.jobs = jobs;
   }
 
-  Optional<JobEntry> findJob(String jobId) {
-    return Optional.ofNullable(jobs.get(jobId));
-  }
-
-  JobEntry getJob(String jobId) {
-    return findJob(jobId)
-        .orElseThrow(
-            () -> new DeltaspanException(ErrorCode.NOT_FOUND, "job " + jobId + " does not exist"));
-  }
-
-  List<JobRecord> listJobs() {
-    return jobs.values().stream().map(JobEntry::job).toList();
-  }
-
-  List<JobEntry> listUnfinishedJobs() {
-    return List.copyOf(unfinishedJobs.values());
-  }
-
-  SnapshotRecord getSnapshot(String name) {
-    SnapshotRecord snapshot = snapshots.get(name);
-    if (snapshot == null) {
-      throw new DeltaspanException(ErrorCode.NOT_FOUND, "snapshot " + name + " does not exist");
+  /** Returns the job that the key created, if any; fails if the key cannot be used again. */
+  Optional<JobStatus> findSubmission(String user, String idempotencyKey, long requestDigest) {
+    UUID keyDigest = IdempotencyTable.digestKey(user, idempotencyKey);
+    JobStatus earlier = jobs.findByKey(keyDigest).map(JobEntry::status).orElse(null);
+    if (earlier == null) {
+      idempotency.checkKeyUnused(keyDigest, idempotencyKey);
+    } else if (earlier.requestDigest() != 0 && earlier.requestDigest() != requestDigest) {
+      throw earlier.createKeyConflict(idempotencyKey);
     }
-    return snapshot;
-  }
-
-  List<SnapshotRecord> listSnapshots() {
-    return List.copyOf(snapshots.values());
-  }
-
-  boolean hasPendingIndex(String snapshotName) {
-    SnapshotRecord snapshot = snapshots.get(snapshotName);
-    return snapshot != null && unfinishedJobs.containsKey(snapshot.indexJobId());
+    return Optional.ofNullable(earlier);
   }
 
   /** Returns the job that {@code request} repeats, or nothing if it may be added; else fails. */
-  Optional<JobRecord> checkSubmission(JobRequest request) {
-    String earlierJobId = jobIdsByKey.get(IdempotencyTable.Key.fromRequest(request));
-    if (earlierJobId != null) {
-      return Optional.of(getJob(earlierJobId).job());
+  Optional<JobStatus> checkSubmission(JobRequest request) {
+    Optional<JobStatus> earlier =
+        findSubmission(request.user(), request.idempotencyKey(), request.requestDigest());
+    if (earlier.isPresent()) {
+      return earlier;
     }
-    idempotency.checkKeyUnused(request);
     if (request.kind() == JobKind.LOAD) {
       checkNameUnbound(request.snapshotName());
     } else {
       checkInputs(request);
     }
-    checkQueueLength("the cluster", unfinishedJobs.size(), MAX_UNFINISHED_JOBS);
+    checkQueueLength("the cluster", streamUnfinished().count(), MAX_UNFINISHED_JOBS);
     long userJobCount =
-        streamUnfinished().filter(job -> job.request().user().equals(request.user())).count();
+        streamUnfinished().filter(job -> job.status().user().equals(request.user())).count();
     checkQueueLength("user " + request.user(), userJobCount, MAX_UNFINISHED_JOBS_PER_USER);
     return Optional.empty();
   }
 
-  JobRecord submitJob(JobRequest request, long nowMillis) {
+  JobStatus submitJob(JobRequest request, long nowMillis) {
     return checkSubmission(request).orElseGet(() -> addJob(request, nowMillis));
   }
 
-  long startAttempt(String jobId, long term, long nowMillis) {
-    JobEntry entry = getJob(jobId);
-    if (entry.job().state().isTerminal()) {
+  long openStage(String jobId, StagePlan plan, long term, long nowMillis) {
+    JobEntry entry = jobs.getJob(jobId);
+    if (entry.status().state().isTerminal()) {
       throw createConflict("job " + jobId + " has finished");
     }
-    abortIntent(entry);
+    for (long inputId : plan.inputIds()) {
+      if (artifacts.findArtifact(inputId).isEmpty()) {
+        throw createConflict("artifact %d, an input of %s, was deleted".formatted(inputId, jobId));
+      }
+    }
+    plan.inputIds().forEach(artifacts::retain);
+    abortStage(entry);
     long artifactId = artifacts.allocateId(term, nowMillis);
-    putJob(entry.startAttempt(artifactId, nowMillis));
+    jobs.putJob(entry.openStage(new JobEntry.Stage(artifactId, plan), nowMillis));
     return artifactId;
   }
 
   void commitStep(Command.CommitStep command, long nowMillis) {
-    JobEntry entry = getJob(command.jobId());
-    JobRequest request = entry.job().request();
+    JobEntry entry = jobs.getJob(command.jobId());
     CommittedStep step = command.step();
-    if (entry.intentId() != step.artifactId()) {
-      // An id that was ever allocated is an open intent, an artifact or a tombstone.
-      if (artifacts.findArtifact(step.artifactId()).isEmpty()
-          && !artifacts.hasTombstone(step.artifactId())) {
-        throw new DivergedLogException(
-            "%s commits artifact %d, which was never allocated"
-                .formatted(command.jobId(), step.artifactId()));
-      }
-      throw createConflict(
-          "attempt %d of %s was aborted".formatted(step.artifactId(), command.jobId()));
-    }
-    long baseId = request.snapshotArtifactId();
+    StagePlan plan = getOpenPlan(entry, step.artifactId());
+    long baseId = entry.status().snapshotArtifactId();
     if (artifacts.findArtifact(baseId).map(ArtifactEntry::version).orElse(0L)
         != command.baseVersion()) {
       throw createConflict("the placement of artifact " + baseId + " changed during the commit");
@@ -137,143 +116,198 @@ final class JobTable {
         PlacementCodec.decode(command.placement(), artifacts.getParts(baseId));
     parts.forEach(nodes::checkReplication);
     artifacts.addArtifact(new ArtifactEntry(step.artifactId(), baseId, 0, parts));
-    putJob(entry.commitStep(step, command.lastStep() || request.kind().isBuild(), nowMillis));
-    if (request.kind() == JobKind.LOAD) {
-      bindSnapshot(entry.job(), step, nowMillis);
-    } else if (request.kind() == JobKind.INDEX) {
-      setIndex(getSnapshot(request.snapshotName()), step, command.jobId());
+    JobKind kind = entry.status().kind();
+    // Nothing reads a verification's artifact, so it does not keep a deleted snapshot's blobs.
+    if (kind != JobKind.VERIFY) {
+      plan.inputIds().stream()
+          .filter(inputId -> !entry.listCheckpointIds().contains(inputId))
+          .forEach(inputId -> artifacts.addReference(step.artifactId(), inputId));
+    }
+    plan.inputIds().forEach(artifacts::release);
+    JobEntry committed = entry.commitStage(step, plan.output());
+    if (plan.output() == StagePlan.Output.RESULT && (command.lastStep() || kind.isBuild())) {
+      completeJob(committed, step, nowMillis);
+    } else {
+      jobs.putJob(committed);
     }
   }
 
   /** Moves the job to {@code state} and deletes its partial results, unless it is terminal. */
-  JobRecord abandonJob(
+  JobStatus abandonJob(
       String jobId, JobState state, JobRecord.@Nullable Failure failure, long nowMillis) {
-    JobEntry entry = getJob(jobId);
-    if (!entry.job().state().isTerminal()) {
-      abortIntent(entry);
-      deleteResults(entry.job());
-      putJob(entry.abandonJob(state, failure, nowMillis));
+    JobEntry entry = jobs.getJob(jobId);
+    if (!entry.status().state().isTerminal()) {
+      releaseArtifacts(entry);
+      jobs.putJob(entry.finishJob(state, failure, nowMillis));
     }
-    return getJob(jobId).job();
+    return jobs.getJob(jobId).status();
+  }
+
+  List<Long> openDetails(List<String> jobIds, long term, long nowMillis) {
+    for (String jobId : jobIds) {
+      if (!jobs.isUnmoved(jobId)) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, jobId + " has no details to move");
+      }
+    }
+    List<Long> artifactIds = new ArrayList<>();
+    for (String jobId : jobIds) {
+      JobEntry entry = jobs.getJob(jobId);
+      abortStage(entry);
+      artifactIds.add(artifacts.allocateId(term, nowMillis));
+      jobs.putJob(entry.openDetails(artifactIds.getLast()));
+    }
+    return artifactIds;
+  }
+
+  void commitDetails(List<Command.DetailsBlob> blobs) {
+    for (Command.DetailsBlob blob : blobs) {
+      PlacementCodec.decode(blob.placement(), List.of()).forEach(nodes::checkReplication);
+    }
+    for (Command.DetailsBlob blob : blobs) {
+      JobEntry entry = jobs.findJob(blob.jobId()).orElse(null);
+      if (entry != null && entry.intentId() == blob.artifactId()) {
+        artifacts.addArtifact(
+            new ArtifactEntry(
+                blob.artifactId(), 0, 0, PlacementCodec.decode(blob.placement(), List.of())));
+        for (long resultId : entry.listResultIds()) {
+          artifacts.addReference(blob.artifactId(), resultId);
+          artifacts.release(resultId);
+        }
+        jobs.putJob(entry.commitDetails(blob.summary()));
+      }
+    }
+  }
+
+  /** Returns the artifacts that the next step of {@code request} reads, the snapshot's first. */
+  List<Long> listInputIds(JobRequest request, SnapshotRecord snapshot) {
+    Set<Long> inputIds = new LinkedHashSet<>(List.of(snapshot.load().artifactId()));
+    if (request.kind() == JobKind.SSSP && snapshot.index() != null) {
+      inputIds.add(snapshot.index().artifactId());
+    }
+    if (request.inputJobId() != null) {
+      JobEntry input = jobs.getJob(request.inputJobId());
+      for (long resultId :
+          input.detailsId() != 0
+              ? artifacts.getReferences(input.detailsId())
+              : input.listResultIds()) {
+        inputIds.add(resultId);
+        inputIds.addAll(artifacts.getReferences(resultId));
+      }
+    }
+    return List.copyOf(inputIds);
   }
 
   void deleteJob(String jobId, long nowMillis) {
-    JobRecord job = getJob(jobId).job();
-    if (!job.state().isTerminal()) {
+    JobEntry entry = jobs.getJob(jobId);
+    if (!entry.status().state().isTerminal()) {
       throw createConflict("job " + jobId + " has not finished; cancel it first");
     }
     checkUnpinned(
         "job " + jobId,
-        streamUnfinished().filter(other -> jobId.equals(other.request().inputJobId())));
-    deleteResults(job);
-    jobs.remove(jobId);
-    jobIdsByKey.remove(IdempotencyTable.Key.fromRequest(job.request()));
-    idempotency.rememberDeletedJob(job, nowMillis);
-    SnapshotRecord snapshot = snapshots.get(job.request().snapshotName());
-    if (snapshot != null && jobId.equals(snapshot.indexJobId())) {
-      setIndex(snapshot, snapshot.index(), null);
+        streamUnfinished()
+            .filter(other -> jobId.equals(other.request().inputJobId()))
+            .map(JobRecord::status));
+    releaseArtifacts(entry);
+    jobs.removeJob(entry);
+    if (entry.keyDigest() != null) {
+      idempotency.rememberDeletedJob(entry.keyDigest(), entry.status(), nowMillis);
     }
+    snapshots
+        .findSnapshot(entry.status().snapshotName())
+        .filter(snapshot -> jobId.equals(snapshot.indexJobId()))
+        .ifPresent(snapshot -> snapshots.setIndexJob(snapshot.name(), null));
   }
 
   void deleteSnapshot(String name, long nowMillis) {
-    SnapshotRecord snapshot = getSnapshot(name);
+    SnapshotRecord snapshot = snapshots.getSnapshot(name);
     long artifactId = snapshot.load().artifactId();
     checkUnpinned(
-        "snapshot " + name, listJobs().stream().filter(job -> pinsSnapshot(job, artifactId)));
+        "snapshot " + name,
+        jobs.streamJobs().map(JobEntry::status).filter(job -> pinsSnapshot(job, artifactId)));
     if (snapshot.indexJobId() != null) {
       abandonJob(snapshot.indexJobId(), JobState.CANCELLED, null, nowMillis);
     }
-    if (snapshot.index() != null) {
-      artifacts.addTombstone(snapshot.index().artifactId());
+    snapshots.removeSnapshot(name);
+  }
+
+  /** Gives all jobs and snapshots of {@code from} to {@code to}, and frees the former's keys. */
+  void renameUser(String from, String to) {
+    for (JobEntry entry : jobs.streamJobs().toList()) {
+      if (entry.status().user().equals(from)) {
+        jobs.putJob(entry.changeUser(to));
+      }
     }
-    artifacts.addTombstone(artifactId);
-    snapshots.remove(name);
+    snapshots.renameUser(from, to);
+    idempotency.removeKeys(from);
   }
 
   Image saveImage() {
-    return new Image(lastJobNumber, List.copyOf(jobs.values()), listSnapshots());
+    return new Image(lastJobNumber, jobs.streamJobs().toList());
   }
 
   void restoreImage(Image image) {
     lastJobNumber = image.lastJobNumber();
-    image.jobs().forEach(this::putJob);
-    image.snapshots().forEach(snapshot -> snapshots.put(snapshot.name(), snapshot));
+    image.jobs().forEach(jobs::putJob);
   }
 
-  private JobRecord addJob(JobRequest request, long nowMillis) {
-    JobEntry entry = JobEntry.createQueued("job-" + ++lastJobNumber, request, nowMillis);
-    putJob(entry);
+  private JobStatus addJob(JobRequest request, long nowMillis) {
+    JobEntry entry = JobEntry.createQueued(++lastJobNumber, request, nowMillis);
+    jobs.putJob(entry);
     if (request.kind() == JobKind.INDEX) {
-      setIndex(getSnapshot(request.snapshotName()), null, entry.job().jobId());
+      snapshots.setIndexJob(request.snapshotName(), entry.status().jobId());
     }
-    return entry.job();
+    return entry.status();
   }
 
-  private void putJob(JobEntry entry) {
-    JobRecord job = entry.job();
-    jobs.put(job.jobId(), entry);
-    jobIdsByKey.put(IdempotencyTable.Key.fromRequest(job.request()), job.jobId());
-    if (job.state().isTerminal()) {
-      unfinishedJobs.remove(job.jobId());
-    } else {
-      unfinishedJobs.put(job.jobId(), entry);
+  private StagePlan getOpenPlan(JobEntry entry, long artifactId) {
+    JobStatus job = entry.status();
+    if (entry.stage() != null && entry.intentId() == artifactId) {
+      return entry.stage().plan();
     }
+    // An id that was ever allocated is an open stage, an artifact or a tombstone.
+    if (artifacts.findArtifact(artifactId).isEmpty() && !artifacts.hasTombstone(artifactId)) {
+      throw new DivergedLogException(
+          "%s commits artifact %d, which was never allocated".formatted(job.jobId(), artifactId));
+    }
+    throw createConflict("attempt %d of %s was aborted".formatted(artifactId, job.jobId()));
   }
 
-  private void bindSnapshot(JobRecord load, CommittedStep step, long nowMillis) {
-    String name = load.request().snapshotName();
-    snapshots.put(
-        name, new SnapshotRecord(name, load.request().user(), nowMillis, step, null, null));
-    JobRequest followUp = load.request().followUp();
-    if (followUp != null) {
-      // A line feed cannot occur in an HTTP header, so this key collides with no client's key.
-      String idempotencyKey = "follow-up\n" + load.jobId();
-      addJob(
-          new JobRequest(
-              followUp.kind(),
-              followUp.user(),
-              idempotencyKey,
-              name,
-              step.artifactId(),
-              null,
-              null,
-              followUp.usesIndex(),
-              followUp.interactive(),
-              followUp.memoryBytes(),
-              followUp.diskBytes(),
-              followUp.spec()),
-          nowMillis);
+  private void completeJob(JobEntry entry, CommittedStep lastStep, long nowMillis) {
+    entry.listCheckpointIds().forEach(artifacts::release);
+    jobs.putJob(entry.finishJob(JobState.COMPLETE, null, nowMillis));
+    JobStatus job = entry.status();
+    if (job.kind() == JobKind.INDEX) {
+      snapshots.replaceIndex(job.snapshotName(), lastStep);
+    } else if (job.kind() == JobKind.LOAD) {
+      snapshots.putSnapshot(
+          new SnapshotRecord(job.snapshotName(), job.user(), nowMillis, lastStep, null, null));
+      JobRequest followUp = entry.job().request().followUp();
+      if (followUp != null) {
+        addJob(followUp.followJob(job, lastStep.artifactId()), nowMillis);
+      }
     }
   }
 
-  private void setIndex(
-      SnapshotRecord snapshot, @Nullable CommittedStep index, @Nullable String jobId) {
-    snapshots.put(
-        snapshot.name(),
-        new SnapshotRecord(
-            snapshot.name(),
-            snapshot.user(),
-            snapshot.createdAtMillis(),
-            snapshot.load(),
-            index,
-            jobId));
-  }
-
-  private void abortIntent(JobEntry entry) {
-    if (entry.intentId() != 0) {
+  private void abortStage(JobEntry entry) {
+    if (entry.stage() != null) {
       artifacts.addTombstone(entry.intentId());
+      entry.stage().plan().inputIds().forEach(artifacts::release);
     }
   }
 
-  /** The artifact of a load or an index build belongs to its snapshot, not to the job. */
-  private void deleteResults(JobRecord job) {
-    if (!job.request().kind().isBuild()) {
-      job.steps().forEach(step -> artifacts.addTombstone(step.artifactId()));
+  /** Releases everything that the job owns. */
+  private void releaseArtifacts(JobEntry entry) {
+    abortStage(entry);
+    if (entry.detailsId() != 0) {
+      artifacts.release(entry.detailsId());
+    } else {
+      entry.listResultIds().forEach(artifacts::release);
+      entry.listCheckpointIds().forEach(artifacts::release);
     }
   }
 
   private void checkNameUnbound(String name) {
-    if (snapshots.containsKey(name)) {
+    if (snapshots.findSnapshot(name).isPresent()) {
       throw createConflict(
           "snapshot " + name + " already exists; delete it or choose another name");
     }
@@ -285,40 +319,41 @@ final class JobTable {
   }
 
   private void checkInputs(JobRequest request) {
-    SnapshotRecord snapshot = getSnapshot(request.snapshotName());
+    SnapshotRecord snapshot = snapshots.getSnapshot(request.snapshotName());
     if (snapshot.load().artifactId() != request.snapshotArtifactId()) {
       throw createConflict("snapshot " + snapshot.name() + " was replaced during the submission");
     }
-    if (request.kind() == JobKind.INDEX
-        && (snapshot.index() != null || hasPendingIndex(snapshot.name()))) {
+    if (request.kind() == JobKind.INDEX && jobs.isUnfinished(snapshot.indexJobId())) {
       throw createConflict(
-          "snapshot " + snapshot.name() + " already has an index or an index build");
+          "the index of snapshot %s is already being built by %s"
+              .formatted(snapshot.name(), snapshot.indexJobId()));
     }
     String inputJobId = request.inputJobId();
-    if (inputJobId != null && getJob(inputJobId).job().state() != JobState.COMPLETE) {
+    if (inputJobId != null && jobs.getJob(inputJobId).status().state() != JobState.COMPLETE) {
       throw createConflict("job " + inputJobId + " is not complete");
     }
   }
 
   private Stream<JobRecord> streamUnfinished() {
-    return unfinishedJobs.values().stream().map(JobEntry::job);
+    return jobs.listUnfinishedJobs().stream().map(JobEntry::job);
   }
 
-  private static boolean pinsSnapshot(JobRecord job, long snapshotArtifactId) {
-    JobKind kind = job.request().kind();
-    boolean hasResults = job.state() == JobState.COMPLETE && kind != JobKind.VERIFY;
-    return job.request().snapshotArtifactId() == snapshotArtifactId
-        && !kind.isBuild()
+  private static boolean pinsSnapshot(JobStatus job, long snapshotArtifactId) {
+    boolean hasResults = job.state() == JobState.COMPLETE && job.kind() != JobKind.VERIFY;
+    return job.snapshotArtifactId() == snapshotArtifactId
+        && !job.kind().isBuild()
         && (hasResults || !job.state().isTerminal());
   }
 
-  private static void checkUnpinned(String subject, Stream<JobRecord> pinningJobs) {
-    List<String> jobIds = pinningJobs.map(JobRecord::jobId).toList();
-    if (!jobIds.isEmpty()) {
+  private static void checkUnpinned(String subject, Stream<JobStatus> pinningJobs) {
+    List<JobStatus> pinning = pinningJobs.toList();
+    if (!pinning.isEmpty()) {
       throw createConflict(
           "%s is pinned by %d job(s), including %s; cancel or delete them first"
               .formatted(
-                  subject, jobIds.size(), String.join(", ", jobIds.stream().limit(5).toList())));
+                  subject,
+                  pinning.size(),
+                  String.join(", ", pinning.stream().limit(5).map(JobStatus::jobId).toList())));
     }
   }
 

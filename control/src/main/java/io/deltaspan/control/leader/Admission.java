@@ -2,6 +2,7 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.model.JobKind;
@@ -13,7 +14,38 @@ import java.util.Optional;
 
 /** Decides whether the cluster has the machines, memory and disk for a submission. */
 final class Admission {
+  private static final long MIN_CATALOG_LIMIT_BYTES = 16 << 20;
+
   private Admission() {}
+
+  /** Any node may become a voter, so the catalog gets 40% of the smallest memory budget. */
+  static long computeCatalogLimit(Collection<Member> members) {
+    long memoryBytes =
+        members.stream()
+            .filter(member -> member.entry().isActive())
+            .mapToLong(member -> member.entry().registration().memoryBytes())
+            .min()
+            .orElse(0);
+    return Math.max(MIN_CATALOG_LIMIT_BYTES, memoryBytes / 5 * 2);
+  }
+
+  /** Fails if the catalog has no room for another job. */
+  static void checkCatalogSize(Catalog.Size size, Collection<Member> members) {
+    long limitBytes = computeCatalogLimit(members);
+    if (size.getTotalBytes() >= limitBytes) {
+      boolean permanent = size.entryBytes() >= limitBytes;
+      throw new DeltaspanException(
+          permanent ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.BUSY,
+          "the catalog is full: its %d jobs and its snapshots take about %s, and the node with the least memory allows %s; %s"
+              .formatted(
+                  size.jobCount(),
+                  formatMebibytes(size.getTotalBytes()),
+                  formatMebibytes(limitBytes),
+                  permanent
+                      ? "delete jobs, for example with 'deltaspan prune', or give the nodes more memory"
+                      : "retry when unfinished jobs have finished, or after deleting jobs"));
+    }
+  }
 
   /** Returns why every submission is refused now, if it is. */
   static Optional<String> findWriteRefusal(ClusterSettings settings, Collection<Member> members) {

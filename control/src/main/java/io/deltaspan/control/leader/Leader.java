@@ -11,7 +11,7 @@ import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
-import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import java.time.Duration;
@@ -32,9 +32,11 @@ final class Leader implements AutoCloseable {
   private final Inventories inventories;
   private final StepPlanner planner;
   private final Scheduler scheduler;
+  private final JobReader jobReader;
+  private final DetailMover detailMover;
   private volatile boolean ready;
 
-  Leader(LeaderContext context) {
+  Leader(LeaderContext context, LeaderService.NodeServices node) {
     this.context = context;
     catalog = context.catalog();
     AttemptFences fences = new AttemptFences(context.term());
@@ -45,7 +47,9 @@ final class Leader implements AutoCloseable {
     scheduler =
         new Scheduler(
             new StepAttempt.Services(
-                context, membership, inventories, fences, linkFailures, planner));
+                context, membership, inventories, fences, linkFailures, planner, node.control()));
+    jobReader = new JobReader(catalog, membership, scheduler, node.driver());
+    detailMover = new DetailMover(context, membership, inventories, node.blobs(), node.driver());
   }
 
   /** Does not block. */
@@ -61,6 +65,8 @@ final class Leader implements AutoCloseable {
               ready = true;
               context.changes().notifyChange();
               scheduler.start();
+              detailMover.start();
+              new IndexRetrier(context, this::submitJob).start();
               new VoterManager(context, membership).start();
               new Repairer(context, membership, inventories, scheduler::isParticipant).start();
             });
@@ -68,6 +74,10 @@ final class Leader implements AutoCloseable {
 
   LeaderContext getContext() {
     return context;
+  }
+
+  JobReader getJobReader() {
+    return jobReader;
   }
 
   LeaderProtocol.Enrollment registerNode(Command.RegisterNode command) {
@@ -99,7 +109,7 @@ final class Leader implements AutoCloseable {
       return answer;
     }
     return new LeaderProtocol.Submission(
-        Json.fromTree(context.commitCommand(new Command.SubmitJob(request)), JobRecord.class),
+        Json.fromTree(context.commitCommand(new Command.SubmitJob(request)), JobStatus.class),
         null);
   }
 
@@ -110,20 +120,16 @@ final class Leader implements AutoCloseable {
     return context.commitCommand(command);
   }
 
-  JobRecord awaitJob(LeaderProtocol.JobQuery query) {
+  LeaderProtocol.JobReply awaitJob(LeaderProtocol.JobQuery query) {
     context.confirmLeadership();
     context
         .changes()
         .waitUntil(
-            () -> context.tasks().isClosed() || catalog.getJob(query.jobId()).state().isTerminal(),
+            () ->
+                context.tasks().isClosed()
+                    || catalog.getEntry(query.jobId()).status().state().isTerminal(),
             Duration.ofMillis(query.waitMillis()));
-    return readCatalog(() -> addProgress(catalog.getJob(query.jobId())));
-  }
-
-  JobRecord[] listJobs() {
-    context.confirmLeadership();
-    return readCatalog(
-        () -> catalog.listJobs().stream().map(this::addProgress).toArray(JobRecord[]::new));
+    return readCatalog(() -> jobReader.readJob(query.jobId(), query.withDetails()));
   }
 
   NodeRecord[] listNodes() {
@@ -172,13 +178,15 @@ final class Leader implements AutoCloseable {
     return readCatalog(
             () -> {
               try {
-                Optional<JobRecord> earlier = catalog.checkSubmission(request);
+                Optional<JobStatus> earlier = catalog.checkSubmission(request);
                 if (earlier.isEmpty()) {
                   Admission.checkCapacity(
                       request,
                       catalog.getSettings(),
                       membership.getMembers().values(),
                       catalog.listUnfinishedJobs());
+                  Admission.checkCatalogSize(
+                      catalog.estimateSize(), membership.getMembers().values());
                 }
                 return earlier.map(job -> new LeaderProtocol.Submission(job, null));
               } catch (DeltaspanException refusal) {
@@ -191,21 +199,5 @@ final class Leader implements AutoCloseable {
 
   private void awaitReady() {
     context.changes().waitUntil(() -> ready, REPORT_TIMEOUT);
-  }
-
-  private JobRecord addProgress(JobRecord job) {
-    return job.state() != JobState.RUNNING
-        ? job
-        : new JobRecord(
-            job.jobId(),
-            job.request(),
-            job.state(),
-            job.steps(),
-            job.attemptCount(),
-            job.submittedAtMillis(),
-            job.startedAtMillis(),
-            job.finishedAtMillis(),
-            job.failure(),
-            scheduler.findProgress(job.jobId()).orElse(null));
   }
 }

@@ -4,15 +4,19 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.consensus.ReplicatedState;
+import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.ControlTimings;
+import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.util.Arrays;
@@ -23,11 +27,15 @@ import org.slf4j.LoggerFactory;
 
 /** Serves {@link LeaderProtocol} while this node leads, and refuses it otherwise. */
 public final class LeaderService implements ReplicatedLog.LeadershipListener, AutoCloseable {
+  /** The parts of this node that a leader uses. */
+  public record NodeServices(ControlPlane control, BlobClient blobs, StepDriver driver) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(LeaderService.class);
 
   private final RpcEndpoint endpoint;
   private final ControlTimings timings;
   private final AssignmentCodec assignments;
+  private final NodeServices node;
   private final Signal changes = new Signal();
   private final Catalog catalog = new Catalog(changes::notifyChange);
   private volatile @Nullable Leader leader;
@@ -35,7 +43,12 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
   private @Nullable Long term;
   private boolean closed;
 
-  public LeaderService(RpcEndpoint endpoint, ControlTimings timings, AssignmentCodec assignments) {
+  public LeaderService(
+      RpcEndpoint endpoint,
+      ControlTimings timings,
+      AssignmentCodec assignments,
+      NodeServices node) {
+    this.node = node;
     this.assignments = assignments;
     this.endpoint = endpoint;
     this.timings = timings;
@@ -52,12 +65,23 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(LeaderProtocol.SUBMIT_JOB, request -> getLeader().submitJob(request));
     endpoint.register(LeaderProtocol.COMMIT_COMMAND, command -> getLeader().commitCommand(command));
     endpoint.register(LeaderProtocol.GET_JOB, query -> getLeader().awaitJob(query));
-    endpoint.register(LeaderProtocol.LIST_JOBS, _ -> getLeader().listJobs());
+
     endpoint.register(LeaderProtocol.GET_CLUSTER_VIEW, _ -> getLeader().getClusterView());
     endpoint.register(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
     registerRead(LeaderProtocol.GET_SNAPSHOT, catalog::getSnapshot);
+    registerRead(LeaderProtocol.LIST_JOBS, filter -> getLeader().getJobReader().listJobs(filter));
+    registerRead(LeaderProtocol.GET_TOTALS, _ -> getLeader().getJobReader().getTotals());
     registerRead(
-        LeaderProtocol.LIST_SNAPSHOTS, _ -> catalog.listSnapshots().toArray(SnapshotRecord[]::new));
+        LeaderProtocol.FIND_SUBMISSION,
+        key ->
+            catalog.findSubmission(key.user(), key.idempotencyKey(), key.requestDigest()).stream()
+                .toArray(JobStatus[]::new));
+    registerRead(
+        LeaderProtocol.LIST_SNAPSHOTS,
+        afterName ->
+            catalog
+                .listSnapshots(afterName, LeaderProtocol.SNAPSHOT_PAGE_SIZE)
+                .toArray(SnapshotRecord[]::new));
     registerRead(
         LeaderProtocol.GET_ARTIFACTS,
         ids ->
@@ -111,7 +135,8 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
       Leader next =
           new Leader(
               new LeaderContext(
-                  term, catalog, log, endpoint, assignments, timings, changes, new TaskGroup()));
+                  term, catalog, log, endpoint, assignments, timings, changes, new TaskGroup()),
+              node);
       next.start();
       leader = next;
     }

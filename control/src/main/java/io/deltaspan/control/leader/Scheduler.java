@@ -46,6 +46,7 @@ final class Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
   private static final Duration TICK = Duration.ofMillis(50);
 
+  private static final int MAX_MESSAGE_LENGTH = 2000;
   private static final int MAX_INTERACTIVE_STEPS = 8;
   private static final int MAX_INTERACTIVE_STEPS_PER_USER = 4;
 
@@ -83,8 +84,20 @@ final class Scheduler {
         .forEach(
             (jobId, failure) -> {
               LOG.warn("{} failed with {}: {}", jobId, failure.code(), failure.message());
-              context.commitCommand(new Command.FailJob(jobId, failure));
+              context.commitCommand(new Command.FailJob(jobId, abbreviateFailure(failure)));
             });
+  }
+
+  /** The message stays in the job's entry, so it keeps only its start and its end. */
+  private static JobRecord.Failure abbreviateFailure(JobRecord.Failure failure) {
+    String message = failure.message();
+    return message.length() <= MAX_MESSAGE_LENGTH
+        ? failure
+        : new JobRecord.Failure(
+            failure.code(),
+            message.substring(0, MAX_MESSAGE_LENGTH / 2)
+                + " ... "
+                + message.substring(message.length() - MAX_MESSAGE_LENGTH / 2));
   }
 
   /** Starts what can run, and returns the jobs whose failure is decided but not yet committed. */

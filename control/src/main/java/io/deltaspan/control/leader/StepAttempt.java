@@ -2,12 +2,14 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.PlacementCodec;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.control.protocol.NodeProtocol;
@@ -25,7 +27,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt at a step: its intent, the calls to its participants, and its commit or abort. */
+/** One attempt at a step: its stage, the calls to its participants, and its commit or abort. */
 final class StepAttempt {
   /** The leader's components that an attempt uses. */
   record Services(
@@ -34,7 +36,8 @@ final class StepAttempt {
       Inventories inventories,
       AttemptFences fences,
       LinkFailures linkFailures,
-      StepPlanner planner) {}
+      StepPlanner planner,
+      ControlPlane control) {}
 
   /** The call lasts as long as the step; the stall timeout and the probes bound it instead. */
   private static final Duration CALL_TIMEOUT = Duration.ofDays(1);
@@ -89,10 +92,15 @@ final class StepAttempt {
   /** Returns the root cause of the attempt's failure, or nothing once the step is committed. */
   Optional<JobRecord.Failure> run() {
     try {
-      artifactId = context.commitCommand(new Command.StartAttempt(jobId)).asLong();
+      JobRecord inputJob =
+          request.inputJobId() == null ? null : services.control().getJob(request.inputJobId());
+      StepPlanner.Inputs inputs = services.planner().getInputs(request);
+      StagePlan stage =
+          StagePlan.createStep(inputs.artifacts().stream().map(ArtifactEntry::id).toList());
+      artifactId = context.commitCommand(new Command.OpenStage(jobId, stage)).asLong();
       long startNanos = System.nanoTime();
       services.fences().addAttempt(artifactId);
-      dispatchStep();
+      dispatchStep(inputs, inputJob);
       accountedAtNanos = System.nanoTime();
       JobRecord.Failure failure = awaitOutcomes();
       if (failure != null) {
@@ -113,14 +121,13 @@ final class StepAttempt {
     }
   }
 
-  private void dispatchStep() {
-    StepPlanner.Inputs inputs = services.planner().getInputs(request);
+  private void dispatchStep(StepPlanner.Inputs inputs, @Nullable JobRecord inputJob) {
     StepAssignment assignment =
         new StepAssignment(
             artifactId,
-            context.catalog().getJob(jobId),
+            context.catalog().getEntry(jobId).job(),
             inputs.snapshot(),
-            inputs.inputJob(),
+            inputJob,
             inputs.artifacts().stream().map(ArtifactEntry::toRecord).toList(),
             plan.participants().stream().map(member -> member.entry().toRecord(true)).toList(),
             plan.readableNodes().stream().map(member -> member.entry().toStorageNode()).toList(),

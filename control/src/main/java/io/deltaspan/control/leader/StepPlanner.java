@@ -4,14 +4,11 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.Catalog;
-import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobKind;
-import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PartPlacement;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -30,10 +27,7 @@ final class StepPlanner {
   record Plan(List<Member> participants, List<Member> readableNodes, boolean hasAbsentHolders) {}
 
   /** What a step reads. */
-  record Inputs(
-      @Nullable SnapshotRecord snapshot,
-      @Nullable JobRecord inputJob,
-      List<ArtifactEntry> artifacts) {}
+  record Inputs(@Nullable SnapshotRecord snapshot, List<ArtifactEntry> artifacts) {}
 
   private final Catalog catalog;
   private final Inventories inventories;
@@ -46,21 +40,13 @@ final class StepPlanner {
   }
 
   Inputs getInputs(JobRequest request) {
-    SnapshotRecord snapshot =
-        request.kind() == JobKind.LOAD ? null : catalog.getSnapshot(request.snapshotName());
-    JobRecord inputJob = request.inputJobId() == null ? null : catalog.getJob(request.inputJobId());
-    List<CommittedStep> steps = new ArrayList<>();
-    if (snapshot != null) {
-      steps.add(snapshot.load());
-      Optional.ofNullable(snapshot.index()).ifPresent(steps::add);
+    if (request.kind() == JobKind.LOAD) {
+      return new Inputs(null, List.of());
     }
-    if (inputJob != null) {
-      steps.addAll(inputJob.steps());
-    }
+    SnapshotRecord snapshot = catalog.getSnapshot(request.snapshotName());
     return new Inputs(
         snapshot,
-        inputJob,
-        steps.stream().map(step -> catalog.getArtifact(step.artifactId())).toList());
+        catalog.listInputIds(request, snapshot).stream().map(catalog::getArtifact).toList());
   }
 
   /** Fails, with the reason, if the step cannot run now. */

@@ -1,6 +1,6 @@
 package io.deltaspan.control.model;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.PackedJson;
 
 /** A durable step of a job: its artifact and the output that its driver returned. */
-public record CommittedStep(long artifactId, long durationMillis, JsonNode output) {}
+public record CommittedStep(long artifactId, long durationMillis, PackedJson output) {}

@@ -5,23 +5,35 @@ import io.deltaspan.common.ErrorCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A job in the catalog. Times are milliseconds since the Unix epoch, or 0 before the event.
- *
- * @param attemptCount 1 plus the number of steps that were restarted; 0 before the first step
- * @param progress the running step's latest report; not replicated
- */
-public record JobRecord(
-    String jobId,
-    JobRequest request,
-    JobState state,
-    List<CommittedStep> steps,
-    int attemptCount,
-    long submittedAtMillis,
-    long startedAtMillis,
-    long finishedAtMillis,
-    @Nullable Failure failure,
-    @Nullable Progress progress) {
+/** A job with its details. */
+public record JobRecord(JobStatus status, JobDetails details) {
+  public String jobId() {
+    return status.jobId();
+  }
+
+  public JobState state() {
+    return status.state();
+  }
+
+  public int attemptCount() {
+    return status.attemptCount();
+  }
+
+  public long submittedAtMillis() {
+    return status.submittedAtMillis();
+  }
+
+  public @Nullable Failure failure() {
+    return status.failure();
+  }
+
+  public JobRequest request() {
+    return details.request();
+  }
+
+  public List<CommittedStep> steps() {
+    return details.steps();
+  }
 
   /** Why a job failed. */
   public record Failure(ErrorCode code, String message) {

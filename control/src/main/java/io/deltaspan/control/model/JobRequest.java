@@ -1,12 +1,14 @@
 package io.deltaspan.control.model;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.PackedJson;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A submission. The control plane does not interpret {@code spec}.
  *
  * @param idempotencyKey a repeated key of the same user returns the first job
+ * @param requestDigest identifies the user's request, so that a key is refused for another; 0 if it
+ *     is unknown, as in version 1 of the log
  * @param snapshotName the snapshot to read or, for a load, the name to bind
  * @param snapshotArtifactId the snapshot that {@code spec} was prepared for; the submission fails
  *     if the name is now bound to another. 0 for a load
@@ -22,6 +24,7 @@ public record JobRequest(
     JobKind kind,
     String user,
     String idempotencyKey,
+    long requestDigest,
     String snapshotName,
     long snapshotArtifactId,
     @Nullable String inputJobId,
@@ -30,4 +33,24 @@ public record JobRequest(
     boolean interactive,
     long memoryBytes,
     long diskBytes,
-    JsonNode spec) {}
+    PackedJson spec) {
+
+  /** Returns this build as the job that the cluster enqueues after {@code previous} has ended. */
+  public JobRequest followJob(JobStatus previous, long builtSnapshotId) {
+    // A line feed cannot occur in an HTTP header, so this key collides with no client's key.
+    return new JobRequest(
+        kind,
+        previous.user(),
+        "follow-up\n" + previous.jobId(),
+        0,
+        previous.snapshotName(),
+        builtSnapshotId,
+        null,
+        null,
+        usesIndex,
+        interactive,
+        memoryBytes,
+        diskBytes,
+        spec);
+  }
+}

@@ -3,13 +3,19 @@ package io.deltaspan.control.protocol;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.JobDetails;
+import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcMethod;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the leader serves. Each is safe to repeat after {@code UNAVAILABLE}. */
@@ -18,10 +24,19 @@ public final class LeaderProtocol {
   public record Enrollment(String clusterId, int nodeId) {}
 
   /** A job, or a refusal. A refusal is a value so that it is not retried, whatever its code. */
-  public record Submission(@Nullable JobRecord job, JobRecord.@Nullable Failure refusal) {}
+  public record Submission(@Nullable JobStatus job, JobRecord.@Nullable Failure refusal) {}
 
   /** Reads a job once it is terminal, or after {@code waitMillis}. */
-  public record JobQuery(String jobId, long waitMillis) {}
+  public record JobQuery(String jobId, long waitMillis, boolean withDetails) {}
+
+  /** A job and, if the query asked for them, either its details or the holders of their blob. */
+  public record JobReply(
+      JobStatus status, @Nullable JobDetails details, long detailsId, List<StorageNode> holders) {}
+
+  /** An idempotency key, and the digest of the request that it comes with. */
+  public record KeyQuery(String user, String idempotencyKey, long requestDigest) {}
+
+  public static final int SNAPSHOT_PAGE_SIZE = 64;
 
   public static final RpcMethod<Command.RegisterNode, Enrollment> REGISTER_NODE =
       RpcMethod.forJson("control.register_node", Command.RegisterNode.class, Enrollment.class);
@@ -32,14 +47,26 @@ public final class LeaderProtocol {
   public static final RpcMethod<Command, JsonNode> COMMIT_COMMAND =
       RpcMethod.forJson("control.commit_command", Command.class, JsonNode.class);
 
-  public static final RpcMethod<JobQuery, JobRecord> GET_JOB =
-      RpcMethod.forJson("control.get_job", JobQuery.class, JobRecord.class);
-  public static final RpcMethod<Boolean, JobRecord[]> LIST_JOBS =
-      RpcMethod.forJson("control.list_jobs", Boolean.class, JobRecord[].class);
+  /** Returns the key's job, or none. */
+  public static final RpcMethod<KeyQuery, JobStatus[]> FIND_SUBMISSION =
+      RpcMethod.forJson("control.find_submission", KeyQuery.class, JobStatus[].class);
+
+  public static final RpcMethod<JobQuery, JobReply> GET_JOB =
+      RpcMethod.forJson("control.get_job", JobQuery.class, JobReply.class);
+
+  /** Returns the first page of the selected jobs. */
+  public static final RpcMethod<JobFilter, JobStatus[]> LIST_JOBS =
+      RpcMethod.forJson("control.list_jobs", JobFilter.class, JobStatus[].class);
+
+  public static final RpcMethod<Boolean, CatalogTotals> GET_TOTALS =
+      RpcMethod.forJson("control.get_totals", Boolean.class, CatalogTotals.class);
   public static final RpcMethod<String, SnapshotRecord> GET_SNAPSHOT =
       RpcMethod.forJson("control.get_snapshot", String.class, SnapshotRecord.class);
-  public static final RpcMethod<Boolean, SnapshotRecord[]> LIST_SNAPSHOTS =
-      RpcMethod.forJson("control.list_snapshots", Boolean.class, SnapshotRecord[].class);
+
+  /** Returns one page of the snapshots whose name sorts after the given one. */
+  public static final RpcMethod<String, SnapshotRecord[]> LIST_SNAPSHOTS =
+      RpcMethod.forJson("control.list_snapshots", String.class, SnapshotRecord[].class);
+
   public static final RpcMethod<Long[], ArtifactRecord[]> GET_ARTIFACTS =
       RpcMethod.forJson("control.get_artifacts", Long[].class, ArtifactRecord[].class);
   public static final RpcMethod<Boolean, ClusterView> GET_CLUSTER_VIEW =

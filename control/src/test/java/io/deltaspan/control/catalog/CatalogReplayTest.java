@@ -3,16 +3,18 @@ package io.deltaspan.control.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.SnapshotRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,21 +44,82 @@ class CatalogReplayTest {
   void replaysEveryCommandTypeToTheStoredOutcomes() {
     for (JsonNode record : records) {
       JsonNode response = applyEntry(record.get("entry"));
-      assertThat(response.path("value")).as("%s", record).isEqualTo(record.path("value"));
+      JsonNode value = response.path("value");
+      if (record.at("/value/job_id").isTextual()) {
+        JobStatus job = Json.fromTree(value, JobStatus.class);
+        assertThat(job.jobId()).isEqualTo(record.at("/value/job_id").asText());
+        assertThat(job.state().name()).isEqualTo(record.at("/value/state").asText());
+      } else {
+        assertThat(value).as("%s", record).isEqualTo(record.path("value"));
+      }
       assertThat(response.at("/failure/code")).as("%s", record).isEqualTo(record.path("code"));
     }
-    assertThat(saveSnapshot()).isEqualTo(expectedSnapshot);
-    assertThat(records.stream().map(record -> record.at("/entry/command/type").asText()))
-        .containsAll(
-            Stream.of(Command.class.getAnnotation(JsonSubTypes.class).value())
-                .map(JsonSubTypes.Type::name)
-                .toList());
+    Catalog restored = restoreReleasedImage();
+    assertThat(CatalogSnapshots.saveSnapshot(catalog))
+        .isEqualTo(CatalogSnapshots.saveSnapshot(restored));
+    byte[] firstNewEntry = Catalog.encodeCommand(5, 1800000200000L, new Command.MarkFormed());
+    catalog.applyCommand(firstNewEntry);
+    restored.applyCommand(firstNewEntry);
+    assertThat(CatalogSnapshots.saveSnapshot(catalog))
+        .isEqualTo(CatalogSnapshots.saveSnapshot(restored));
   }
 
   @Test
-  void restoresTheStoredSnapshot() {
-    CatalogSnapshots.restoreSnapshot(catalog, encodeVersioned(expectedSnapshot));
-    assertThat(saveSnapshot()).isEqualTo(expectedSnapshot);
+  void restoresEveryJobOfTheStoredSnapshot() {
+    Catalog restored = restoreReleasedImage();
+    assertThat(restored.listAllJobs()).hasSameSizeAs(expectedSnapshot.at("/jobs/jobs"));
+    for (JsonNode expected : expectedSnapshot.at("/jobs/jobs")) {
+      JobEntry entry = restored.getEntry(expected.at("/job/job_id").asText());
+      JsonNode status = Json.decode(Json.encode(entry.status()), JsonNode.class);
+      for (String field :
+          List.of(
+              "state",
+              "attempt_count",
+              "submitted_at_millis",
+              "started_at_millis",
+              "finished_at_millis",
+              "failure")) {
+        assertThat(status.path(field)).isEqualTo(expected.get("job").path(field));
+      }
+      assertThat(entry.intentId()).isEqualTo(expected.get("intent_id").asLong());
+      assertThat(entry.job().steps())
+          .extracting(step -> step.output().unpack(JsonNode.class))
+          .isEqualTo(expected.at("/job/steps").findValues("output"));
+    }
+    assertThat(restored.findSubmission("ana", "key-4", 7).orElseThrow().jobId()).isEqualTo("job-3");
+    assertThatThrownBy(() -> restored.findSubmission("ana", "key-6", 7))
+        .hasMessageContaining("key-6 created job-5");
+  }
+
+  @Test
+  void givesAReleasedResultAReferenceToItsIndex() {
+    Catalog restored = restoreReleasedImage();
+    SnapshotRecord snapshot = restored.getSnapshot("roads");
+    restored.applyCommand(Catalog.encodeCommand(5, 1800000200000L, new Command.MarkFormed()));
+    JobRequest verification =
+        new JobRequest(
+            JobKind.VERIFY,
+            "ana",
+            "",
+            0,
+            "roads",
+            0,
+            "job-3",
+            null,
+            false,
+            false,
+            0,
+            0,
+            PackedJson.EMPTY_OBJECT);
+    assertThat(restored.listInputIds(verification, snapshot))
+        .contains(snapshot.index().artifactId());
+  }
+
+  @Test
+  void stopsAtAnUnknownField() {
+    ((ObjectNode) records.getFirst().at("/entry/command")).put("priority", 1);
+    assertThatThrownBy(() -> applyEntry(records.getFirst().get("entry")))
+        .hasMessageContaining("priority");
   }
 
   @Test
@@ -74,11 +137,10 @@ class CatalogReplayTest {
     return Json.decode(catalog.applyCommand(encodeVersioned(entry)), JsonNode.class);
   }
 
-  private JsonNode saveSnapshot() {
-    return Json.decode(
-        FormatVersion.openPart(CatalogSnapshots.saveSnapshot(catalog), "snapshot", VERSION)
-            .getByteArray(),
-        JsonNode.class);
+  private Catalog restoreReleasedImage() {
+    Catalog restored = new Catalog(() -> {});
+    CatalogSnapshots.restoreSnapshot(restored, encodeVersioned(expectedSnapshot));
+    return restored;
   }
 
   private static byte[] encodeVersioned(JsonNode content) {

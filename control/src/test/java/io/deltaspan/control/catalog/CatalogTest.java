@@ -10,11 +10,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobFilter;
+import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.storage.PartPlacement;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -80,6 +85,109 @@ class CatalogTest {
   }
 
   @Test
+  void refusesAKeyWithAnotherRequest() {
+    SnapshotRecord snapshot = loadSnapshot("roads", null);
+    String jobId = submitJob(createRequest(JobKind.SSSP, snapshot, "night", 1));
+    assertThat(submitJob(createRequest(JobKind.SSSP, snapshot, "night", 1))).isEqualTo(jobId);
+    assertFails(
+        ErrorCode.CONFLICT,
+        "key night created " + jobId + " from another request",
+        () -> submitJob(createRequest(JobKind.SSSP, snapshot, "night", 3)));
+    assertThat(catalog.findSubmission("bo", "night", 3)).isEmpty();
+  }
+
+  @Test
+  void keepsTheDetailsUntilTheLatestMoveCommitsAndDeletesTheResultWithThem() {
+    String jobId = submitJob(createQuery("ana", loadSnapshot("roads", null), 1));
+    long resultId = completeJob(jobId);
+    long staleId = openDetails(jobId);
+    long detailsId = openDetails(jobId);
+    commitDetails(jobId, staleId);
+    assertThat(catalog.hasTombstone(staleId)).isTrue();
+    assertThat(catalog.getEntry(jobId).job().steps()).hasSize(1);
+    commitDetails(jobId, detailsId);
+    commitDetails(jobId, detailsId);
+    assertThat(catalog.getEntry(jobId).details()).isNull();
+    assertThat(catalog.listUnmovedJobs(10, 1000))
+        .extracting(entry -> entry.status().kind())
+        .containsExactly(JobKind.LOAD);
+    assertThat(List.of(resultId, detailsId)).noneMatch(catalog::hasTombstone);
+    apply(new Command.DeleteJob("request", jobId));
+    assertThat(List.of(resultId, detailsId)).allMatch(catalog::hasTombstone);
+  }
+
+  @Test
+  void abortsTheMoveOfADeletedJob() {
+    loadSnapshot("roads", null);
+    long detailsId = openDetails("job-1");
+    apply(new Command.DeleteJob("request", "job-1"));
+    commitDetails("job-1", detailsId);
+    assertThat(catalog.hasTombstone(detailsId)).isTrue();
+    assertThat(catalog.estimateSize().detailBytes()).isZero();
+  }
+
+  @Test
+  void keepsAReplacedIndexForItsResultsAndOpenStages() {
+    SnapshotRecord snapshot = loadSnapshot("roads", createIndexBuild());
+    long oldIndexId = completeJob(snapshot.indexJobId());
+    String completeId = submitJob(createQuery("ana", snapshot, 1));
+    completeJob(completeId);
+    commitDetails(completeId, openDetails(completeId));
+    String runningId = submitJob(createQuery("ana", snapshot, 1));
+    startAttempt(runningId);
+    String buildId = submitJob(createRequest(JobKind.INDEX, snapshot, "first", 1));
+    assertThat(catalog.hasPendingIndex("roads")).as("jobs go on with the old index").isFalse();
+    assertFails(
+        ErrorCode.CONFLICT,
+        "being built",
+        () -> submitJob(createRequest(JobKind.INDEX, snapshot, "second", 1)));
+    long newIndexId = completeJob(buildId);
+    assertThat(catalog.getSnapshot("roads").index().artifactId()).isEqualTo(newIndexId);
+    apply(new Command.DeleteJob("request", completeId));
+    assertThat(catalog.hasTombstone(oldIndexId)).isFalse();
+    apply(new Command.CancelJob(runningId));
+    assertThat(catalog.hasTombstone(oldIndexId)).isTrue();
+    assertThat(catalog.hasTombstone(newIndexId)).isFalse();
+  }
+
+  @Test
+  void deletesACheckpointWhenItsJobEnds() {
+    StagePlan plan =
+        new StagePlan(
+            StagePlan.Execution.TASKS, StagePlan.Output.CHECKPOINT, List.of(), PackedJson.pack(7));
+    for (boolean completes : List.of(false, true)) {
+      String jobId = submitJob(createLoad("roads", null));
+      long checkpointId = apply(new Command.OpenStage(jobId, plan)).asLong();
+      assertThat(catalog.getEntry(jobId).stage().plan()).isEqualTo(plan);
+      commitStep(jobId, checkpointId, PARTS, false);
+      long resultId =
+          apply(new Command.OpenStage(jobId, StagePlan.createStep(List.of(checkpointId)))).asLong();
+      assertThat(catalog.hasTombstone(checkpointId)).isFalse();
+      if (completes) {
+        commitStep(jobId, resultId, PARTS, true);
+      } else {
+        apply(new Command.CancelJob(jobId));
+      }
+      assertThat(catalog.hasTombstone(checkpointId)).isTrue();
+      assertThat(catalog.hasTombstone(resultId)).isEqualTo(!completes);
+    }
+  }
+
+  @Test
+  void listsTheLastJobsOrThoseAfterANumber() {
+    SnapshotRecord snapshot = loadSnapshot("roads", null);
+    for (int index = 0; index < 5; index++) {
+      submitJob(createQuery("ana", snapshot, 1));
+    }
+    apply(new Command.CancelJob("job-4"));
+    assertThat(listJobNumbers(null, null, null, 2)).containsExactly(5L, 6L);
+    assertThat(listJobNumbers(JobState.QUEUED, null, 6L, 2)).containsExactly(3L, 5L);
+    assertThat(listJobNumbers(null, 0L, null, 2)).containsExactly(1L, 2L);
+    assertThat(listJobNumbers(null, 4L, null, null)).containsExactly(5L, 6L);
+    assertThat(listJobNumbers(null, 4L, 2L, null)).isEmpty();
+  }
+
+  @Test
   void refusesTheCommitOfAStaleOrCancelledAttempt() {
     String jobId = submitJob(createLoad("roads", null));
     long staleId = startAttempt(jobId);
@@ -87,11 +195,11 @@ class CatalogTest {
     assertFails(ErrorCode.CONFLICT, "aborted", () -> commitStep(jobId, staleId, PARTS, true));
     assertThat(catalog.hasTombstone(staleId)).isTrue();
     assertThat(catalog.hasTombstone(currentId)).isFalse();
-    assertThat(catalog.getJob(jobId).attemptCount()).isEqualTo(2);
+    assertThat(catalog.getEntry(jobId).status().attemptCount()).isEqualTo(2);
     apply(new Command.CancelJob(jobId));
     assertFails(ErrorCode.CONFLICT, "aborted", () -> commitStep(jobId, currentId, PARTS, true));
     assertThat(catalog.hasTombstone(currentId)).isTrue();
-    assertThat(catalog.listSnapshots()).isEmpty();
+    assertThat(catalog.listSnapshots("", 1)).isEmpty();
   }
 
   @Test
@@ -138,7 +246,7 @@ class CatalogTest {
     apply(new Command.CancelJob(jobId));
     apply(new Command.FailJob(jobId, new JobRecord.Failure(ErrorCode.INTERNAL, "late")));
     assertFails(ErrorCode.CONFLICT, "has finished", () -> startAttempt(jobId));
-    assertThat(catalog.getJob(jobId).state()).isEqualTo(JobState.COMPLETE);
+    assertThat(catalog.getEntry(jobId).status().state()).isEqualTo(JobState.COMPLETE);
     assertThat(catalog.findArtifact(artifactId)).isPresent();
   }
 
@@ -156,7 +264,8 @@ class CatalogTest {
         ErrorCode.CONFLICT, jobId, () -> apply(new Command.DeleteSnapshot("third", "roads")));
     apply(new Command.DeleteJob("fourth", jobId));
     apply(new Command.DeleteSnapshot("fifth", "roads"));
-    assertThat(catalog.getJob(snapshot.indexJobId()).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(catalog.getEntry(snapshot.indexJobId()).status().state())
+        .isEqualTo(JobState.CANCELLED);
     assertThat(catalog.hasTombstone(indexIntentId)).isTrue();
     assertThat(catalog.listArtifacts()).isEmpty();
     assertThat(catalog.countTombstones()).isEqualTo(3);
@@ -262,17 +371,70 @@ class CatalogTest {
   }
 
   private String submitJob(JobRequest request) {
-    return Json.fromTree(apply(new Command.SubmitJob(request)), JobRecord.class).jobId();
+    return Json.fromTree(apply(new Command.SubmitJob(request)), JobStatus.class).jobId();
   }
 
   private long startAttempt(String jobId) {
-    return apply(new Command.StartAttempt(jobId)).asLong();
+    JobRequest request = catalog.getEntry(jobId).job().request();
+    List<Long> inputIds =
+        request.kind() == JobKind.LOAD
+            ? List.of()
+            : catalog.listInputIds(request, catalog.getSnapshot(request.snapshotName()));
+    return apply(new Command.OpenStage(jobId, StagePlan.createStep(inputIds))).asLong();
+  }
+
+  /** Returns the artifact of the job's only step. */
+  private long completeJob(String jobId) {
+    long artifactId = startAttempt(jobId);
+    commitStep(jobId, artifactId, PARTS, true);
+    return artifactId;
+  }
+
+  private long openDetails(String jobId) {
+    return apply(new Command.OpenDetails(List.of(jobId))).get(0).asLong();
+  }
+
+  private void commitDetails(String jobId, long artifactId) {
+    byte[] placement = PlacementCodec.encode(PARTS.subList(0, 1), List.of());
+    apply(
+        new Command.CommitDetails(
+            List.of(new Command.DetailsBlob(jobId, artifactId, new byte[1], placement))));
+  }
+
+  private List<Long> listJobNumbers(
+      @Nullable JobState state,
+      @Nullable Long after,
+      @Nullable Long before,
+      @Nullable Integer limit) {
+    return catalog
+        .listJobs(new JobFilter(state, null, null, null, List.of(), after, before, limit))
+        .stream()
+        .map(entry -> entry.status().jobNumber())
+        .toList();
+  }
+
+  private static JobRequest createRequest(
+      JobKind kind, SnapshotRecord snapshot, String key, long digest) {
+    return new JobRequest(
+        kind,
+        "ana",
+        key,
+        digest,
+        snapshot.name(),
+        snapshot.load().artifactId(),
+        null,
+        null,
+        false,
+        false,
+        0,
+        0,
+        PackedJson.pack(1));
   }
 
   private void commitStep(
       String jobId, long artifactId, List<PartPlacement> parts, boolean lastStep) {
     Optional<ArtifactEntry> base =
-        catalog.findArtifact(catalog.getJob(jobId).request().snapshotArtifactId());
+        catalog.findArtifact(catalog.getEntry(jobId).status().snapshotArtifactId());
     byte[] placement =
         PlacementCodec.encode(parts, base.map(ArtifactEntry::parts).orElse(List.of()));
     apply(
@@ -291,7 +453,7 @@ class CatalogTest {
   }
 
   private static CommittedStep createStep(long artifactId) {
-    return new CommittedStep(artifactId, 1, Json.toTree(Map.of("sum", new BigDecimal("0.10"))));
+    return new CommittedStep(artifactId, 1, PackedJson.pack(Map.of("sum", new BigDecimal("0.10"))));
   }
 
   private static PartPlacement createPart(int partIndex, int... nodeIds) {

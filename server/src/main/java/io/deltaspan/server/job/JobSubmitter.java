@@ -7,11 +7,12 @@ import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -30,7 +31,8 @@ import io.deltaspan.server.record.VerifySpec;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +60,165 @@ public record JobSubmitter(
    */
   private static final int MIN_SOURCES_TO_WAIT = 64;
 
-  public JobRecord submitLoad(Caller caller, LoadRequest request) {
-    long inputBytes = LoadRequestValidator.validateRequest(request, imports);
-    return submitLoad(
-        caller, request.name(), inputBytes / ESTIMATED_ROW_BYTES, new LoadSpec(request, null));
+  /** A submission before its validation. */
+  private record Submission(Caller caller, JobKind kind, long requestDigest) {
+    JobRequest createRequest(
+        String snapshotName,
+        long snapshotId,
+        @Nullable String inputJobId,
+        @Nullable JobRequest followUp,
+        boolean usesIndex,
+        Footprint footprint,
+        Object spec) {
+      return new JobRequest(
+          kind,
+          caller.user(),
+          caller.idempotencyKey(),
+          requestDigest,
+          snapshotName,
+          snapshotId,
+          inputJobId,
+          followUp,
+          usesIndex,
+          spec instanceof SsspSpec search
+              && search.sourceAddresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1),
+          footprint.memoryBytes(),
+          footprint.diskBytes(),
+          PackedJson.pack(spec));
+    }
+
+    JobRequest createRequest(
+        SnapshotRecord snapshot,
+        @Nullable String inputJobId,
+        boolean usesIndex,
+        Footprint footprint,
+        Object spec) {
+      return createRequest(
+          snapshot.name(),
+          snapshot.load().artifactId(),
+          inputJobId,
+          null,
+          usesIndex,
+          footprint,
+          spec);
+    }
   }
 
-  private JobRecord submitLoad(Caller caller, String name, long edgeCount, LoadSpec spec) {
+  public JobRecord submitLoad(Caller caller, LoadRequest request) {
+    return submitOnce(
+        caller,
+        JobKind.LOAD,
+        request,
+        request.name(),
+        submission -> {
+          long inputBytes = LoadRequestValidator.validateRequest(request, imports);
+          return prepareLoad(
+              submission,
+              request.name(),
+              inputBytes / ESTIMATED_ROW_BYTES,
+              new LoadSpec(request, null));
+        });
+  }
+
+  public JobRecord submitGenerate(Caller caller, GenerateRequest request) {
+    return submitOnce(
+        caller,
+        JobKind.LOAD,
+        request,
+        request.name(),
+        submission -> {
+          GraphGenerator generator =
+              GraphGenerator.create(
+                  requireField("model", request.model()), request.scale(), request.seed());
+          return prepareLoad(
+              submission,
+              request.name(),
+              generator.estimateEdgeCount(),
+              new LoadSpec(null, request));
+        });
+  }
+
+  public JobRecord submitSssp(Caller caller, SsspRequest request) {
+    return submitOnce(
+        caller,
+        JobKind.SSSP,
+        request,
+        request.snapshot(),
+        submission -> prepareSssp(submission, request));
+  }
+
+  public JobRecord submitMst(Caller caller, MstRequest request) {
+    return submitOnce(
+        caller,
+        JobKind.MST,
+        request,
+        request.snapshot(),
+        submission -> prepareMst(submission, request));
+  }
+
+  public JobRecord submitVerify(Caller caller, VerifyRequest request) {
+    return submitOnce(
+        caller, JobKind.VERIFY, request, null, submission -> prepareVerify(submission, request));
+  }
+
+  /** Builds the snapshot's index again, or returns the build that is already under way. */
+  public JobRecord submitReindex(Caller caller, String name) {
+    String buildId = control.getSnapshot(name).indexJobId();
+    if (buildId != null && !control.getJobStatus(buildId).state().isTerminal()) {
+      return control.getJob(buildId);
+    }
+    return submitOnce(
+        caller, JobKind.INDEX, name, name, submission -> prepareReindex(submission, name));
+  }
+
+  /**
+   * Looks up the key first, so that a repetition succeeds although its input is gone by now.
+   *
+   * @param snapshotName the snapshot that {@code request} names, if it names one
+   */
+  private JobRecord submitOnce(
+      Caller caller,
+      JobKind kind,
+      Object request,
+      @Nullable String snapshotName,
+      Function<Submission, JobRequest> prepare) {
+    Submission submission =
+        new Submission(caller, kind, RequestDigest.digestRequest(kind, request));
+    JobRecord earlier =
+        control
+            .findSubmission(caller.user(), caller.idempotencyKey(), submission.requestDigest())
+            .orElse(null);
+    if (earlier == null) {
+      return control.submitJob(prepare.apply(submission));
+    }
+    if (earlier.status().requestDigest() == 0
+        && !matchesWithoutDigest(earlier, kind, snapshotName, () -> prepare.apply(submission))) {
+      throw earlier.status().createKeyConflict(caller.idempotencyKey());
+    }
+    return earlier;
+  }
+
+  /** Version 1 stored no digest, so its jobs are compared by what they compute. */
+  private static boolean matchesWithoutDigest(
+      JobRecord earlier,
+      JobKind kind,
+      @Nullable String snapshotName,
+      Supplier<JobRequest> prepared) {
+    if (earlier.status().kind() != kind
+        || (snapshotName != null && !snapshotName.equals(earlier.status().snapshotName()))) {
+      return false;
+    }
+    boolean hasSources =
+        kind == JobKind.SSSP
+            && (earlier.state() == JobState.COMPLETE || !earlier.state().isTerminal());
+    return !hasSources
+        || SsspSpec.decode(earlier)
+            .sourceNames()
+            .equals(prepared.get().spec().unpack(SsspSpec.class).sourceNames());
+  }
+
+  private static JobRequest prepareLoad(
+      Submission submission, String name, long edgeCount, LoadSpec spec) {
     if (!SNAPSHOT_NAME.matcher(requireField("name", name)).matches()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
@@ -73,50 +227,29 @@ public record JobSubmitter(
               + "' must be 1 to 128 letters, digits, '_', '.' or '-', not starting with '.' or '-'");
     }
     JobRequest index =
-        createBuild(
-            caller, JobKind.INDEX, name, null, Footprint.estimateIndex(edgeCount), Map.of());
-    return control.submitJob(
-        createBuild(caller, JobKind.LOAD, name, index, Footprint.estimateLoad(edgeCount), spec));
+        new Submission(submission.caller(), JobKind.INDEX, 0)
+            .createRequest(
+                name, 0, null, null, false, Footprint.estimateIndex(edgeCount), Map.of());
+    return submission.createRequest(
+        name, 0, null, index, false, Footprint.estimateLoad(edgeCount), spec);
   }
 
-  private static JobRequest createBuild(
-      Caller caller,
-      JobKind kind,
-      String name,
-      @Nullable JobRequest followUp,
-      Footprint footprint,
-      Object spec) {
-    String key = kind == JobKind.LOAD ? caller.idempotencyKey() : UUID.randomUUID().toString();
-    return new JobRequest(
-        kind,
-        caller.user(),
-        key,
-        name,
-        0,
-        null,
-        followUp,
-        false,
-        false,
-        footprint.memoryBytes(),
-        footprint.diskBytes(),
-        Json.toTree(spec));
+  private JobRequest prepareReindex(Submission submission, String name) {
+    SnapshotRecord snapshot = control.getSnapshot(name);
+    Footprint footprint = Footprint.estimateIndex(LoadDetail.decodeLayout(snapshot).edgeCount());
+    return submission.createRequest(snapshot, null, false, footprint, Map.of());
   }
 
-  public JobRecord submitGenerate(Caller caller, GenerateRequest request) {
-    GraphGenerator generator =
-        GraphGenerator.create(
-            requireField("model", request.model()), request.scale(), request.seed());
-    return submitLoad(
-        caller, request.name(), generator.estimateEdgeCount(), new LoadSpec(null, request));
-  }
-
-  public JobRecord submitSssp(Caller caller, SsspRequest request) {
+  private JobRequest prepareSssp(Submission submission, SsspRequest request) {
     List<String> sourceNames =
-        requireField("sources", request.sources()).stream().distinct().toList();
+        requireField("sources", request.sources()).stream()
+            .distinct()
+            .limit(MAX_SOURCE_COUNT + 1)
+            .toList();
     if (sourceNames.isEmpty() || sourceNames.size() > MAX_SOURCE_COUNT) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          "a job takes 1 to " + MAX_SOURCE_COUNT + " sources, not " + sourceNames.size());
+          "a job takes 1 to " + MAX_SOURCE_COUNT + " sources, not " + request.sources().size());
     }
     SnapshotRecord snapshot = control.getSnapshot(requireField("snapshot", request.snapshot()));
     SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
@@ -126,6 +259,11 @@ public record JobSubmitter(
             : Math.max(
                 1, UserValues.parseDistance("delta", request.delta(), layout.weightFormat()));
     VertexResolver.Vertices sources = resolver.resolveVertices(snapshot, "source", sourceNames);
+    boolean indexable = !request.noIndex() && IndexBuilder.isWorthBuilding(layout);
+    IndexState index = indexable ? IndexState.readState(snapshot, control) : IndexState.NONE;
+    boolean usesIndex =
+        index == IndexState.READY
+            || (index == IndexState.BUILDING && sourceNames.size() >= MIN_SOURCES_TO_WAIT);
     SsspSpec spec =
         new SsspSpec(
             layout.weightFormat(),
@@ -133,58 +271,28 @@ public record JobSubmitter(
             sources.keys(),
             sources.addresses(),
             delta,
-            request.noIndex());
-    boolean indexable = !request.noIndex() && IndexBuilder.isWorthBuilding(layout);
-    IndexState index = indexable ? IndexState.readState(snapshot, control) : IndexState.NONE;
-    boolean usesIndex =
-        index == IndexState.READY
-            || (index == IndexState.BUILDING && sourceNames.size() >= MIN_SOURCES_TO_WAIT);
+            request.noIndex(),
+            indexable && !usesIndex && index != IndexState.UNUSED);
     Footprint footprint = Footprint.estimateSssp(layout, sourceNames.size(), usesIndex);
-    return submitOnSnapshot(caller, JobKind.SSSP, snapshot, null, usesIndex, footprint, spec);
+    return submission.createRequest(snapshot, null, usesIndex, footprint, spec);
   }
 
-  public JobRecord submitMst(Caller caller, MstRequest request) {
+  private JobRequest prepareMst(Submission submission, MstRequest request) {
     SnapshotRecord snapshot = control.getSnapshot(requireField("snapshot", request.snapshot()));
     SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
     Footprint footprint = Footprint.estimateJob(layout, layout.edgeCount() / Byte.SIZE);
-    return submitOnSnapshot(
-        caller, JobKind.MST, snapshot, null, false, footprint, new MstSpec(layout.weightFormat()));
+    return submission.createRequest(
+        snapshot, null, false, footprint, new MstSpec(layout.weightFormat()));
   }
 
-  public JobRecord submitVerify(Caller caller, VerifyRequest request) {
+  private JobRequest prepareVerify(Submission submission, VerifyRequest request) {
     ResultCatalog.Result result = results.openResult(requireField("job_id", request.jobId()));
     DistanceResult distances = result.distances();
     VerifySpec spec =
         new VerifySpec(
             distances == null ? new int[0] : distances.findSourceIndexes(request.sources()));
     Footprint footprint = Footprint.estimateJob(result.layout(), 0);
-    return submitOnSnapshot(
-        caller, JobKind.VERIFY, result.snapshot(), request.jobId(), false, footprint, spec);
-  }
-
-  private JobRecord submitOnSnapshot(
-      Caller caller,
-      JobKind kind,
-      SnapshotRecord snapshot,
-      @Nullable String inputJobId,
-      boolean usesIndex,
-      Footprint footprint,
-      Object spec) {
-    return control.submitJob(
-        new JobRequest(
-            kind,
-            caller.user(),
-            caller.idempotencyKey(),
-            snapshot.name(),
-            snapshot.load().artifactId(),
-            inputJobId,
-            null,
-            usesIndex,
-            spec instanceof SsspSpec search
-                && search.sourceAddresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1),
-            footprint.memoryBytes(),
-            footprint.diskBytes(),
-            Json.toTree(spec)));
+    return submission.createRequest(result.snapshot(), request.jobId(), false, footprint, spec);
   }
 
   private static <T> T requireField(String name, @Nullable T value) {

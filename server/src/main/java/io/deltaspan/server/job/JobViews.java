@@ -3,14 +3,14 @@ package io.deltaspan.server.job;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobTrace;
-import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.engine.deltastepping.SourceTotals;
 import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.server.record.MstSpec;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
@@ -34,17 +34,34 @@ public final class JobViews {
   private JobViews() {}
 
   public static Job describeJob(JobRecord job, boolean withSummary) {
+    byte[] summary = job.status().summary();
+    return createJob(
+        job.status(),
+        summary != null ? JobTotals.decode(summary) : JobTotals.sumSteps(job),
+        withSummary && job.state() == JobState.COMPLETE ? summarizeJob(job) : null);
+  }
+
+  /** Describes an item of a list of jobs. */
+  public static Job describeJob(JobStatus job) {
+    return createJob(job, JobTotals.decode(Objects.requireNonNull(job.summary())), null);
+  }
+
+  public static Job describeJob(JobStatus job, boolean withSummary) {
+    return describeJob(job);
+  }
+
+  private static Job createJob(JobStatus job, JobTotals totals, Job.@Nullable Summary summary) {
     JobRecord.Failure failure = job.failure();
     return new Job(
         job.jobId(),
-        job.request().kind().name().toLowerCase(Locale.ROOT),
+        job.kind().name().toLowerCase(Locale.ROOT),
         job.state().name().toLowerCase(Locale.ROOT),
-        job.request().snapshotName(),
-        job.request().user(),
+        job.snapshotName(),
+        job.user(),
         Instant.ofEpochMilli(job.submittedAtMillis()).toString(),
-        job.state() == JobState.RUNNING ? describeProgress(job) : null,
-        withSummary && job.state() == JobState.COMPLETE ? summarizeJob(job) : null,
-        sumMetrics(job),
+        job.state() == JobState.RUNNING ? describeProgress(job, totals) : null,
+        summary,
+        describeMetrics(job, totals),
         failure == null ? null : new ErrorResponse(failure.code(), failure.message()));
   }
 
@@ -53,24 +70,26 @@ public final class JobViews {
         job.steps().stream().map(step -> StepOutput.decode(step).trace()).toList());
   }
 
-  private static Job.Progress describeProgress(JobRecord job) {
+  private static Job.Progress describeProgress(JobStatus job, JobTotals totals) {
     JobRecord.Progress step =
         Objects.requireNonNullElse(job.progress(), new JobRecord.Progress("starting", 0));
-    if (job.request().kind() != JobKind.SSSP) {
-      return estimateProgress(job, step.phase(), step.fraction());
+    if (job.kind() != JobKind.SSSP) {
+      return estimateProgress(job, totals, step.phase(), step.fraction());
     }
-    int sourceCount = SsspSpec.decode(job).sourceIds().length;
-    int doneCount = SsspDetail.listSourceTotals(job).size();
+    int sourceCount = totals.sourceCount();
+    int doneCount = totals.storedSourceCount();
     return estimateProgress(
         job,
+        totals,
         doneCount + " of " + sourceCount + " sources stored",
         (doneCount + step.fraction() * (sourceCount - doneCount)) / sourceCount);
   }
 
-  private static Job.Progress estimateProgress(JobRecord job, String phase, double fraction) {
+  private static Job.Progress estimateProgress(
+      JobStatus job, JobTotals totals, String phase, double fraction) {
     double elapsedSeconds =
         Math.max(0, System.currentTimeMillis() - job.startedAtMillis()) / 1000.0;
-    boolean hasRate = fraction > 0 && (fraction >= MIN_ESTIMATE_FRACTION || !job.steps().isEmpty());
+    boolean hasRate = fraction > 0 && (fraction >= MIN_ESTIMATE_FRACTION || totals.stepCount() > 0);
     return new Job.Progress(
         phase, fraction, hasRate ? elapsedSeconds * Math.max(0, 1 - fraction) / fraction : null);
   }
@@ -100,7 +119,7 @@ public final class JobViews {
 
   private static Job.Summary summarizeForest(JobRecord job) {
     ForestOutput forest = StepOutput.decodeDetails(job, ForestOutput.class).getFirst();
-    WeightFormat format = Json.fromTree(job.request().spec(), MstSpec.class).weightFormat();
+    WeightFormat format = job.request().spec().unpackStrictly(MstSpec.class).weightFormat();
     return new Job.Summary(
         null,
         forest.edgeCount(),
@@ -121,21 +140,18 @@ public final class JobViews {
         steps.stream().flatMap(step -> step.violations().stream()).limit(MAX_VIOLATIONS).toList());
   }
 
-  private static Job.Metrics sumMetrics(JobRecord job) {
-    List<StepOutput> outputs = job.steps().stream().map(StepOutput::decode).toList();
-    WorkCounters counters =
-        outputs.stream().map(StepOutput::counters).reduce(WorkCounters.ZERO, WorkCounters::add);
+  private static Job.Metrics describeMetrics(JobStatus job, JobTotals totals) {
     long endMillis = job.state().isTerminal() ? job.finishedAtMillis() : System.currentTimeMillis();
     return new Job.Metrics(
-        counters.superstepCount(),
-        counters.bytesSent(),
-        counters.frameCount(),
-        (double) counters.relaxationCount() / Math.max(1, counters.reachedArcCount()),
-        counters.meanWork() > 0 ? counters.busiestWork() / counters.meanWork() : 1,
-        counters.receiveImbalance(),
+        totals.superstepCount(),
+        totals.bytesSent(),
+        totals.frameCount(),
+        totals.relaxationsPerArc(),
+        totals.workImbalance(),
+        totals.receiveImbalance(),
         job.attemptCount(),
-        outputs.size(),
-        outputs.stream().mapToLong(StepOutput::sizeBytes).sum(),
+        totals.stepCount(),
+        totals.resultBytes(),
         Math.max(0, endMillis - job.submittedAtMillis()) / 1000.0);
   }
 }

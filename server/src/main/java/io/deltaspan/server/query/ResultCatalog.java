@@ -8,6 +8,7 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -52,12 +53,24 @@ public final class ResultCatalog {
     }
   }
 
+  /** Deflated; decoded details take up to ten times as much. */
+  private static final int MAX_CACHED_DETAIL_BYTES = 4 << 20;
+
   private final ControlPlane control;
   private final ArtifactReader artifacts;
   private final VertexResolver resolver;
   private final LongAdder decodedColumnCount = new LongAdder();
   private final Cache<String, Result> results =
-      Caffeine.newBuilder().maximumSize(64).expireAfterAccess(Duration.ofMinutes(10)).build();
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_DETAIL_BYTES)
+          .weigher(
+              (String _, Result result) ->
+                  Math.clamp(
+                      result.job().details().countBytes(),
+                      MAX_CACHED_DETAIL_BYTES / 64,
+                      MAX_CACHED_DETAIL_BYTES / 2))
+          .expireAfterAccess(Duration.ofMinutes(10))
+          .build();
 
   public ResultCatalog(ControlPlane control, ArtifactReader artifacts, VertexResolver resolver) {
     this.control = control;
@@ -74,8 +87,8 @@ public final class ResultCatalog {
    * Returns the job's result after checking with the leader that it is complete and not deleted.
    */
   public Result openResult(String jobId) {
-    JobRecord job = control.getJob(jobId);
-    JobKind kind = job.request().kind();
+    JobStatus job = control.getJobStatus(jobId);
+    JobKind kind = job.kind();
     if (kind != JobKind.SSSP && kind != JobKind.MST) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT, "job " + jobId + " is neither an sssp nor an mst job");
@@ -85,7 +98,7 @@ public final class ResultCatalog {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, "job " + jobId + " is " + state + " and has no result");
     }
-    return results.get(jobId, _ -> createResult(job));
+    return results.get(jobId, _ -> createResult(control.getJob(jobId)));
   }
 
   private Result createResult(JobRecord job) {

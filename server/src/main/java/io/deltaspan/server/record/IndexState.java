@@ -6,6 +6,7 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 
 /** Whether jobs can use a snapshot's index. */
@@ -25,13 +26,21 @@ public enum IndexState {
         : 0;
   }
 
+  /** Returns whether the snapshot has no index, although its graph is worth one. */
+  public static boolean lacksIndex(SnapshotRecord snapshot) {
+    return snapshot.index() == null
+        && IndexBuilder.isWorthBuilding(LoadDetail.decodeLayout(snapshot));
+  }
+
   public static IndexState readState(SnapshotRecord snapshot, ControlPlane control) {
     if (snapshot.index() != null) {
       return findUsableIndex(snapshot) != 0 ? READY : UNUSED;
     }
     try {
       JobState state =
-          snapshot.indexJobId() == null ? null : control.getJob(snapshot.indexJobId()).state();
+          snapshot.indexJobId() == null
+              ? null
+              : control.getJobStatus(snapshot.indexJobId()).state();
       return state == null
           ? NONE
           : state == JobState.FAILED || state == JobState.CANCELLED ? FAILED : BUILDING;

@@ -1,6 +1,5 @@
 package io.deltaspan.server.record;
 
-import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.format.WeightFormat;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.List;
  * @param sourceNames each source as outputs print it
  * @param sourceIds each source's value in {@code Cell.vertexIds}
  * @param delta an encoded weight, or 0 for automatic
+ * @param indexMissing whether the job was to start without an index that would have helped
  */
 public record SsspSpec(
     WeightFormat weightFormat,
@@ -18,8 +18,9 @@ public record SsspSpec(
     long[] sourceIds,
     long[] sourceAddresses,
     long delta,
-    boolean noIndex) {
+    boolean noIndex,
+    boolean indexMissing) {
   public static SsspSpec decode(JobRecord job) {
-    return Json.fromTree(job.request().spec(), SsspSpec.class);
+    return job.request().spec().unpackStrictly(SsspSpec.class);
   }
 }

@@ -3,13 +3,14 @@ package io.deltaspan.server.record;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.List;
 
 /**
- * What the catalog keeps of a committed step.
+ * What a job keeps of a committed step.
  *
  * @param sizeBytes size of one replica of the step's artifact
  * @param trace an encoded {@code StepTrace}
@@ -20,16 +21,16 @@ public record StepOutput(
   /** Also the version of the job specs and details. */
   private static final int FORMAT_VERSION = 1;
 
-  public static JsonNode encode(
+  public static PackedJson encode(
       long sizeBytes, WorkCounters counters, byte[] trace, Object detail) {
-    return Json.toTree(
+    return PackedJson.pack(
         new StepOutput(FORMAT_VERSION, sizeBytes, counters, trace, Json.toTree(detail)));
   }
 
   public static StepOutput decode(CommittedStep step) {
-    FormatVersion.check(
-        "step output", step.output().path("format_version").asInt(), FORMAT_VERSION);
-    return Json.fromTree(step.output(), StepOutput.class);
+    StepOutput output = step.output().unpack(StepOutput.class);
+    FormatVersion.check("step output", output.formatVersion(), FORMAT_VERSION);
+    return output;
   }
 
   public static <T> T decodeDetail(CommittedStep step, Class<T> type) {

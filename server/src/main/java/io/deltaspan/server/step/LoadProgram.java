@@ -2,7 +2,6 @@ package io.deltaspan.server.step;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
-import io.deltaspan.common.Json;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
@@ -32,7 +31,7 @@ final class LoadProgram implements StepProgram {
   private final InputReader.NodeContext nodeContext;
 
   LoadProgram(StepContext context, LoadInputs inputs) {
-    spec = Json.fromTree(context.getJob().request().spec(), LoadSpec.class);
+    spec = context.getJob().request().spec().unpackStrictly(LoadSpec.class);
     nodeContext =
         inputs
             .uploads()

@@ -10,6 +10,7 @@ import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.server.NodeConfig;
 import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.server.metrics.NodeMetrics;
+import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.NettyEndpoint;
@@ -103,6 +104,11 @@ public final class NodeStepDriver implements StepDriver {
     var _ = execution.getResult().whenComplete((_, _) -> running.remove(execution));
     threads.execute(() -> execution.runProgram(() -> createProgram(context), threads));
     return execution;
+  }
+
+  @Override
+  public byte[] summarizeJob(JobRecord job) {
+    return JobTotals.sumSteps(job).encode();
   }
 
   /** Waits until the steps of {@code jobId} that run on this node have ended, in whatever way. */

@@ -21,6 +21,7 @@ final class SsspProgram implements StepProgram {
   private final AssignedSnapshot interleavedSnapshot;
   private final ArtifactReader artifacts;
   private final long indexArtifactId;
+  private final boolean indexMissing;
   private final WaveRequest request;
 
   SsspProgram(StepContext context) {
@@ -29,6 +30,7 @@ final class SsspProgram implements StepProgram {
     snapshot = context.assignSnapshot();
     artifacts = context.getReader();
     indexArtifactId = spec.noIndex() ? 0 : IndexState.findUsableIndex(context.getSnapshot());
+    indexMissing = !spec.noIndex() && IndexState.lacksIndex(context.getSnapshot());
     interleavedSnapshot =
         indexArtifactId == 0 ? context.assignSnapshot(CellAssigner.Order.INTERLEAVED) : snapshot;
     int doneCount = SsspDetail.listSourceTotals(job).size();
@@ -51,7 +53,8 @@ final class SsspProgram implements StepProgram {
             : IndexedWaveRunner.runWave(
                 worker, snapshot, artifacts.openArtifact(indexArtifactId), request);
     boolean lastStep = wave.sources().size() == request.sourceAddresses().length;
-    return new Outcome(new SsspDetail(wave, indexArtifactId), wave.counters(), lastStep);
+    return new Outcome(
+        new SsspDetail(wave, indexArtifactId, indexMissing), wave.counters(), lastStep);
   }
 
   private WaveOutput runPlainWave(Worker worker) {

@@ -1,9 +1,8 @@
 package io.deltaspan.server.step;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StepResult;
@@ -92,11 +91,11 @@ final class StepExecution implements StepDriver.RunningStep {
           worker.exchange.allReduce(new long[] {worker.writtenBytes}, Exchange.Reducer.SUM);
       StepTrace trace = worker.exchange.collectTrace();
       metrics.recordWorker(worker.exchange.getCounters(), worker.writtenBytes);
-      JsonNode output =
+      PackedJson output =
           worker.exchange.getRank() == 0
               ? StepOutput.encode(
                   sizeBytes[0], outcome.counters(), trace.encode(), outcome.detail())
-              : Json.MAPPER.createObjectNode();
+              : PackedJson.EMPTY_OBJECT;
       return new StepResult(List.of(), output, outcome.lastStep());
     } catch (RuntimeException | Error failure) {
       throw recordFailure(failure);

@@ -1,6 +1,5 @@
 package io.deltaspan.server.step;
 
-import io.deltaspan.common.Json;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
@@ -70,7 +69,7 @@ final class VerifyProgram implements StepProgram {
 
   private Outcome verifyDistances(Worker worker) {
     int[] allIndexes =
-        Json.fromTree(context.getJob().request().spec(), VerifySpec.class).sourceIndexes();
+        context.getJob().request().spec().unpackStrictly(VerifySpec.class).sourceIndexes();
     int doneCount =
         StepOutput.decodeDetails(context.getJob(), VerifyDetail.class).stream()
             .mapToInt(VerifyDetail::sourceCount)

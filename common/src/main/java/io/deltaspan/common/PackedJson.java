@@ -1,0 +1,114 @@
+package io.deltaspan.common;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * An immutable JSON value, held deflated: about a tenth of the size of its tree. Inside another
+ * document it is a base64 string. Any other value there is read as the content itself, which is how
+ * version 1 of the catalog stored it.
+ */
+@JsonDeserialize(using = PackedJson.Deserializer.class)
+public final class PackedJson {
+  public static final PackedJson EMPTY_OBJECT = pack(Map.of());
+
+  private final byte[] deflated;
+
+  private PackedJson(byte[] deflated) {
+    this.deflated = deflated;
+  }
+
+  public static PackedJson pack(Object value) {
+    return deflate(Json.encode(value));
+  }
+
+  /** Ignores unknown fields. */
+  public <T> T unpack(Class<T> type) {
+    return Json.decode(inflate(), type);
+  }
+
+  /** Fails with {@code INVALID_INPUT} at a field that {@code type} lacks. */
+  public <T> T unpackStrictly(Class<T> type) {
+    return Json.decodeStrictly(inflate(), type);
+  }
+
+  public int getSizeBytes() {
+    return deflated.length;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof PackedJson packed && Arrays.equals(deflated, packed.deflated);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(deflated);
+  }
+
+  @JsonValue
+  byte[] getDeflated() {
+    return deflated;
+  }
+
+  private static PackedJson deflate(byte[] json) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        OutputStream output = new DeflaterOutputStream(bytes, deflater, 8192)) {
+      output.write(json);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return new PackedJson(bytes.toByteArray());
+  }
+
+  private byte[] inflate() {
+    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
+      return input.readAllBytes();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  static final class Deserializer extends JsonDeserializer<PackedJson> {
+    @Override
+    public PackedJson deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      if (parser.hasToken(JsonToken.VALUE_STRING)
+          || parser.hasToken(JsonToken.VALUE_EMBEDDED_OBJECT)) {
+        return new PackedJson(parser.getBinaryValue());
+      }
+      ByteArrayOutputStream json = new ByteArrayOutputStream();
+      try (JsonGenerator generator = Json.MAPPER.createGenerator(json)) {
+        int depth = 0;
+        do {
+          JsonToken token = parser.currentToken();
+          depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+          if (token.isNumeric()) {
+            // A plain copy would round a decimal to a double.
+            generator.writeNumber(parser.getText());
+          } else {
+            generator.copyCurrentEvent(parser);
+          }
+        } while (depth > 0 && parser.nextToken() != null);
+      }
+      return deflate(json.toByteArray());
+    }
+  }
+}

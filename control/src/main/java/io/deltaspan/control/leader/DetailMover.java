@@ -1,0 +1,102 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.catalog.JobEntry;
+import io.deltaspan.control.catalog.PlacementCodec;
+import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.storage.ArtifactWriter;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.ReplicaSelector;
+import io.deltaspan.storage.StorageNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Moves the details of complete jobs from the catalog into blobs, one artifact per job. Like a
+ * stage, a move gets a new artifact id from the log, and commits once all copies are durable; until
+ * then the catalog keeps the details.
+ */
+record DetailMover(
+    LeaderContext context,
+    Membership membership,
+    Inventories inventories,
+    BlobClient blobs,
+    StepDriver driver) {
+  /** Collects the jobs of this long into one batch, which costs two log entries. */
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+
+  private static final int MAX_BATCH_JOBS = 64;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+
+  void start() {
+    context.tasks().startLoop("details", new Signal(), INTERVAL, this::moveBacklog);
+  }
+
+  private void moveBacklog() {
+    while (!context.tasks().isClosed()) {
+      List<JobEntry> batch = context.catalog().listUnmovedJobs(MAX_BATCH_JOBS, MAX_BATCH_BYTES);
+      List<Member> holders =
+          membership.getMembers().values().stream()
+              .filter(member -> member.isUp() && member.getUsableBytes() > 0)
+              .toList();
+      if (batch.isEmpty()
+          || Member.countMachines(holders) < context.catalog().getSettings().countReplicas()
+          || !moveBatch(batch, holders)
+          || context.catalog().countUnmovedJobs() < MAX_BATCH_JOBS / 4) {
+        return;
+      }
+    }
+  }
+
+  /** Returns whether every write succeeded. */
+  private boolean moveBatch(List<JobEntry> batch, List<Member> holders) {
+    List<byte[]> summaries = batch.stream().map(entry -> driver.summarizeJob(entry.job())).toList();
+    List<String> jobIds = batch.stream().map(entry -> entry.status().jobId()).toList();
+    long[] artifactIds =
+        Json.fromTree(context.commitCommand(new Command.OpenDetails(jobIds)), long[].class);
+    List<StorageNode> nodes = holders.stream().map(each -> each.entry().toStorageNode()).toList();
+    List<ArtifactWriter> writers = new ArrayList<>();
+    for (int index = 0; index < batch.size(); index++) {
+      writers.add(
+          writeDetails(artifactIds[index], batch.get(index).job().details().encodeBlob(), nodes));
+    }
+    List<Command.DetailsBlob> written = new ArrayList<>();
+    for (int index = 0; index < batch.size(); index++) {
+      try {
+        byte[] placement = PlacementCodec.encode(writers.get(index).awaitDurable(), List.of());
+        written.add(
+            new Command.DetailsBlob(
+                jobIds.get(index), artifactIds[index], summaries.get(index), placement));
+      } catch (DeltaspanException failure) {
+        TaskGroup.logFailure("details", failure);
+      }
+    }
+    context.commitCommand(new Command.CommitDetails(written));
+    inventories.recheckHolders(holders);
+    return written.size() == batch.size();
+  }
+
+  private ArtifactWriter writeDetails(long artifactId, byte[] content, List<StorageNode> nodes) {
+    int replicaCount = context.catalog().getSettings().countReplicas();
+    ArtifactWriter writer =
+        new ArtifactWriter(
+            blobs,
+            artifactId,
+            _ -> ReplicaSelector.selectNodes(nodes, new int[0], artifactId, replicaCount),
+            MAX_BATCH_BYTES);
+    writer.writePart(0, content);
+    CompletableFuture.delayedExecutor(
+            context.timings().callTimeout().toMillis(), TimeUnit.MILLISECONDS)
+        .execute(
+            () -> writer.abort(new DeltaspanException(ErrorCode.UNAVAILABLE, "a write timed out")));
+    return writer;
+  }
+}

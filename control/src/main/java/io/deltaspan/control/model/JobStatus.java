@@ -1,0 +1,135 @@
+package io.deltaspan.control.model;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the catalog keeps of every job; its size does not depend on the job's. Times are
+ * milliseconds since the Unix epoch, or 0 before the event.
+ *
+ * @param requestDigest see {@link JobRequest}
+ * @param attemptCount 1 plus the number of steps that were restarted; 0 before the first step
+ * @param summary what {@code StepDriver.summarizeJob} returned; always present in a list of jobs
+ * @param progress the running step's latest report; not replicated
+ */
+public record JobStatus(
+    long jobNumber,
+    JobKind kind,
+    String user,
+    String snapshotName,
+    long snapshotArtifactId,
+    long requestDigest,
+    JobState state,
+    int attemptCount,
+    long submittedAtMillis,
+    long startedAtMillis,
+    long finishedAtMillis,
+    JobRecord.@Nullable Failure failure,
+    byte @Nullable [] summary,
+    JobRecord.@Nullable Progress progress) {
+  private static final String ID_PREFIX = "job-";
+
+  public JobStatus {
+    // Many jobs share few names.
+    user = user.intern();
+    snapshotName = snapshotName.intern();
+  }
+
+  public static JobStatus createQueued(long jobNumber, JobRequest request, long nowMillis) {
+    return new JobStatus(
+        jobNumber,
+        request.kind(),
+        request.user(),
+        request.snapshotName(),
+        request.snapshotArtifactId(),
+        request.requestDigest(),
+        JobState.QUEUED,
+        0,
+        nowMillis,
+        0,
+        0,
+        null,
+        null,
+        null);
+  }
+
+  public static String formatId(long jobNumber) {
+    return ID_PREFIX + jobNumber;
+  }
+
+  /** Returns the number in {@code jobId}, or -1 if no job can have that id. */
+  public static long parseId(String jobId) {
+    try {
+      long jobNumber = Long.parseLong(jobId.substring(jobId.indexOf('-') + 1));
+      return jobNumber >= 0 && formatId(jobNumber).equals(jobId) ? jobNumber : -1;
+    } catch (NumberFormatException _) {
+      return -1;
+    }
+  }
+
+  public String jobId() {
+    return formatId(jobNumber);
+  }
+
+  /** Returns the refusal of this job's idempotency key for another request. */
+  public DeltaspanException createKeyConflict(String idempotencyKey) {
+    return new DeltaspanException(
+        ErrorCode.CONFLICT,
+        "idempotency key %s created %s from another request (%s of snapshot %s); repeat that request, or submit with a new key"
+            .formatted(
+                idempotencyKey, jobId(), kind.name().toLowerCase(Locale.ROOT), snapshotName));
+  }
+
+  public JobStatus withState(
+      JobState newState,
+      int newAttemptCount,
+      long startMillis,
+      long finishMillis,
+      JobRecord.@Nullable Failure newFailure) {
+    return new JobStatus(
+        jobNumber,
+        kind,
+        user,
+        snapshotName,
+        snapshotArtifactId,
+        requestDigest,
+        newState,
+        newAttemptCount,
+        submittedAtMillis,
+        startMillis,
+        finishMillis,
+        newFailure,
+        null,
+        null);
+  }
+
+  public JobStatus withReport(
+      byte @Nullable [] newSummary, JobRecord.@Nullable Progress newProgress) {
+    return copyWith(user, newSummary, newProgress);
+  }
+
+  public JobStatus withUser(String newUser) {
+    return copyWith(newUser, summary, progress);
+  }
+
+  private JobStatus copyWith(
+      String newUser, byte @Nullable [] newSummary, JobRecord.@Nullable Progress newProgress) {
+    return new JobStatus(
+        jobNumber,
+        kind,
+        newUser,
+        snapshotName,
+        snapshotArtifactId,
+        requestDigest,
+        state,
+        attemptCount,
+        submittedAtMillis,
+        startedAtMillis,
+        finishedAtMillis,
+        failure,
+        newSummary,
+        newProgress);
+  }
+}

@@ -1,0 +1,37 @@
+package io.deltaspan.control.model;
+
+import io.deltaspan.common.PackedJson;
+import java.util.List;
+
+/**
+ * Every choice that affects the bytes of one stage of a job. One log entry commits it when the
+ * stage opens and gives it a new artifact id. It never changes: other choices need another stage.
+ *
+ * @param inputIds the artifacts that the stage reads. They exist while it is open, and a result
+ *     refers to them afterwards
+ * @param parameters for the stage's program; the control plane does not interpret them
+ */
+public record StagePlan(
+    Execution execution, Output output, List<Long> inputIds, PackedJson parameters) {
+
+  /** How a stage runs. */
+  public enum Execution {
+    /** All workers run together. After any fault, the stage is opened again. */
+    COLLECTIVE,
+    /** Deterministic functions from parts to parts, which may be repeated under the same id. */
+    TASKS
+  }
+
+  /** What the stage's artifact becomes. */
+  public enum Output {
+    /** A part of the job's result; a load's is the snapshot, and an index build's the index. */
+    RESULT,
+    /** An input of the job's later stages, which is deleted when the job ends in any way. */
+    CHECKPOINT
+  }
+
+  /** Returns the plan of a step: one collective run that adds to the job's result. */
+  public static StagePlan createStep(List<Long> inputIds) {
+    return new StagePlan(Execution.COLLECTIVE, Output.RESULT, inputIds, PackedJson.EMPTY_OBJECT);
+  }
+}

@@ -1,0 +1,114 @@
+package io.deltaspan.server.record;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.FormatVersion;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.runtime.WorkCounters;
+import java.util.List;
+
+/**
+ * What a list of jobs shows of a job's details. The catalog keeps it, in about 50 bytes, when they
+ * move into a blob.
+ *
+ * @param sourceCount 0 unless the job is a running or complete shortest-path job
+ */
+public record JobTotals(
+    long superstepCount,
+    long bytesSent,
+    long frameCount,
+    double relaxationsPerArc,
+    double workImbalance,
+    double receiveImbalance,
+    int stepCount,
+    long resultBytes,
+    int sourceCount,
+    int storedSourceCount,
+    IndexUse indexUse) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** How a job has used the index or, before its first step, will. The order is a stored format. */
+  public enum IndexUse {
+    NOT_APPLICABLE,
+    USED,
+    /** The user declined it, or a plain search is as fast. */
+    SKIPPED,
+    /** Some sources were searched without an index that would have helped. */
+    MISSING
+  }
+
+  public static JobTotals sumSteps(JobRecord job) {
+    List<StepOutput> outputs = job.steps().stream().map(StepOutput::decode).toList();
+    WorkCounters counters =
+        outputs.stream().map(StepOutput::counters).reduce(WorkCounters.ZERO, WorkCounters::add);
+    boolean hasSpec = job.state() == JobState.COMPLETE || !job.state().isTerminal();
+    SsspSpec spec = hasSpec && job.request().kind() == JobKind.SSSP ? SsspSpec.decode(job) : null;
+    List<SsspDetail> waves =
+        spec == null
+            ? List.of()
+            : outputs.stream()
+                .map(output -> Json.fromTree(output.detail(), SsspDetail.class))
+                .toList();
+    return new JobTotals(
+        counters.superstepCount(),
+        counters.bytesSent(),
+        counters.frameCount(),
+        (double) counters.relaxationCount() / Math.max(1, counters.reachedArcCount()),
+        counters.meanWork() > 0 ? counters.busiestWork() / counters.meanWork() : 1,
+        counters.receiveImbalance(),
+        outputs.size(),
+        outputs.stream().mapToLong(StepOutput::sizeBytes).sum(),
+        spec == null ? 0 : spec.sourceIds().length,
+        waves.stream().mapToInt(wave -> wave.wave().sources().size()).sum(),
+        spec == null ? IndexUse.NOT_APPLICABLE : findIndexUse(job, spec, waves));
+  }
+
+  private static IndexUse findIndexUse(JobRecord job, SsspSpec spec, List<SsspDetail> waves) {
+    if (waves.isEmpty() ? spec.indexMissing() : waves.stream().anyMatch(SsspDetail::indexMissing)) {
+      return IndexUse.MISSING;
+    }
+    boolean used =
+        waves.isEmpty()
+            ? job.request().usesIndex()
+            : waves.stream().allMatch(wave -> wave.indexArtifactId() != 0);
+    return used ? IndexUse.USED : IndexUse.SKIPPED;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public static JobTotals decode(byte[] encoded) {
+    ByteReader input = FormatVersion.openPart(encoded, "a job's totals", FORMAT_VERSION);
+    return new JobTotals(
+        input.getVarLong(),
+        input.getVarLong(),
+        input.getVarLong(),
+        Double.longBitsToDouble(input.getLong()),
+        Double.longBitsToDouble(input.getLong()),
+        Double.longBitsToDouble(input.getLong()),
+        input.getVarInt(),
+        input.getVarLong(),
+        input.getVarInt(),
+        input.getVarInt(),
+        IndexUse.values()[input.getByte()]);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public byte[] encode() {
+    return new ByteWriter()
+        .putByte(FORMAT_VERSION)
+        .putVarLong(superstepCount)
+        .putVarLong(bytesSent)
+        .putVarLong(frameCount)
+        .putLong(Double.doubleToLongBits(relaxationsPerArc))
+        .putLong(Double.doubleToLongBits(workImbalance))
+        .putLong(Double.doubleToLongBits(receiveImbalance))
+        .putVarLong(stepCount)
+        .putVarLong(resultBytes)
+        .putVarLong(sourceCount)
+        .putVarLong(storedSourceCount)
+        .putByte(indexUse.ordinal())
+        .toByteArray();
+  }
+}
