@@ -1,6 +1,7 @@
 package io.deltaspan.api;
 
-import java.util.List;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,4 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param index from 0 to the cell's piece count, exclusive
  */
 public record ExportPiece(
-    ExportRequest export, int cell, int index, @Nullable List<Integer> vertexIndexes) {}
+    ExportRequest export,
+    int cell,
+    int index,
+    @JsonSetter(contentNulls = Nulls.FAIL) int @Nullable [] vertexIndexes) {}

@@ -19,10 +19,7 @@ public record ExportPlan(ExportRequest export, List<CellPieces> cells, long piec
    * disk.
    */
   public record CellPieces(
-      int cell,
-      int pieceCount,
-      @Nullable List<Integer> vertexIndexes,
-      List<String> httpAddresses) {}
+      int cell, int pieceCount, int @Nullable [] vertexIndexes, List<String> httpAddresses) {}
 
   public long countPieces() {
     return cells.stream().mapToLong(CellPieces::pieceCount).sum();

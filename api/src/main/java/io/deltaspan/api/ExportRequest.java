@@ -30,7 +30,9 @@ public record ExportRequest(
     this(sources, targets, maxDistance, null, format, null);
   }
 
+  /** Returns the request of a plan's pieces: without targets, and with each source once. */
   public ExportRequest withoutTargets() {
-    return new ExportRequest(sources, null, maxDistance, nearest, format, verbatimIds);
+    List<String> distinct = sources == null ? null : sources.stream().distinct().toList();
+    return new ExportRequest(distinct, null, maxDistance, nearest, format, verbatimIds);
   }
 }

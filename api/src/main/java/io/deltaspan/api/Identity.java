@@ -1,4 +1,10 @@
 package io.deltaspan.api;
 
-/** The user on whose behalf a request runs. */
-public record Identity(String user, boolean admin) {}
+import io.deltaspan.common.Role;
+
+/** The user on whose behalf a request runs; {@code admin} tells whether the role is that one. */
+public record Identity(String user, Role role, boolean admin) {
+  public Identity(String user, Role role) {
+    this(user, role, role == Role.ADMIN);
+  }
+}

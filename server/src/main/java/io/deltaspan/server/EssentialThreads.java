@@ -14,10 +14,8 @@ import org.slf4j.LoggerFactory;
 public final class EssentialThreads {
   static final int EXIT_CODE = 3;
 
-  /** The first is the JDK's HTTP server. An array, since the handler must not allocate. */
-  private static final String[] NAME_PREFIXES = {
-    "HTTP-Dispatcher", "voter", "control-", "scrubber"
-  };
+  /** An array, since the handler must not allocate. */
+  private static final String[] NAME_PREFIXES = {"http-io", "voter", "control-", "scrubber"};
 
   private static final byte[] MESSAGE =
       "error: an essential thread has failed, so this node exits; restart it, with a larger --memory if the heap was exhausted\n"

@@ -13,8 +13,10 @@ import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.http.ApiRoutes;
 import io.deltaspan.server.http.ApiServer;
+import io.deltaspan.server.http.HttpListener;
 import io.deltaspan.server.http.OperationRoutes;
 import io.deltaspan.server.http.ResultRoutes;
+import io.deltaspan.server.http.Route;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.server.query.DistanceQuery;
@@ -44,6 +46,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -59,7 +62,6 @@ public final class NodeServer implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration HTTP_WRITE_TIMEOUT = Duration.ofMinutes(5);
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
@@ -165,10 +167,10 @@ public final class NodeServer implements AutoCloseable {
       LoadInputs inputs,
       NodeMetrics metrics) {
     ControlPlane control = node.getControlPlane();
-    VertexResolver resolver = new VertexResolver(caller, artifacts);
+    ReadLimiter limiter = new ReadLimiter(config.threadCount(), config.memoryBytes() / 4);
+    VertexResolver resolver = new VertexResolver(caller, artifacts, limiter);
     ResultCatalog results = new ResultCatalog(control, artifacts, resolver);
     metrics.observeDecodedColumns(results::getDecodedColumnCount);
-    ReadLimiter limiter = new ReadLimiter(config.threadCount(), config.memoryBytes() / 4);
     Exporter exporter = new Exporter(results, resolver, artifacts, caller, limiter);
     ResultRoutes resultRoutes =
         new ResultRoutes(
@@ -190,14 +192,14 @@ public final class NodeServer implements AutoCloseable {
     ControlNode node = routes.node();
     Authenticator authenticator = new Authenticator(node.getControlPlane(), credentials);
     URI httpAddress = URI.create("//" + toHttpAddress(config.listenAddress()));
+    List<Route> allRoutes =
+        new OperationRoutes(node, authenticator, metrics).extendRoutes(routes.listRoutes());
     closeOnShutdown(
-        new ApiServer(
+        new HttpListener(
             new InetSocketAddress(httpAddress.getHost(), httpAddress.getPort()),
-            config.tls() ? credentials.createServerSslContext() : null,
-            authenticator,
-            metrics,
-            new OperationRoutes(node, authenticator, metrics).extendRoutes(routes.listRoutes()),
-            HTTP_WRITE_TIMEOUT));
+            config.tls() ? credentials : null,
+            HttpListener.Limits.forNode(config.threadCount(), config.memoryBytes()),
+            new ApiServer(allRoutes, authenticator, metrics, config.memoryBytes())));
   }
 
   /** Runs {@code cleanup} now and every hour. An uncaught exception would cancel the later runs. */

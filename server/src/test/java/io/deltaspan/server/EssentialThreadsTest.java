@@ -2,13 +2,8 @@ package io.deltaspan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,7 +28,7 @@ class EssentialThreadsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"HTTP-Dispatcher, 3", "control-scheduler, 3", "worker-0, 0"})
+  @CsvSource({"http-io-1, 3", "control-scheduler, 3", "worker-0, 0"})
   void exitsOnlyForAnEssentialThread(String threadName, int expectedExitCode) throws Exception {
     Process process =
         new ProcessBuilder(
@@ -52,19 +47,5 @@ class EssentialThreadsTest {
     assertThat(output.contains("an essential thread has failed"))
         .as(output)
         .isEqualTo(expectedExitCode != 0);
-  }
-
-  @Test
-  void namesTheThreadOfTheJdksHttpServer() throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.start();
-    try {
-      assertThat(Thread.getAllStackTraces().keySet())
-          .extracting(Thread::getName)
-          .contains("HTTP-Dispatcher");
-    } finally {
-      server.stop(0);
-    }
   }
 }

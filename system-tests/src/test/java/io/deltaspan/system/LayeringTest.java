@@ -58,12 +58,12 @@ class LayeringTest {
 
   @ParameterizedTest
   @CsvSource({
-    "io.netty..,               transport",
+    "io.netty..,               transport server.http",
     "org.apache.ratis..,       consensus",
     "dev.hardwood..,           tables.edges",
     "de.siegmar.fastcsv..,     tables",
     "io.prometheus..,          server.metrics",
-    "com.sun.net.httpserver.., server.http cli",
+    "com.sun.net.httpserver.., cli",
     "picocli..,                cli faults"
   })
   void confinesLibraryToItsModules(String libraryPackage, String modules) {

@@ -3,15 +3,12 @@ package io.deltaspan.client;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.LoadBalancer;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +23,6 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class ExportDownloader {
   private static final int MAX_WINDOW_SIZE = 96;
-  private static final int MAX_BUSY_COUNT = 60;
-  private static final Duration BUSY_DELAY = Duration.ofMillis(500);
 
   private final FailoverTransport transport;
   private final String jobPath;
@@ -75,24 +70,15 @@ final class ExportDownloader {
     }
   }
 
-  /** An export that has begun waits for a busy node. */
-  private PieceReader.Piece fetchPiece(ExportPiece piece, List<String> holders)
-      throws InterruptedException {
-    for (int busyCount = 0; ; busyCount++) {
-      List<String> addresses = balancer.startCall(holders);
-      try {
-        PieceReader.Piece content =
-            transport.send(createCall("/export-piece", piece, pieceReader), addresses, busyCount);
-        largestPieceBytes.accumulateAndGet(content.sizeBytes(), Math::max);
-        return content;
-      } catch (DeltaspanException failure) {
-        if (failure.getCode() != ErrorCode.BUSY || busyCount == MAX_BUSY_COUNT) {
-          throw failure;
-        }
-      } finally {
-        balancer.finishCall(addresses);
-      }
-      Thread.sleep(BUSY_DELAY);
+  private PieceReader.Piece fetchPiece(ExportPiece piece, List<String> holders) {
+    List<String> addresses = balancer.startCall(holders);
+    try {
+      PieceReader.Piece content =
+          transport.send(createCall("/export-piece", piece, pieceReader), addresses, 0);
+      largestPieceBytes.accumulateAndGet(content.sizeBytes(), Math::max);
+      return content;
+    } finally {
+      balancer.finishCall(addresses);
     }
   }
 

@@ -20,6 +20,20 @@ final class FailedAttempts {
   private String networkError = "";
   private boolean mayHaveExecuted;
   private boolean isReported;
+  private int busyCount;
+  private long firstBusyNanos;
+
+  /** Returns whether less than {@code timeout} has passed since the first refusal as busy. */
+  boolean recordBusy(Duration timeout) {
+    long nowNanos = System.nanoTime();
+    firstBusyNanos = busyCount++ == 0 ? nowNanos : firstBusyNanos;
+    firstFailureNanos = null;
+    return nowNanos - firstBusyNanos < timeout.toNanos();
+  }
+
+  int getBusyCount() {
+    return busyCount;
+  }
 
   void recordNodeError(DeltaspanException failure) {
     nodeError = failure.getMessage();

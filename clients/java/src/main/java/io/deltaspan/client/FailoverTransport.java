@@ -23,6 +23,8 @@ final class FailoverTransport {
   private static final int MIN_PROBE_SECONDS = 2;
   private static final int MAX_PROBE_SECONDS = 10;
   private static final long MAX_BACKOFF_MILLIS = 500;
+  private static final long BUSY_DELAY_MILLIS = 500;
+  private static final int REPORTED_BUSY_COUNT = 4;
   private static final Duration REPORT_DELAY = Duration.ofSeconds(3);
 
   private final NodeConnector connector;
@@ -68,10 +70,12 @@ final class FailoverTransport {
   private <T> T sendUntilTimeout(HttpCall<T> call, List<String> preferredAddresses, int rotation)
       throws InterruptedException {
     FailedAttempts attempts = new FailedAttempts();
+    rounds:
     for (int round = 0; ; round++) {
       Duration probeTimeout =
           Duration.ofSeconds(Math.min(MAX_PROBE_SECONDS, MIN_PROBE_SECONDS * (round + 1L)));
-      for (String address : orderAddresses(preferredAddresses, rotation)) {
+      for (String address :
+          orderAddresses(preferredAddresses, rotation + attempts.getBusyCount())) {
         try {
           T response = connector.sendAttempt(address, call, probeTimeout);
           hasReachedCluster = true;
@@ -83,6 +87,10 @@ final class FailoverTransport {
               && call.method().equals("DELETE")
               && failure.getCode() == ErrorCode.NOT_FOUND) {
             return readEmptyResponse(call);
+          }
+          if (failure.getCode() == ErrorCode.BUSY && attempts.recordBusy(call.getBusyTimeout())) {
+            waitWhileBusy(failure, attempts.getBusyCount());
+            continue rounds;
           }
           if (failure.getCode() != ErrorCode.UNAVAILABLE) {
             throw failure;
@@ -106,6 +114,16 @@ final class FailoverTransport {
       }
       Thread.sleep(Math.min(MAX_BACKOFF_MILLIS, 50L * (round + 1)));
     }
+  }
+
+  /** Waits a random time that grows with {@code busyCount}, so that refused clients spread out. */
+  private void waitWhileBusy(DeltaspanException refusal, int busyCount)
+      throws InterruptedException {
+    if (busyCount == REPORTED_BUSY_COUNT) {
+      retryListener.accept("the cluster is busy, so this request waits: " + refusal.getMessage());
+    }
+    long delayMillis = BUSY_DELAY_MILLIS * Math.min(busyCount, REPORTED_BUSY_COUNT);
+    Thread.sleep(ThreadLocalRandom.current().nextLong(delayMillis, 2 * delayMillis));
   }
 
   /** Fails without further retries if no node listens, or none agrees about TLS. */

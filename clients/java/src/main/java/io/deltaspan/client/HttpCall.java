@@ -26,6 +26,16 @@ record HttpCall<T>(
   /** The longest silence of a live node in a call that moves or decodes graph data. */
   static final Duration DATA_TIMEOUT = Duration.ofMinutes(10);
 
+  /**
+   * Returns how long the call is repeated while nodes answer {@code BUSY}. A submission or an
+   * upload is not, since a full queue or disk does not clear in seconds.
+   */
+  Duration getBusyTimeout() {
+    return idempotencyKey != null || (body != null && body.streamed())
+        ? Duration.ZERO
+        : readTimeout;
+  }
+
   /** A request body; a {@code streamed} one is not buffered before it is sent. */
   record Body(String contentType, long sizeBytes, boolean streamed, BodyWriter content) {
     static Body encodeJson(Object value) {

@@ -52,7 +52,27 @@ class FailoverTest {
   }
 
   @Test
-  void doesNotRetryBusy() throws IOException {
+  void repeatsABusyReadOnTheNextNodeUntilItsTimeout() throws IOException {
+    try (StubNode busy = new StubNode(exchange -> StubNode.sendError(exchange, ErrorCode.BUSY));
+        StubNode idle = new StubNode(exchange -> StubNode.sendJson(exchange, 200, 7))) {
+      ClientConfig config = new ClientConfig(List.of(busy.getAddress()), "token", null);
+      FailoverTransport transport = new FailoverTransport(config, Duration.ZERO, "user");
+      HttpCall<Integer> read =
+          new HttpCall<>(
+              "GET",
+              "/v1/jobs",
+              null,
+              null,
+              Duration.ofSeconds(2),
+              HttpCall.ResponseReader.decodeJson(Integer.class));
+      assertThat(transport.send(read, List.of(busy.getAddress(), idle.getAddress()), 0))
+          .isEqualTo(7);
+      assertFailure(ErrorCode.BUSY, () -> transport.send(read));
+    }
+  }
+
+  @Test
+  void doesNotRetryBusySubmission() throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
     try (StubNode node =
         new StubNode(

@@ -4,6 +4,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 
 /**
  * The text ids of one cell in UTF-8, by local index, mirrors and ghosts included.
@@ -15,6 +16,10 @@ public record VertexNames(byte[] bytes, int[] offsets) {
 
   public int getLength(int localIndex) {
     return offsets[localIndex + 1] - offsets[localIndex];
+  }
+
+  public int findMaxLength() {
+    return IntStream.range(0, offsets.length - 1).map(this::getLength).max().orElse(0);
   }
 
   public String getName(int localIndex) {

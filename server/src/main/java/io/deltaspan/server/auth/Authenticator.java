@@ -5,6 +5,7 @@ import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Role;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -61,7 +62,7 @@ public final class Authenticator {
   /** The root token acts as the user that {@code claimedUser} names; a named token ignores it. */
   public Identity authenticateToken(String token, Supplier<String> claimedUser) {
     if (isEqual(token, credentials.clientToken())) {
-      return new Identity(claimedUser.get(), true);
+      return new Identity(claimedUser.get(), Role.ADMIN);
     }
     Matcher parts = NAMED_TOKEN.matcher(token);
     if (!parts.matches() || !isEqual(parts.group(2), signText("signature", parts.group(1)))) {
@@ -80,7 +81,9 @@ public final class Authenticator {
     Lookup lookup = lookupsByHash.get(hash);
     if (lookup == null || nowNanos - lookup.startNanos() > CACHE_LIFETIME.toNanos()) {
       Optional<Identity> identity =
-          control.findToken(hash).map(token -> new Identity(token.name(), token.admin()));
+          control
+              .findToken(hash)
+              .map(token -> new Identity(token.name(), token.admin() ? Role.ADMIN : Role.ANALYST));
       lookup = new Lookup(identity.orElse(null), nowNanos);
       lookupsByHash.put(hash, lookup);
     }
@@ -107,6 +110,21 @@ public final class Authenticator {
   public void revokeToken(String name) {
     control.revokeToken(name);
     lookupsByHash.clear();
+  }
+
+  /** Fails with {@code FORBIDDEN} unless the role of {@code identity} includes the required one. */
+  public static void checkRole(Identity identity, Role requiredRole) {
+    if (!identity.role().includes(requiredRole)) {
+      throw new DeltaspanException(
+          ErrorCode.FORBIDDEN,
+          "the request needs %s, and this token of %s has the role %s"
+              .formatted(
+                  requiredRole == Role.ADMIN
+                      ? "an administrator's token"
+                      : "at least the role " + requiredRole,
+                  identity.user(),
+                  identity.role()));
+    }
   }
 
   /** Fails with {@code FORBIDDEN} unless {@code identity} is {@code owner} or an administrator. */

@@ -1,44 +1,58 @@
 package io.deltaspan.server.http;
 
-import com.sun.net.httpserver.HttpExchange;
 import io.deltaspan.api.Identity;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.Role;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
-import java.io.IOException;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.Objects;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.MatchResult;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One HTTP request, with the groups that its route captured from the path. */
-record ApiRequest(HttpExchange exchange, MatchResult path, Authenticator authenticator) {
+/** What a handler sees of one HTTP request. */
+final class ApiRequest implements AutoCloseable {
   private static final String BEARER_PREFIX = "Bearer ";
-  private static final int MAX_JSON_BYTES = 16 << 20;
   private static final int MAX_HEADER_LENGTH = 200;
-  private static final byte[] EMPTY_OBJECT = {'{', '}'};
+  private static final int MAX_WAIT_MILLIS = 60_000;
+
+  private final HttpExchange exchange;
+  private final MatchResult path;
+  private final Map<String, List<String>> query;
+  private final Authenticator authenticator;
+  private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
+
+  ApiRequest(
+      HttpExchange exchange,
+      MatchResult path,
+      Map<String, List<String>> query,
+      Authenticator authenticator) {
+    this.exchange = exchange;
+    this.path = path;
+    this.query = query;
+    this.authenticator = authenticator;
+  }
+
+  HttpExchange getExchange() {
+    return exchange;
+  }
+
+  RequestBody getBody() {
+    return exchange.getBody();
+  }
 
   String getPathParameter() {
     return path.group(1);
   }
 
   Optional<String> findQueryParameter(String name) {
-    return Stream.ofNullable(exchange.getRequestURI().getRawQuery())
-        .flatMap(query -> Arrays.stream(query.split("&")))
-        .filter(pair -> pair.startsWith(name + "="))
-        .map(pair -> decodeQueryValue(pair.substring(name.length() + 1)))
-        .findFirst();
-  }
-
-  /** The server reads a request line as ISO 8859-1, and curl does not escape UTF-8 in a query. */
-  private static String decodeQueryValue(String value) {
-    byte[] bytes = value.getBytes(StandardCharsets.ISO_8859_1);
-    return URLDecoder.decode(new String(bytes, StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+    return query.getOrDefault(name, List.of()).stream().findFirst();
   }
 
   String getQueryParameter(String name) {
@@ -48,34 +62,39 @@ record ApiRequest(HttpExchange exchange, MatchResult path, Authenticator authent
                 new DeltaspanException(ErrorCode.INVALID_INPUT, "the query has no '" + name + "'"));
   }
 
-  /** Parses the body; an empty one counts as an empty object. */
-  <T> T readJson(Class<T> type) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_JSON_BYTES + 1);
-    if (body.length > MAX_JSON_BYTES) {
+  /** Returns the query parameter {@code name}, a non-negative integer. */
+  int getCount(String name, int defaultValue) {
+    return findQueryParameter(name).map(text -> parseCount(name, text)).orElse(defaultValue);
+  }
+
+  Duration getWaitTimeout() {
+    return Duration.ofMillis(Math.min(getCount("wait_millis", 0), MAX_WAIT_MILLIS));
+  }
+
+  static int parseCount(String name, String text) {
+    if (!text.matches("\\d{1,9}")) {
       throw new DeltaspanException(
-          ErrorCode.TOO_LARGE, "a JSON body has at most " + MAX_JSON_BYTES + " bytes");
+          ErrorCode.INVALID_INPUT,
+          name + " must be an integer from 0 to 999999999, not '" + text + "'");
     }
-    return JsonBodies.parseObject(body.length == 0 ? EMPTY_OBJECT : body, type);
+    return Integer.parseInt(text);
+  }
+
+  /** Returns the bearer token, or an empty string. */
+  String getToken() {
+    String header = exchange.getHead().headers().get("Authorization", "");
+    boolean isBearer = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    return isBearer ? header.substring(BEARER_PREFIX.length()) : "";
   }
 
   /** Fails with {@code UNAUTHORIZED} unless the request has a valid token. */
   Identity getIdentity() {
-    String header = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
-    boolean isBearer = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-    return authenticator.authenticateToken(
-        isBearer ? header.substring(BEARER_PREFIX.length()) : "",
-        () -> getHeader("Deltaspan-User", "root"));
+    return authenticator.authenticateToken(getToken(), () -> getHeader("Deltaspan-User", "root"));
   }
 
-  void checkAccess(Route.Access access) {
-    if (access == Route.Access.PUBLIC) {
-      return;
-    }
-    Identity identity = getIdentity();
-    if (access == Route.Access.ADMIN && !identity.admin()) {
-      throw new DeltaspanException(
-          ErrorCode.FORBIDDEN,
-          "the request needs an administrator's token, and " + identity.user() + " is not one");
+  void checkRole(@Nullable Role requiredRole) {
+    if (requiredRole != null) {
+      Authenticator.checkRole(getIdentity(), requiredRole);
     }
   }
 
@@ -85,12 +104,22 @@ record ApiRequest(HttpExchange exchange, MatchResult path, Authenticator authent
   }
 
   private String getHeader(String name, String defaultValue) {
-    String value =
-        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), defaultValue);
+    String value = exchange.getHead().headers().get(name, defaultValue);
     if (value.isEmpty() || value.length() > MAX_HEADER_LENGTH) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT, name + " must have 1 to " + MAX_HEADER_LENGTH + " characters");
     }
     return value;
+  }
+
+  /** Keeps {@code reservation} until the response is sent. */
+  MemoryPool.Reservation holdReservation(MemoryPool.Reservation reservation) {
+    reservations.add(reservation);
+    return reservation;
+  }
+
+  @Override
+  public void close() {
+    reservations.forEach(MemoryPool.Reservation::close);
   }
 }

@@ -1,5 +1,12 @@
 package io.deltaspan.server.http;
 
+import static io.deltaspan.common.Role.ADMIN;
+import static io.deltaspan.common.Role.ANALYST;
+import static io.deltaspan.common.Role.MONITOR;
+import static io.deltaspan.common.Role.READER;
+import static io.deltaspan.server.http.Route.declare;
+
+import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.LoadRequest;
@@ -8,8 +15,6 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.api.VerifyRequest;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobRecord;
@@ -20,15 +25,15 @@ import io.deltaspan.server.job.CatalogViews;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
 import io.deltaspan.server.upload.UploadService;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** The requests for snapshots, jobs and results; see docs/http-api.md. */
 public record ApiRoutes(
     ControlNode node, JobSubmitter submitter, ResultRoutes results, UploadService uploads) {
-  private static final int MAX_WAIT_MILLIS = 60_000;
+  /** A whole list is read from the leader and held in memory. */
+  static final int MAX_LISTING_COUNT = 4;
 
   private interface Submission<T> {
     JobRecord submitJob(Caller caller, T request);
@@ -38,42 +43,94 @@ public record ApiRoutes(
     ControlPlane control = node.getControlPlane();
     List<Route> routes =
         List.of(
-            Route.create(
-                "GET", "/v1/cluster", _ -> CatalogViews.describeCluster(control.getClusterView())),
-            Route.createAction(
-                    "POST",
-                    "/v1/nodes/{}/drain",
-                    request -> control.drainNode(parseCount("node id", request.getPathParameter())))
-                .withAccess(Route.Access.ADMIN),
-            Route.create("POST", "/v1/uploads", this::storeUpload),
-            createSubmission("load", LoadRequest.class, submitter::submitLoad),
-            createSubmission("generate", GenerateRequest.class, submitter::submitGenerate),
-            createSubmission("sssp", SsspRequest.class, submitter::submitSssp),
-            createSubmission("mst", MstRequest.class, submitter::submitMst),
-            createSubmission("verify", VerifyRequest.class, submitter::submitVerify),
-            Route.create(
-                "GET",
-                "/v1/jobs",
-                _ ->
-                    control.listJobs().stream()
-                        .map(job -> JobViews.describeJob(job, false))
-                        .toList()),
-            Route.create("GET", "/v1/jobs/{}", this::awaitJob),
-            Route.create(
-                "POST",
-                "/v1/jobs/{}/cancel",
-                request -> JobViews.describeJob(control.cancelJob(getOwnedJobId(request)), true)),
-            Route.createAction(
-                "DELETE", "/v1/jobs/{}", request -> control.deleteJob(getOwnedJobId(request))),
-            Route.create(
-                "GET",
-                "/v1/snapshots",
-                _ -> control.listSnapshots().stream().map(this::describeSnapshot).toList()),
-            Route.create(
-                "GET",
-                "/v1/snapshots/{}",
-                request -> describeSnapshot(control.getSnapshot(request.getPathParameter()))),
-            Route.createAction("DELETE", "/v1/snapshots/{}", this::deleteSnapshot));
+            declare(
+                    MONITOR,
+                    "GET /v1/cluster",
+                    "getCluster",
+                    "The nodes and the health of the replicas.")
+                .withResponse(ClusterStatus.class)
+                .withConcurrencyLimit(4 * MAX_LISTING_COUNT)
+                .serve(_ -> CatalogViews.describeCluster(control.getClusterView())),
+            declare(
+                    ADMIN,
+                    "POST /v1/nodes/{node_id}/drain",
+                    "drainNode",
+                    "Starts to move a node's data and duties to the others.")
+                .serveAction(
+                    request ->
+                        control.drainNode(
+                            ApiRequest.parseCount("node id", request.getPathParameter()))),
+            declare(
+                    ANALYST,
+                    "POST /v1/uploads?[copies]",
+                    "uploadChunk",
+                    "Stores a piece of an input file for a load, on as many machines as a snapshot unless copies is lower.")
+                .withResponse(UploadedChunk.class)
+                .serveBytes(BodyLimit.CHUNK, this::storeUpload),
+            declareSubmission("Load", "Loads files as a snapshot.")
+                .serveJson(
+                    LoadRequest.class, BodyLimit.FILES, createHandler(submitter::submitLoad)),
+            declareSubmission("Generate", "Generates a snapshot.")
+                .serveJson(
+                    GenerateRequest.class,
+                    BodyLimit.SMALL,
+                    createHandler(submitter::submitGenerate)),
+            declareSubmission("Sssp", "Computes all distances from 1 to 20000 sources.")
+                .serveJson(
+                    SsspRequest.class, BodyLimit.SOURCES, createHandler(submitter::submitSssp)),
+            declareSubmission("Mst", "Computes the minimum spanning forest.")
+                .serveJson(MstRequest.class, BodyLimit.SMALL, createHandler(submitter::submitMst)),
+            declareSubmission("Verify", "Checks a result by certificate.")
+                .serveJson(
+                    VerifyRequest.class, BodyLimit.SOURCES, createHandler(submitter::submitVerify)),
+            declare(
+                    READER,
+                    "GET /v1/jobs",
+                    "listJobs",
+                    "All jobs in order of submission, without summaries.")
+                .withResponse(Job[].class)
+                .withConcurrencyLimit(MAX_LISTING_COUNT)
+                .serve(
+                    _ ->
+                        control.listJobs().stream()
+                            .map(job -> JobViews.describeJob(job, false))
+                            .toList()),
+            declare(
+                    READER,
+                    "GET /v1/jobs/{job_id}?[wait_millis]",
+                    "getJob",
+                    "A job, as soon as it has finished or after wait_millis (0 to 60000).")
+                .withResponse(Job.class)
+                .serve(this::awaitJob),
+            declare(
+                    ANALYST,
+                    "POST /v1/jobs/{job_id}/cancel",
+                    "cancelJob",
+                    "Cancels an unfinished job. For its owner or an administrator.")
+                .withResponse(Job.class)
+                .serve(
+                    request ->
+                        JobViews.describeJob(control.cancelJob(getOwnedJobId(request)), true)),
+            declare(
+                    ANALYST,
+                    "DELETE /v1/jobs/{job_id}",
+                    "deleteJob",
+                    "Deletes a finished job and its result. For its owner or an administrator.")
+                .serveAction(request -> control.deleteJob(getOwnedJobId(request))),
+            declare(READER, "GET /v1/snapshots", "listSnapshots", "All snapshots, by name.")
+                .withResponse(Snapshot[].class)
+                .withConcurrencyLimit(MAX_LISTING_COUNT)
+                .serve(_ -> control.listSnapshots().stream().map(this::describeSnapshot).toList()),
+            declare(READER, "GET /v1/snapshots/{name}", "getSnapshot", "One snapshot.")
+                .withResponse(Snapshot.class)
+                .serve(
+                    request -> describeSnapshot(control.getSnapshot(request.getPathParameter()))),
+            declare(
+                    ANALYST,
+                    "DELETE /v1/snapshots/{name}",
+                    "deleteSnapshot",
+                    "Deletes a snapshot that no result pins. For its owner or an administrator.")
+                .serveAction(this::deleteSnapshot));
     return Stream.concat(routes.stream(), results.listRoutes().stream()).toList();
   }
 
@@ -94,50 +151,33 @@ public record ApiRoutes(
     control.deleteSnapshot(name);
   }
 
-  private static <T> Route createSubmission(String kind, Class<T> type, Submission<T> submission) {
-    return Route.create(
-        "POST",
-        "/v1/jobs/" + kind,
-        request ->
-            JobViews.describeJob(
-                submission.submitJob(request.getCaller(), request.readJson(type)), true));
+  private static Route.Builder declareSubmission(String kind, String summary) {
+    return declare(
+            ANALYST, "POST /v1/jobs/" + kind.toLowerCase(Locale.ROOT), "submit" + kind, summary)
+        .withResponse(Job.class)
+        .withIdempotencyKey();
+  }
+
+  private static <T> Route.BodyHandler<T> createHandler(Submission<T> submission) {
+    return (request, body) ->
+        JobViews.describeJob(submission.submitJob(request.getCaller(), body), true);
   }
 
   private Snapshot describeSnapshot(SnapshotRecord snapshot) {
     return CatalogViews.describeSnapshot(snapshot, node.getControlPlane());
   }
 
-  private UploadedChunk storeUpload(ApiRequest request) throws IOException {
-    int maxCopyCount =
-        request
-            .findQueryParameter("copies")
-            .map(text -> parseCount("copies", text))
-            .orElse(Integer.MAX_VALUE);
+  private UploadedChunk storeUpload(ApiRequest request) {
     return uploads.acceptUpload(
-        request.exchange().getRequestBody(),
-        maxCopyCount,
+        request.getBody(),
+        request.getCount("copies", Integer.MAX_VALUE),
         node.getNodeId(),
         node.getControlPlane()::getClusterView);
   }
 
-  static Duration parseWaitTimeout(ApiRequest request) {
-    int waitMillis =
-        parseCount("wait_millis", request.findQueryParameter("wait_millis").orElse("0"));
-    return Duration.ofMillis(Math.min(waitMillis, MAX_WAIT_MILLIS));
-  }
-
   private Job awaitJob(ApiRequest request) {
-    Duration timeout = parseWaitTimeout(request);
     return JobViews.describeJob(
-        node.getControlPlane().awaitJob(request.getPathParameter(), timeout), true);
-  }
-
-  private static int parseCount(String name, String text) {
-    if (!text.matches("\\d{1,9}")) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          name + " must be an integer from 0 to 999999999, not '" + text + "'");
-    }
-    return Integer.parseInt(text);
+        node.getControlPlane().awaitJob(request.getPathParameter(), request.getWaitTimeout()),
+        true);
   }
 }

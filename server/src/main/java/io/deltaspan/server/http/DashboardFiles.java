@@ -23,9 +23,10 @@ final class DashboardFiles {
 
   static List<Route> listRoutes() {
     return List.of(
-        Route.create("GET", "/", _ -> readFile("index.html")).withAccess(Route.Access.PUBLIC),
-        Route.create("GET", "/dashboard/{}", request -> readFile(request.getPathParameter()))
-            .withAccess(Route.Access.PUBLIC));
+        Route.declarePublic("GET /", "getDashboard", "The dashboard's page.")
+            .serve(_ -> readFile("index.html")),
+        Route.declarePublic("GET /dashboard/{name}", "getDashboardFile", "A file of the page.")
+            .serve(request -> readFile(request.getPathParameter())));
   }
 
   private static Route.Content readFile(String name) throws IOException {

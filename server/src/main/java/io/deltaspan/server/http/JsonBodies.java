@@ -5,17 +5,26 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.CollectionType;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import java.io.CharConversionException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
@@ -24,17 +33,56 @@ import java.util.stream.Collectors;
  * everything. Errors name the JSON field, not the Java type.
  */
 final class JsonBodies {
+  /** An element of a list as packed text, and then as a vertex's key, address and index. */
+  private static final int BYTES_PER_ELEMENT = 32;
+
+  /** A field, an object or an array, with its entries in hash tables. */
+  private static final int BYTES_PER_CONTAINER = 160;
+
   private static final ObjectReader READER =
       Json.MAPPER
+          .copy()
+          .registerModule(new SimpleModule().setDeserializerModifier(new StringListPacker()))
           .reader()
           .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .with(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
+  private static final class StringListPacker extends BeanDeserializerModifier {
+    @Override
+    public JsonDeserializer<?> modifyCollectionDeserializer(
+        DeserializationConfig config,
+        CollectionType type,
+        BeanDescription description,
+        JsonDeserializer<?> deserializer) {
+      return type.isTypeOrSubTypeOf(List.class) && type.getContentType().hasRawClass(String.class)
+          ? new PackedStrings.Deserializer()
+          : deserializer;
+    }
+  }
+
   private JsonBodies() {}
 
+  /** Estimates the memory of the parsed body and of its handler, without building the body. */
+  static long estimateParsedBytes(InputStream body) throws IOException {
+    long sizeBytes = 0;
+    try (JsonParser parser = Json.MAPPER.createParser(body)) {
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        if (token.isScalarValue()) {
+          sizeBytes += BYTES_PER_ELEMENT + 3L * parser.getTextLength();
+        } else if (!token.isStructEnd()) {
+          sizeBytes += BYTES_PER_CONTAINER;
+        }
+      }
+    } catch (JsonProcessingException | CharConversionException _) {
+      // Parsing stops at the same token, and names the cause.
+    }
+    return sizeBytes;
+  }
+
   /** A number in a string field keeps its text, so the id 1.10 does not become 1.1. */
-  static <T> T parseObject(byte[] body, Class<T> type) throws IOException {
+  static <T> T parseObject(InputStream body, Class<T> type) throws IOException {
     try (JsonParser parser = READER.createParser(body)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the body must be a JSON object");
@@ -79,8 +127,11 @@ final class JsonBodies {
   }
 
   private static String describeType(Class<?> type) {
-    if (Collection.class.isAssignableFrom(type)) {
+    if (Collection.class.isAssignableFrom(type) || type.isArray()) {
       return "an array";
+    }
+    if (type.isEnum()) {
+      return "one of " + Arrays.toString(type.getEnumConstants());
     }
     return switch (type.getSimpleName()) {
       case "String" -> "a string";

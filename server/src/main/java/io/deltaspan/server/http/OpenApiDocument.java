@@ -6,15 +6,13 @@ import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.Json;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 
-/** Builds the OpenAPI 3.0 description from the server's routes and {@link ApiOperations}. */
+/** Builds the OpenAPI 3.0 description from the server's routes. */
 final class OpenApiDocument {
   private static final String JSON_TYPE = "application/json";
   private static final Pattern PATH_PARAMETER = Pattern.compile("\\{(\\w+)}");
-  private static final Pattern QUERY_PARAMETER = Pattern.compile("[?&](\\[?)(\\w+)");
+  private static final Pattern QUERY_PARAMETER = Pattern.compile("(\\[?)(\\w+)");
 
   private final ObjectNode document = Json.MAPPER.createObjectNode();
   private final JsonSchemas schemas;
@@ -44,43 +42,37 @@ final class OpenApiDocument {
     addContent(error, JSON_TYPE, ErrorResponse.class);
   }
 
-  /** Fails unless the routes under {@code /v1} and the operations correspond one to one. */
+  /** Describes the routes under {@code /v1}. */
   static JsonNode describeRoutes(List<Route> routes) {
-    Map<String, Route> undescribed = new TreeMap<>();
+    OpenApiDocument description = new OpenApiDocument();
     routes.stream()
         .filter(route -> route.template().startsWith("/v1/"))
-        .forEach(route -> undescribed.put(route.getName(), route));
-    OpenApiDocument description = new OpenApiDocument();
-    for (ApiOperation operation : ApiOperations.ALL) {
-      Route route = undescribed.remove(operation.getRouteName());
-      if (route == null) {
-        throw new IllegalStateException("no route serves " + operation.request());
-      }
-      description.addOperation(operation, route);
-    }
-    if (!undescribed.isEmpty()) {
-      throw new IllegalStateException("ApiOperations lacks " + undescribed.keySet());
-    }
+        .forEach(description::addOperation);
     return description.document;
   }
 
-  private void addOperation(ApiOperation operation, Route route) {
+  private void addOperation(Route route) {
+    Route.Description operation = route.description();
     ObjectNode target =
         document
             .withObjectProperty("paths")
-            .withObjectProperty(operation.getPath())
+            .withObjectProperty(route.template())
             .putObject(route.method().toLowerCase(Locale.ROOT));
-    target.put("operationId", operation.id()).put("summary", operation.summary());
-    if (route.access() == Route.Access.PUBLIC) {
+    target.put("operationId", operation.operationId()).put("summary", operation.summary());
+    if (route.role() == null) {
       target.putArray("security");
-    } else if (route.access() == Route.Access.ADMIN) {
-      target.put("description", "Needs an administrator's token.");
+    } else {
+      target.put("description", "Needs at least the role " + route.role() + ".");
     }
-    addParameters(target, operation);
-    Class<?> bodyType = operation.bodyType();
-    if (bodyType != null) {
-      String contentType = bodyType == byte[].class ? "application/octet-stream" : JSON_TYPE;
-      addContent(target.putObject("requestBody").put("required", true), contentType, bodyType);
+    addParameters(target, route);
+    Route.Body body = route.body();
+    if (body != null) {
+      ObjectNode requestBody = target.putObject("requestBody").put("required", true);
+      requestBody.put("description", "At most " + body.limit().formatLimit() + ".");
+      addContent(
+          requestBody,
+          body.type() == byte[].class ? "application/octet-stream" : JSON_TYPE,
+          body.type());
     }
     Class<?> responseType = operation.responseType();
     boolean isEmpty = responseType == null && operation.contentTypes().isEmpty();
@@ -94,16 +86,16 @@ final class OpenApiDocument {
     responses.putObject("default").put("$ref", "#/components/responses/Error");
   }
 
-  private void addParameters(ObjectNode target, ApiOperation operation) {
+  private void addParameters(ObjectNode target, Route route) {
     PATH_PARAMETER
-        .matcher(operation.request())
+        .matcher(route.template())
         .results()
         .forEach(match -> addParameter(target, "path", match.group(1), true));
     QUERY_PARAMETER
-        .matcher(operation.request())
+        .matcher(route.description().query())
         .results()
         .forEach(match -> addParameter(target, "query", match.group(2), match.group(1).isEmpty()));
-    if (operation.hasIdempotencyKey()) {
+    if (route.description().hasIdempotencyKey()) {
       addParameter(target, "header", "Idempotency-Key", false)
           .put("description", "A repeated request with the same key returns the first result.");
     }

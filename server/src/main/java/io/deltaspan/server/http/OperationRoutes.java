@@ -1,7 +1,16 @@
 package io.deltaspan.server.http;
 
+import static io.deltaspan.common.Role.ADMIN;
+import static io.deltaspan.common.Role.MONITOR;
+import static io.deltaspan.common.Role.READER;
+import static io.deltaspan.server.http.Route.declare;
+import static io.deltaspan.server.http.Route.declarePublic;
+
 import io.deltaspan.api.Health;
+import io.deltaspan.api.Identity;
+import io.deltaspan.api.JobTrace;
 import io.deltaspan.api.ScrapeTarget;
+import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
@@ -25,8 +34,10 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
     List<Route> routes = new ArrayList<>(otherRoutes);
     routes.addAll(listRoutes());
     routes.add(
-        Route.create("GET", "/v1/openapi.json", _ -> OpenApiDocument.describeRoutes(routes))
-            .withAccess(Route.Access.PUBLIC));
+        declarePublic("GET /v1/openapi.json", "getDescription", "This document.")
+            .withContent("application/json")
+            .withConcurrencyLimit(1)
+            .serve(_ -> OpenApiDocument.describeRoutes(routes)));
     routes.addAll(DashboardFiles.listRoutes());
     return routes;
   }
@@ -34,31 +45,60 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
   private List<Route> listRoutes() {
     ControlPlane control = node.getControlPlane();
     return List.of(
-        Route.create("GET", "/v1/health", _ -> Health.OK).withAccess(Route.Access.PUBLIC),
-        Route.create("GET", "/v1/ready", _ -> checkReady()).withAccess(Route.Access.PUBLIC),
-        Route.create("GET", "/v1/identity", ApiRequest::getIdentity),
-        Route.create(
-                "POST",
-                "/v1/tokens",
-                request ->
-                    authenticator.createToken(
-                        request.readJson(TokenRequest.class), request.getCaller().idempotencyKey()))
-            .withAccess(Route.Access.ADMIN),
-        Route.create("GET", "/v1/tokens", _ -> authenticator.listTokens())
-            .withAccess(Route.Access.ADMIN),
-        Route.createAction(
-                "DELETE",
-                "/v1/tokens/{}",
-                request -> authenticator.revokeToken(request.getPathParameter()))
-            .withAccess(Route.Access.ADMIN),
-        Route.create(
-            "GET",
-            "/v1/jobs/{}/trace",
-            request -> JobViews.describeTrace(control.getJob(request.getPathParameter()))),
-        Route.create(
-            "GET", "/v1/metrics", _ -> new Route.Content(METRICS_TYPE, metrics.scrapeMetrics())),
-        Route.create("GET", "/v1/metrics/cluster", _ -> scrapeCluster(control)),
-        Route.create("GET", "/v1/metrics/targets", _ -> listScrapeTargets(control)));
+        declarePublic("GET /v1/health", "getHealth", "Succeeds while the process serves.")
+            .withResponse(Health.class)
+            .serve(_ -> Health.OK),
+        declarePublic(
+                "GET /v1/ready", "getReadiness", "Succeeds while the node hears from a leader.")
+            .withResponse(Health.class)
+            .serve(_ -> checkReady()),
+        declare(
+                MONITOR,
+                "GET /v1/identity",
+                "getIdentity",
+                "The user and role of the request's token.")
+            .withResponse(Identity.class)
+            .serve(ApiRequest::getIdentity),
+        declare(
+                ADMIN,
+                "POST /v1/tokens",
+                "createToken",
+                "Creates a user's token, and shows it once.")
+            .withResponse(Token.class)
+            .withIdempotencyKey()
+            .serveJson(
+                TokenRequest.class,
+                BodyLimit.SMALL,
+                (request, token) ->
+                    authenticator.createToken(token, request.getCaller().idempotencyKey())),
+        declare(ADMIN, "GET /v1/tokens", "listTokens", "All tokens, without their secrets.")
+            .withResponse(Token[].class)
+            .serve(_ -> authenticator.listTokens()),
+        declare(ADMIN, "DELETE /v1/tokens/{name}", "revokeToken", "Revokes a token within 5 s.")
+            .serveAction(request -> authenticator.revokeToken(request.getPathParameter())),
+        declare(
+                READER,
+                "GET /v1/jobs/{job_id}/trace",
+                "getTrace",
+                "A job's counters per superstep.")
+            .withResponse(JobTrace.class)
+            .withConcurrencyLimit(ApiRoutes.MAX_LISTING_COUNT)
+            .serve(request -> JobViews.describeTrace(control.getJob(request.getPathParameter()))),
+        declare(MONITOR, "GET /v1/metrics", "getNodeMetrics", "This node's Prometheus metrics.")
+            .withContent("text/plain")
+            .serve(_ -> new Route.Content(METRICS_TYPE, metrics.scrapeMetrics())),
+        declare(MONITOR, "GET /v1/metrics/cluster", "getClusterMetrics", "Cluster-wide metrics.")
+            .withContent("text/plain")
+            .withConcurrencyLimit(ApiRoutes.MAX_LISTING_COUNT)
+            .serve(_ -> scrapeCluster(control)),
+        declare(
+                MONITOR,
+                "GET /v1/metrics/targets",
+                "listScrapeTargets",
+                "The nodes, for Prometheus.")
+            .withResponse(ScrapeTarget[].class)
+            .withConcurrencyLimit(ApiRoutes.MAX_LISTING_COUNT)
+            .serve(_ -> listScrapeTargets(control)));
   }
 
   private Health checkReady() {

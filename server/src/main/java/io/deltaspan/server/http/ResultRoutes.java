@@ -1,61 +1,110 @@
 package io.deltaspan.server.http;
 
+import static io.deltaspan.common.Role.ANALYST;
+import static io.deltaspan.common.Role.READER;
+import static io.deltaspan.server.http.Route.declare;
+
+import io.deltaspan.api.Distance;
 import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
+import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ServerExportRequest;
+import io.deltaspan.api.ShortestPath;
 import io.deltaspan.server.query.DistanceQuery;
 import io.deltaspan.server.query.Exporter;
 import io.deltaspan.server.query.ServerExporter;
-import java.io.IOException;
+import io.deltaspan.tables.TableFormat;
 import java.util.List;
 
 /** The requests that read a job's result; see docs/results.md. */
 public record ResultRoutes(
     DistanceQuery distances, Exporter exporter, ServerExporter serverExporter) {
+  private static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet"};
+
+  /** A path's search may take a sixteenth of the node's memory budget. */
+  private static final int MAX_PATH_COUNT = 8;
 
   List<Route> listRoutes() {
     return List.of(
-        Route.create(
-            "GET",
-            "/v1/jobs/{}/distance",
-            request ->
-                distances.readDistance(
-                    request.getPathParameter(),
-                    request.getQueryParameter("source"),
-                    request.getQueryParameter("vertex"))),
-        Route.create(
-            "GET",
-            "/v1/jobs/{}/path",
-            request ->
-                distances.tracePath(
-                    request.getPathParameter(),
-                    request.getQueryParameter("source"),
-                    request.getQueryParameter("vertex"))),
-        Route.create("POST", "/v1/jobs/{}/export", this::exportResult),
-        Route.create(
-            "POST",
-            "/v1/jobs/{}/export-plan",
-            request ->
-                exporter.planExport(
-                    request.getPathParameter(), request.readJson(ExportRequest.class))),
-        Route.create("POST", "/v1/jobs/{}/export-piece", this::exportPiece),
-        Route.create(
-            "POST",
-            "/v1/jobs/{}/server-export",
-            request ->
-                serverExporter.awaitExport(
-                    request.getPathParameter(),
-                    request.readJson(ServerExportRequest.class),
-                    ApiRoutes.parseWaitTimeout(request))));
+        declare(
+                READER,
+                "GET /v1/jobs/{job_id}/distance?source&vertex",
+                "getDistance",
+                "One distance; it is absent if the vertex is unreachable.")
+            .withResponse(Distance.class)
+            .withConcurrencyLimit(8 * MAX_PATH_COUNT)
+            .serve(
+                request ->
+                    distances.readDistance(
+                        request.getPathParameter(),
+                        request.getQueryParameter("source"),
+                        request.getQueryParameter("vertex"))),
+        declare(
+                READER,
+                "GET /v1/jobs/{job_id}/path?source&vertex",
+                "getPath",
+                "The edges of a shortest path.")
+            .withResponse(ShortestPath.class)
+            .withConcurrencyLimit(MAX_PATH_COUNT)
+            .serve(
+                request ->
+                    distances.tracePath(
+                        request.getPathParameter(),
+                        request.getQueryParameter("source"),
+                        request.getQueryParameter("vertex"))),
+        declare(
+                READER,
+                "POST /v1/jobs/{job_id}/export",
+                "exportResult",
+                "Streams rows of a result.")
+            .withContent(TABLE_TYPES)
+            .serveJson(ExportRequest.class, BodyLimit.TARGETS, this::exportResult),
+        declare(
+                READER,
+                "POST /v1/jobs/{job_id}/export-plan",
+                "planExport",
+                "The pieces of an export, for a parallel download.")
+            .withResponse(ExportPlan.class)
+            .serveJson(
+                ExportRequest.class,
+                BodyLimit.TARGETS,
+                (request, export) -> exporter.planExport(request.getPathParameter(), export)),
+        declare(
+                READER,
+                "POST /v1/jobs/{job_id}/export-piece",
+                "exportPiece",
+                "One piece of an export's plan, as a whole file.")
+            .withContent(TABLE_TYPES)
+            .serveJson(ExportPiece.class, BodyLimit.TARGETS, this::exportPiece),
+        declare(
+                ANALYST,
+                "POST /v1/jobs/{job_id}/server-export?[wait_millis]",
+                "exportOnServer",
+                "Starts or resumes an export to the nodes' export directory. Repeat it until the state is complete.")
+            .withResponse(ServerExport.class)
+            .serveJson(
+                ServerExportRequest.class,
+                BodyLimit.TARGETS,
+                (request, export) ->
+                    serverExporter.awaitExport(
+                        request.getPathParameter(), export, request.getWaitTimeout())));
   }
 
-  private Route.StreamedBody exportResult(ApiRequest request) throws IOException {
-    ExportRequest export = request.readJson(ExportRequest.class);
-    return response -> exporter.writeExport(request.getPathParameter(), export, response);
+  private Route.StreamedContent exportResult(ApiRequest request, ExportRequest export) {
+    String jobId = request.getPathParameter();
+    ExportPlan plan = exporter.planExport(jobId, export);
+    return new Route.StreamedContent(
+        getContentType(export), output -> exporter.writeExport(jobId, plan, output));
   }
 
-  private Route.StreamedBody exportPiece(ApiRequest request) throws IOException {
-    ExportPiece piece = request.readJson(ExportPiece.class);
-    return response -> exporter.writePiece(request.getPathParameter(), piece, response);
+  private Route.Content exportPiece(ApiRequest request, ExportPiece piece) {
+    String jobId = request.getPathParameter();
+    request.holdReservation(exporter.reservePiece(jobId, piece));
+    return new Route.Content(getContentType(piece.export()), exporter.encodePiece(jobId, piece));
+  }
+
+  private static String getContentType(ExportRequest export) {
+    return TableFormat.parse(export.format()).getContentType();
   }
 }

@@ -12,12 +12,12 @@ import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
@@ -33,6 +33,7 @@ public final class DistanceResult {
   private final SsspSpec spec;
   private final NavigableMap<Integer, StoredWave> waveOfFirstSource = new TreeMap<>();
   private final List<SourceTotals> totals;
+  private final long maxDistance;
   private final LongAdder decodedColumnCount;
 
   /** Counts in {@code decodedColumnCount} each decoding of one source's distances in one cell. */
@@ -45,6 +46,7 @@ public final class DistanceResult {
     jobId = job.jobId();
     spec = SsspSpec.decode(job);
     totals = SsspDetail.listSourceTotals(job);
+    maxDistance = totals.stream().mapToLong(SourceTotals::maxDistance).max().orElse(0);
     int firstSource = 0;
     for (CommittedStep step : job.steps()) {
       StoredWave wave = new StoredWave(step, artifacts, job.request().snapshotArtifactId(), layout);
@@ -66,22 +68,23 @@ public final class DistanceResult {
     if (sources == null || sources.isEmpty()) {
       return IntStream.range(0, totals.size()).toArray();
     }
-    Set<String> missing = new LinkedHashSet<>(sources);
-    int[] indexes =
-        IntStream.range(0, totals.size())
-            .filter(index -> missing.remove(spec.sourceNames().get(index)))
-            .toArray();
-    if (!missing.isEmpty()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "source " + missing.iterator().next() + " is not a source of job " + jobId);
+    Map<String, Integer> indexOfName = new HashMap<>();
+    spec.sourceNames().forEach(name -> indexOfName.put(name, indexOfName.size()));
+    BitSet indexes = new BitSet();
+    for (String source : sources) {
+      Integer index = indexOfName.get(source);
+      if (index == null) {
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT, "source " + source + " is not a source of job " + jobId);
+      }
+      indexes.set(index);
     }
-    return indexes;
+    return indexes.stream().toArray();
   }
 
   /** Returns the largest finite distance of all sources. */
   long getMaxDistance() {
-    return totals.stream().mapToLong(SourceTotals::maxDistance).max().orElse(0);
+    return maxDistance;
   }
 
   /** Returns the source's smallest distance in the cell, without decoding the cell. */

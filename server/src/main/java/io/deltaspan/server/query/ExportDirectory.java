@@ -37,7 +37,12 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   private static final int FORMAT_VERSION = 1;
   private static final Pattern STAGING_NAME =
       Pattern.compile(
-          "\\." + NAME.pattern() + "\\.[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}\\.partial");
+          "\\."
+              + NAME.pattern()
+              + "\\.[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}(\\.v\\d+)?\\.partial");
+
+  /** Changes with the cuts or the bytes of parts, so that a release never resumes another's. */
+  private static final String STAGING_SUFFIX = ".v2.partial";
 
   /** An unfinished export can be resumed for this long after its last write. */
   static final Duration STAGING_RETENTION = Duration.ofHours(24);
@@ -66,7 +71,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   }
 
   private Path getStagingPath() {
-    return root.resolve("." + name + "." + fingerprint + ".partial");
+    return root.resolve("." + name + "." + fingerprint + STAGING_SUFFIX);
   }
 
   /** Returns the manifest if this export is complete; {@code CONFLICT} if the name is another's. */

@@ -1,20 +1,20 @@
 package io.deltaspan.server.query;
 
+import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.edges.EndpointColumns;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * A validated export, and how it is cut into pieces. The cuts depend only on the result and the
- * request, since they are the row groups of a Parquet file.
+ * A validated export.
  *
  * @param sourceIndexes ascending; empty for a forest
  * @param maxDistance {@link #NO_LIMIT} if the request has none
- * @param rowBytes an estimate of a row's size as CSV
  */
 record ExportSelection(
     ResultCatalog.Result result,
@@ -22,17 +22,12 @@ record ExportSelection(
     boolean verbatimIds,
     int[] sourceIndexes,
     long maxDistance,
-    boolean nearest,
-    int rowBytes) {
+    boolean nearest) {
 
   static final long NO_LIMIT = WeightFormat.OVERFLOW;
 
-  /** A piece is about this large as CSV, unless one source's rows in the cell are larger. */
-  private static final int PIECE_BYTES = 24 << 20;
-
-  private static final int MAX_PIECE_SOURCE_COUNT = 512;
-  private static final int BYTES_PER_ROW_WITHOUT_IDS = 10;
-  private static final int DEFAULT_ID_LENGTH = 16;
+  /** The longest 64-bit integer, and the longest double of ordinary magnitude, as text. */
+  static final int MAX_NUMBER_BYTES = 20;
 
   static ExportSelection parse(ResultCatalog.Result result, ExportRequest request) {
     TableFormat format = TableFormat.parse(request.format());
@@ -56,16 +51,7 @@ record ExportSelection(
             ? NO_LIMIT
             : UserValues.parseDistance(
                 "max_distance", request.maxDistance(), result.layout().weightFormat());
-    return new ExportSelection(
-        result, format, verbatimIds, sourceIndexes, maxDistance, nearest, estimateRowBytes(result));
-  }
-
-  /** The job's sources are the sample of the snapshot's ids. */
-  private static int estimateRowBytes(ResultCatalog.Result result) {
-    DistanceResult distances = result.distances();
-    List<String> sample = distances == null ? List.of() : distances.getSpec().sourceNames();
-    double idLength = sample.stream().mapToInt(String::length).average().orElse(DEFAULT_ID_LENGTH);
-    return BYTES_PER_ROW_WITHOUT_IDS + (int) (2 * idLength);
+    return new ExportSelection(result, format, verbatimIds, sourceIndexes, maxDistance, nearest);
   }
 
   /** Returns the sources that have a vertex within the limit in the cell, without decoding it. */
@@ -78,35 +64,38 @@ record ExportSelection(
             .toArray();
   }
 
-  /** Returns the pieces of a cell that has rows for so many sources and vertices. */
-  int countPieces(int sourceCount, int vertexCount) {
-    return result.distances() == null
-        ? 1
-        : Math.ceilDiv(sourceCount, getPieceSourceCount(vertexCount));
+  int getSourceBytes(int source) {
+    String name = result.requireDistances().getSpec().sourceNames().get(source);
+    return name.getBytes(StandardCharsets.UTF_8).length;
   }
 
-  /** Returns the sources of one piece among the cell's {@code sources}. */
-  int[] selectPieceSources(int[] sources, int vertexCount, int pieceIndex) {
-    if (pieceIndex < 0 || pieceIndex >= Math.max(1, countPieces(sources.length, vertexCount))) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "the cell has no piece with index " + pieceIndex);
+  /** Returns the length of a row's distance and separators as CSV. */
+  int getDistanceBytes() {
+    WeightFormat weights = result.layout().weightFormat();
+    int length = weights.format(result.requireDistances().getMaxDistance()).length();
+    return 3
+        + (weights.float64()
+            ? Math.max(length, MAX_NUMBER_BYTES)
+            : length + weights.decimalCount() + 1);
+  }
+
+  /** Bounds the CSV of a cell's selected vertices without reading their ids. */
+  long computeCellBound(ExportPiece piece) {
+    if (result.distances() == null) {
+      return Integer.MAX_VALUE;
     }
-    int start = pieceIndex * getPieceSourceCount(vertexCount);
-    return Arrays.copyOfRange(
-        sources, start, start + Math.min(sources.length - start, getPieceSourceCount(vertexCount)));
+    int[] targets = piece.vertexIndexes();
+    int vertexCount =
+        targets == null ? result.layout().cellVertexCounts()[piece.cell()] : targets.length;
+    int idBytes = result.names() == null ? MAX_NUMBER_BYTES : EndpointColumns.MAX_NAME_BYTES;
+    return (long) vertexCount
+        * (nearest ? 1 : sourceIndexes.length)
+        * (2 * idBytes + getDistanceBytes());
   }
 
-  long estimatePieceBytes(int vertexCount) {
-    int sourceCount =
-        nearest ? 1 : Math.clamp(sourceIndexes.length, 1, getPieceSourceCount(vertexCount));
-
-    return 1024
-        + (long) sourceCount * vertexCount * rowBytes / (format == TableFormat.PARQUET ? 2 : 1);
-  }
-
-  private int getPieceSourceCount(int vertexCount) {
-    return nearest
-        ? Integer.MAX_VALUE
-        : Math.clamp(PIECE_BYTES / rowBytes / Math.max(1, vertexCount), 1, MAX_PIECE_SOURCE_COUNT);
+  /** Returns the memory of an encoded piece whose rows take at most {@code csvBytes} as CSV. */
+  long estimatePieceBytes(long csvBytes) {
+    boolean isBinary = format == TableFormat.PARQUET && result.names() == null;
+    return 1024 + Math.min(csvBytes, PieceCuts.MAX_PIECE_BYTES) / (isBinary ? 2 : 1);
   }
 }

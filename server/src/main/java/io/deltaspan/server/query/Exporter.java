@@ -3,7 +3,8 @@ package io.deltaspan.server.query;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
-import io.deltaspan.common.Futures;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -11,35 +12,31 @@ import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
 import io.deltaspan.transport.rpc.RpcMethod;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans exports, encodes their pieces, and streams whole exports whose pieces all nodes encode. */
 public final class Exporter {
   private static final int MAX_WINDOW_SIZE = 64;
-
-  /** The body of a response. */
-  public interface ResponseOpener {
-    /** Sends the headers; {@code sizeBytes} is 0 if it is not known. */
-    OutputStream openResponse(String contentType, long sizeBytes) throws IOException;
-  }
+  private static final int MAX_MEASURE_WINDOW_SIZE = 1024;
 
   private record PieceCall(String jobId, ExportPiece piece) {}
+
+  /** The pieces of one cell, and the largest one's size as CSV. */
+  private record CellSize(int pieceCount, long maxPieceBytes) {}
 
   private static final RpcMethod<PieceCall, byte[]> ENCODE =
       new RpcMethod<>(
           "export.encode", RpcMethod.Codec.forJson(PieceCall.class), RpcMethod.Codec.BYTES);
-  private static final RpcMethod<PieceCall, Integer> COUNT_SOURCES =
-      RpcMethod.forJson("export.count-sources", PieceCall.class, Integer.class);
+  private static final RpcMethod<PieceCall, CellSize> MEASURE =
+      RpcMethod.forJson("export.measure", PieceCall.class, CellSize.class);
 
   private final ResultCatalog results;
   private final VertexResolver resolver;
@@ -59,7 +56,7 @@ public final class Exporter {
     this.caller = caller;
     this.limiter = limiter;
     caller.getEndpoint().register(ENCODE, call -> encodePiece(call.jobId(), call.piece()));
-    caller.getEndpoint().register(COUNT_SOURCES, this::countSourcesInRange);
+    caller.getEndpoint().register(MEASURE, this::measureCell);
   }
 
   public ExportPlan planExport(String jobId, ExportRequest request) {
@@ -68,70 +65,92 @@ public final class Exporter {
 
   ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
     ExportSelection selection = ExportSelection.parse(result, request);
-    SortedMap<Integer, List<Integer>> targets =
-        request.targets() == null ? null : groupTargets(result, request.targets());
-    List<Integer> cellIndexes =
-        targets != null
-            ? List.copyOf(targets.keySet())
-            : IntStream.range(0, result.layout().countCells()).boxed().toList();
-    List<CompletableFuture<Integer>> sourceCounts =
-        cellIndexes.stream().map(cell -> countSources(selection, request, cell)).toList();
+    ExportRequest export = request.withoutTargets();
+    List<ExportPiece> firstPieces =
+        request.targets() != null
+            ? groupTargets(result, export, request.targets())
+            : IntStream.range(0, result.layout().countCells())
+                .mapToObj(cell -> new ExportPiece(export, cell, 0, null))
+                .toList();
+    List<CellSize> sizes = new ArrayList<>();
+    int windowSize = fitWindow(estimateCallBytes(export), MAX_MEASURE_WINDOW_SIZE);
+    OrderedWindow.runCalls(
+        firstPieces.iterator(), windowSize, piece -> requestSize(selection, piece), sizes::add);
     List<ExportPlan.CellPieces> cells = new ArrayList<>();
-    int maxVertexCount = 0;
-    for (int index = 0; index < cellIndexes.size(); index++) {
-      int cell = cellIndexes.get(index);
-      List<Integer> vertices = targets == null ? null : targets.get(cell);
-      int vertexCount =
-          vertices == null ? result.layout().cellVertexCounts()[cell] : vertices.size();
-      int pieceCount =
-          selection.countPieces(Futures.awaitResult(sourceCounts.get(index)), vertexCount);
-      if (pieceCount > 0) {
-        cells.add(describeCell(result, cell, pieceCount, vertices));
-        maxVertexCount = Math.max(maxVertexCount, vertexCount);
+    for (int index = 0; index < sizes.size(); index++) {
+      ExportPiece first = firstPieces.get(index);
+      if (sizes.get(index).pieceCount() > 0) {
+        cells.add(
+            describeCell(
+                result, first.cell(), sizes.get(index).pieceCount(), first.vertexIndexes()));
       }
     }
     if (cells.isEmpty()) {
       // An export without rows still has its header or schema.
-      cells.add(describeCell(result, 0, 1, targets == null ? null : List.of()));
+      cells.add(describeCell(result, 0, 1, request.targets() == null ? null : new int[0]));
     }
-    return new ExportPlan(
-        request.withoutTargets(), cells, selection.estimatePieceBytes(maxVertexCount));
+    long maxPieceBytes = sizes.stream().mapToLong(CellSize::maxPieceBytes).max().orElse(0);
+    return new ExportPlan(export, cells, selection.estimatePieceBytes(maxPieceBytes));
   }
 
-  private SortedMap<Integer, List<Integer>> groupTargets(
-      ResultCatalog.Result result, List<String> targets) {
-    return Arrays.stream(resolver.resolveVertices(result.snapshot(), "target", targets).addresses())
-        .sorted()
-        .boxed()
-        .collect(
-            Collectors.groupingBy(
-                VertexAddress::getCellIndex,
-                TreeMap::new,
-                Collectors.mapping(VertexAddress::getLocalIndex, Collectors.toList())));
+  /** Returns the first piece of each cell that has targets. */
+  private List<ExportPiece> groupTargets(
+      ResultCatalog.Result result, ExportRequest export, List<String> targets) {
+    long[] addresses = resolver.resolveAddresses(result.snapshot(), "target", targets);
+    Arrays.sort(addresses);
+    List<ExportPiece> pieces = new ArrayList<>();
+    for (int index = 0; index < addresses.length; ) {
+      int cell = VertexAddress.getCellIndex(addresses[index]);
+      IntArrayList vertices = new IntArrayList();
+      for (;
+          index < addresses.length && VertexAddress.getCellIndex(addresses[index]) == cell;
+          index++) {
+        if (index == 0 || addresses[index] != addresses[index - 1]) {
+          vertices.add(VertexAddress.getLocalIndex(addresses[index]));
+        }
+      }
+      pieces.add(new ExportPiece(export, cell, 0, vertices.toIntArray()));
+    }
+    return pieces;
   }
 
-  /** Returns the number of sources that have rows in the cell. */
-  private CompletableFuture<Integer> countSources(
-      ExportSelection selection, ExportRequest request, int cell) {
-    if (request.maxDistance() == null || request.targets() != null) {
-      return CompletableFuture.completedFuture(selection.sourceIndexes().length);
-    }
+  /**
+   * Asks a holder of the cell, unless the cell's rows are one piece whatever its integer ids are.
+   */
+  private CompletableFuture<CellSize> requestSize(ExportSelection selection, ExportPiece piece) {
     ResultCatalog.Result result = selection.result();
-    PieceCall call = new PieceCall(result.job().jobId(), new ExportPiece(request, cell, 0, null));
-    return caller.callHolder(result.getBlobId(cell), COUNT_SOURCES, call);
+    long boundBytes = selection.computeCellBound(piece);
+    boolean isOnePiece =
+        result.names() == null
+            && boundBytes <= PieceCuts.MAX_PIECE_BYTES
+            && selection.sourceIndexes().length <= PieceCuts.MAX_PIECE_SOURCE_COUNT
+            && (piece.vertexIndexes() != null || piece.export().maxDistance() == null);
+    return isOnePiece
+        ? CompletableFuture.completedFuture(new CellSize(1, boundBytes))
+        : caller.callHolder(
+            result.getBlobId(piece.cell()), MEASURE, new PieceCall(result.job().jobId(), piece));
   }
 
-  private int countSourcesInRange(PieceCall call) {
-    return results.readResult(
-        call.jobId(),
-        result ->
-            ExportSelection.parse(result, call.piece().export())
-                .selectSourcesInRange(call.piece().cell())
-                .length);
+  private CellSize measureCell(PieceCall call) {
+    PieceCuts cuts =
+        results.readResult(
+            call.jobId(),
+            result -> limiter.runQuery(new PieceEncoder(result, artifacts, call.piece())::cutRows));
+    return new CellSize(cuts.countPieces(), cuts.getMaxPieceBytes());
+  }
+
+  /** Every call of an export repeats its list of sources. */
+  private static long estimateCallBytes(ExportRequest export) {
+    return 4L * Json.encode(export).length;
+  }
+
+  /** Returns how many calls of {@code callBytes} each fit in one request's memory. */
+  private int fitWindow(long callBytes, long maxSize) {
+    return (int) Math.clamp(limiter.getRequestBytes() / callBytes, 1, maxSize);
   }
 
   private ExportPlan.CellPieces describeCell(
-      ResultCatalog.Result result, int cell, int pieceCount, @Nullable List<Integer> vertices) {
+      ResultCatalog.Result result, int cell, int pieceCount, int @Nullable [] vertices) {
     List<String> addresses =
         caller.listLiveHolders(result.getBlobId(cell)).stream()
             .map(NodeRecord::httpAddress)
@@ -139,62 +158,38 @@ public final class Exporter {
     return new ExportPlan.CellPieces(cell, pieceCount, vertices, addresses);
   }
 
-  private byte[] encodePiece(String jobId, ExportPiece piece) {
+  /** Encodes the piece on this node. */
+  public byte[] encodePiece(String jobId, ExportPiece piece) {
     return results.readResult(
         jobId,
-        result -> limiter.runExport(new PieceEncoder(result, artifacts, piece)::encodePiece));
-  }
-
-  /** Encodes the piece on this node, and sends it. */
-  public void writePiece(String jobId, ExportPiece piece, ResponseOpener response)
-      throws IOException {
-    consumePiece(
-        jobId,
-        piece,
-        content -> {
-          String contentType = TableFormat.parse(piece.export().format()).getContentType();
-          OutputStream output = response.openResponse(contentType, content.length);
-          TableFormat.writeRange(output, content, 0, content.length);
+        result -> {
+          PieceEncoder encoder = new PieceEncoder(result, artifacts, piece);
+          return limiter.runExport(encoder.estimateBytes(), encoder::encodePiece);
         });
   }
 
-  /** Encodes the piece on this node. Its memory stays reserved until {@code sink} returns. */
-  void consumePiece(String jobId, ExportPiece piece, OrderedWindow.Sink<byte[]> sink)
-      throws IOException {
-    long sizeBytes =
+  /** Reserves the memory in which an encoded piece waits for its reader. */
+  public MemoryPool.Reservation reservePiece(String jobId, ExportPiece piece) {
+    return limiter.reserveMemory(
         results.readResult(
-            jobId, result -> new PieceEncoder(result, artifacts, piece).estimateBytes());
-    try (ReadLimiter.Reservation _ = limiter.reserveMemory(sizeBytes)) {
-      sink.acceptResult(encodePiece(jobId, piece));
-    }
+            jobId, result -> new PieceEncoder(result, artifacts, piece).estimateBytes()));
   }
 
-  /** Streams a whole export. The response is opened only once the first piece is encoded. */
-  public void writeExport(String jobId, ExportRequest request, ResponseOpener response)
-      throws IOException {
-    ResultCatalog.Result result = results.openResult(jobId);
-    ExportPlan plan = planExport(result, request);
-    TableFormat format = TableFormat.parse(request.format());
-    int windowSize =
-        Math.clamp(
-            Math.min(plan.countPieces(), limiter.getRequestBytes() / plan.pieceSizeBytes()),
-            1,
-            MAX_WINDOW_SIZE);
-    List<TableJoiner> opened = new ArrayList<>();
-    try (ReadLimiter.Reservation _ = limiter.reserveMemory(windowSize * plan.pieceSizeBytes())) {
+  /** Streams a whole export, and writes nothing until its first piece is encoded. */
+  public void writeExport(String jobId, ExportPlan plan, OutputStream output) throws IOException {
+    ResultCatalog.Result result = results.readResult(jobId, opened -> opened);
+    TableJoiner joiner = TableFormat.parse(plan.export().format()).createJoiner(output);
+    long callBytes = plan.pieceSizeBytes() + estimateCallBytes(plan.export());
+    int windowSize = fitWindow(callBytes, Math.min(plan.countPieces(), MAX_WINDOW_SIZE));
+    try (MemoryPool.Reservation _ = limiter.reserveMemory(windowSize * callBytes)) {
       OrderedWindow.runTasks(
           plan.streamPieces().iterator(),
           () -> windowSize,
           piece ->
               caller.callIdleHolder(
                   result.getBlobId(piece.cell()), ENCODE, new PieceCall(jobId, piece)),
-          table -> {
-            if (opened.isEmpty()) {
-              opened.add(format.createJoiner(response.openResponse(format.getContentType(), 0)));
-            }
-            opened.getFirst().appendTable(table);
-          });
-      opened.getFirst().finishFile();
+          joiner::appendTable);
+      joiner.finishFile();
     }
   }
 }

@@ -21,8 +21,8 @@ import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,10 +62,50 @@ final class PieceEncoder {
     selection = ExportSelection.parse(result, piece.export());
   }
 
+  /** Bounds the encoded piece without reading the cell. */
   long estimateBytes() {
-    List<Integer> vertexIndexes = piece.vertexIndexes();
-    return selection.estimatePieceBytes(
-        vertexIndexes == null ? getOwnedCount() : vertexIndexes.size());
+    return selection.estimatePieceBytes(selection.computeCellBound(piece));
+  }
+
+  /** Cuts all selected rows of the piece's cell. */
+  PieceCuts cutRows() {
+    if (result.distances() == null) {
+      return cutForest();
+    }
+    int[] sources =
+        hasTargets ? selection.sourceIndexes() : selection.selectSourcesInRange(piece.cell());
+    int[] vertices = sources.length == 0 ? new int[0] : listVertices();
+    IntUnaryOperator idBytes = vertices.length == 0 ? _ -> 0 : measureVertexIds();
+    int distanceBytes = selection.getDistanceBytes();
+    return new PieceCuts(
+        new PieceCuts.Rows(sources, vertices),
+        selection::getSourceBytes,
+        vertex -> idBytes.applyAsInt(vertex) + distanceBytes,
+        selection.nearest());
+  }
+
+  private IntUnaryOperator measureVertexIds() {
+    VertexResolver.NameSource names = result.names();
+    if (names != null) {
+      return names.getNames(piece.cell())::getLength;
+    }
+    long[] ids = result.cells().getDecoded(piece.cell(), OWNED_IDS);
+    // A bit is 77/256 of a decimal digit, rounded down.
+    return vertex -> 1 + (Long.SIZE - Long.numberOfLeadingZeros(ids[vertex])) * 77 / 256;
+  }
+
+  /** Takes the cell's longest id for every endpoint, which saves decoding its edges. */
+  private PieceCuts cutForest() {
+    requireValid(!hasTargets, "a forest has no targets");
+    PartSource forest = artifacts.openArtifact(result.getBlobId(piece.cell()).artifactId());
+    int[] edges = ForestPart.decode(forest.readPart(piece.cell())).stream().toArray();
+    VertexResolver.NameSource names = result.names();
+    int idBytes =
+        names == null
+            ? ExportSelection.MAX_NUMBER_BYTES
+            : names.getNames(piece.cell()).findMaxLength();
+    int rowBytes = 2 * (idBytes + ExportSelection.MAX_NUMBER_BYTES);
+    return new PieceCuts(new PieceCuts.Rows(new int[0], edges), _ -> 0, _ -> rowBytes, true);
   }
 
   byte[] encodePiece() {
@@ -108,18 +148,14 @@ final class PieceEncoder {
   }
 
   private void writeRows(RowWriter rows) {
+    PieceCuts.Rows selected = cutRows().selectPiece(piece.index());
     DistanceResult distances = result.distances();
     if (distances == null) {
-      requireValid(piece.index() == 0 && !hasTargets, "a forest has one whole piece per cell");
-      writeForest(rows);
+      writeForest(rows, selected.items());
       return;
     }
-    int[] vertices = listVertices();
-    int[] sources =
-        selection.selectPieceSources(
-            hasTargets ? selection.sourceIndexes() : selection.selectSourcesInRange(piece.cell()),
-            vertices.length,
-            piece.index());
+    int[] vertices = selected.items();
+    int[] sources = selected.sources();
     if (sources.length == 0 || vertices.length == 0) {
       return;
     }
@@ -184,12 +220,10 @@ final class PieceEncoder {
     }
   }
 
-  private void writeForest(RowWriter rows) {
-    PartSource forest = artifacts.openArtifact(result.getBlobId(piece.cell()).artifactId());
-    BitSet chosen = ForestPart.decode(forest.readPart(piece.cell()));
+  private void writeForest(RowWriter rows, int[] edges) {
     Cell cell = result.cells().getDecoded(piece.cell(), PartSource.CELL_ROWS);
     IdWriter vertexIds = createVertexWriter(cell::vertexIds);
-    for (int edge = chosen.nextSetBit(0); edge >= 0; edge = chosen.nextSetBit(edge + 1)) {
+    for (int edge : edges) {
       rows.addId(cell.edgeIds()[edge]);
       vertexIds.addId(rows, cell.edgeSources()[edge]);
       vertexIds.addId(rows, cell.edgeTargets()[edge]);
@@ -224,16 +258,15 @@ final class PieceEncoder {
   }
 
   private int[] listVertices() {
-    List<Integer> indexes = piece.vertexIndexes();
+    int[] indexes = piece.vertexIndexes();
     if (indexes == null) {
       return IntStream.range(0, getOwnedCount()).toArray();
     }
     requireValid(
-        indexes.size() <= getOwnedCount()
-            && indexes.stream()
-                .allMatch(index -> index != null && index >= 0 && index < getOwnedCount()),
+        indexes.length <= getOwnedCount()
+            && Arrays.stream(indexes).allMatch(index -> index >= 0 && index < getOwnedCount()),
         "vertex_indexes must be those of the plan's cell " + piece.cell());
-    return indexes.stream().mapToInt(Integer::intValue).toArray();
+    return indexes;
   }
 
   private int getOwnedCount() {

@@ -1,10 +1,8 @@
 package io.deltaspan.server.query;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -14,15 +12,13 @@ import java.util.function.Supplier;
 public final class ReadLimiter {
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Memory that is held until it is closed. */
-  interface Reservation extends AutoCloseable {
-    @Override
-    void close();
-  }
+  /** Encoders never wait for a client, so this only ends the wait for a hung one. */
+  private static final Duration ENCODER_TIMEOUT = Duration.ofMinutes(10);
 
   private final Semaphore queryThreads;
   private final Semaphore exportThreads;
-  private final Semaphore freeKibibytes;
+  private final MemoryPool buffers;
+  private final MemoryPool encoders;
   private final long bufferBytes;
   private final Duration memoryTimeout;
 
@@ -34,7 +30,8 @@ public final class ReadLimiter {
   ReadLimiter(int threadCount, long bufferBytes, Duration memoryTimeout) {
     queryThreads = new Semaphore(threadCount, true);
     exportThreads = new Semaphore(threadCount, true);
-    freeKibibytes = new Semaphore(toKibibytes(bufferBytes), true);
+    buffers = new MemoryPool(bufferBytes, "exports");
+    encoders = new MemoryPool(bufferBytes * 4 / 3, "encoding exports");
     this.bufferBytes = bufferBytes;
     this.memoryTimeout = memoryTimeout;
   }
@@ -48,23 +45,21 @@ public final class ReadLimiter {
     return runWithPermit(queryThreads, computation);
   }
 
-  <T> T runExport(Supplier<T> computation) {
-    return runWithPermit(exportThreads, computation);
+  /** An encoder holds its piece of {@code pieceBytes} in a growing buffer, and then copies it. */
+  <T> T runExport(long pieceBytes, Supplier<T> computation) {
+    return runWithPermit(
+        exportThreads,
+        () -> {
+          try (MemoryPool.Reservation _ =
+              encoders.reserveBytes(pieceBytes * 5 / 2, ENCODER_TIMEOUT)) {
+            return computation.get();
+          }
+        });
   }
 
   /** Waits for {@code sizeBytes}, at most one request's share; fails with {@code BUSY}. */
-  Reservation reserveMemory(long sizeBytes) {
-    int kibibytes = toKibibytes(Math.min(sizeBytes, getRequestBytes()));
-    try {
-      if (!freeKibibytes.tryAcquire(kibibytes, memoryTimeout.toMillis(), TimeUnit.MILLISECONDS)) {
-        throw new DeltaspanException(
-            ErrorCode.BUSY, "other exports use all of this node's buffers; retry later");
-      }
-    } catch (InterruptedException interruption) {
-      Thread.currentThread().interrupt();
-      throw DeltaspanException.from(interruption);
-    }
-    return () -> freeKibibytes.release(kibibytes);
+  MemoryPool.Reservation reserveMemory(long sizeBytes) {
+    return buffers.reserveBytes(Math.min(sizeBytes, getRequestBytes()), memoryTimeout);
   }
 
   private static <T> T runWithPermit(Semaphore threads, Supplier<T> computation) {
@@ -74,9 +69,5 @@ public final class ReadLimiter {
     } finally {
       threads.release();
     }
-  }
-
-  private static int toKibibytes(long sizeBytes) {
-    return Math.toIntExact(Math.ceilDiv(sizeBytes, 1024));
   }
 }

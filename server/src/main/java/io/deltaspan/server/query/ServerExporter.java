@@ -8,6 +8,7 @@ import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.tables.TableFormat;
@@ -205,10 +206,11 @@ public final class ServerExporter {
           output -> {
             TableJoiner joiner = format.createJoiner(output);
             for (int index = first.index(); index < call.endIndex(); index++) {
-              exporter.consumePiece(
-                  call.jobId(),
-                  new ExportPiece(first.export(), first.cell(), index, first.vertexIndexes()),
-                  joiner::appendTable);
+              ExportPiece piece =
+                  new ExportPiece(first.export(), first.cell(), index, first.vertexIndexes());
+              try (MemoryPool.Reservation _ = exporter.reservePiece(call.jobId(), piece)) {
+                joiner.appendTable(exporter.encodePiece(call.jobId(), piece));
+              }
             }
             joiner.finishFile();
           });

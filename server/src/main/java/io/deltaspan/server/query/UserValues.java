@@ -4,28 +4,24 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
 import java.math.BigDecimal;
-import java.util.List;
+import java.math.BigInteger;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Parses the ids and numbers of requests. */
 public final class UserValues {
-  private static final Pattern ID = Pattern.compile("0|[1-9]\\d{0,18}");
+  private static final Pattern ID = Pattern.compile("0|-?[1-9]\\d{0,18}");
   private static final Pattern NUMBER =
       Pattern.compile("(\\d{1,400}\\.?\\d{0,400}|\\.\\d{1,400})([eE][-+]?\\d{1,3})?");
 
   private UserValues() {}
 
-  /** Returns the distinct ids in the order given; {@code role} names them in errors. */
-  public static long[] parseIds(String role, List<String> texts) {
-    return texts.stream().mapToLong(text -> parseId(role, text)).distinct().toArray();
-  }
-
-  private static long parseId(String role, @Nullable String text) {
-    if (text == null || !ID.matcher(text).matches() || Long.parseUnsignedLong(text) < 0) {
+  /** Parses an integer id; {@code role} names it in errors. */
+  static long parseId(String role, String text) {
+    if (!ID.matcher(text).matches()
+        || (text.length() > 18 && new BigInteger(text).bitLength() >= Long.SIZE)) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          "unknown %s '%s': the snapshot's vertex ids are integers from 0 to 2^63 - 1, without leading zeros"
+          "unknown %s '%s': the snapshot's vertex ids are integers from -2^63 to 2^63 - 1, without leading zeros"
               .formatted(role, text));
     }
     return Long.parseLong(text);

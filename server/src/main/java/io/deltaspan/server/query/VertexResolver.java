@@ -2,7 +2,7 @@ package io.deltaspan.server.query;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Futures;
+import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.DirectoryShard;
@@ -14,14 +14,14 @@ import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.transport.rpc.RpcMethod;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
@@ -55,8 +55,15 @@ public final class VertexResolver {
 
   private record Lookup(BlobId part, long[] values) {}
 
-  private static final RpcMethod<Lookup, Long[]> RESOLVE =
-      RpcMethod.forJson("query.resolve", Lookup.class, Long[].class);
+  /**
+   * Takes the answer for the caller's value at {@code index} from its {@code position} in a call.
+   */
+  private interface ResponseSink<T> {
+    void acceptValue(T response, int position, int index);
+  }
+
+  private static final RpcMethod<Lookup, long[]> RESOLVE =
+      RpcMethod.forJson("query.resolve", Lookup.class, long[].class);
   private static final RpcMethod<Lookup, String[]> READ_NAMES =
       RpcMethod.forJson("query.names", Lookup.class, String[].class);
   private static final PartSource.Decoder<DirectoryShard.Packed> SHARD =
@@ -65,10 +72,16 @@ public final class VertexResolver {
       new PartSource.Decoder<>(VertexNames::decode, VertexNames::getMemoryBytes);
   private static final int MAX_NAMED_IDS = 10;
 
+  // One call has at most so many values, and the calls in progress at most so many together.
+  private static final int MAX_CALL_SIZE = 4096;
+  private static final int MAX_PENDING_VALUE_COUNT = 16 * MAX_CALL_SIZE;
+
   private final HolderCaller caller;
   private final ArtifactReader artifacts;
+  private final ReadLimiter limiter;
 
-  public VertexResolver(HolderCaller caller, ArtifactReader artifacts) {
+  public VertexResolver(HolderCaller caller, ArtifactReader artifacts, ReadLimiter limiter) {
+    this.limiter = limiter;
     this.caller = caller;
     this.artifacts = artifacts;
     caller
@@ -77,9 +90,7 @@ public final class VertexResolver {
             RESOLVE,
             lookup -> {
               DirectoryShard.Packed shard = readPart(lookup.part(), SHARD);
-              return Arrays.stream(lookup.values())
-                  .mapToObj(shard::findAddress)
-                  .toArray(Long[]::new);
+              return Arrays.stream(lookup.values()).map(shard::findAddress).toArray();
             });
     caller
         .getEndpoint()
@@ -107,86 +118,120 @@ public final class VertexResolver {
    * Finds the vertices that {@code texts} name; unknown ids are refused by name, as {@code role}.
    */
   public Vertices resolveVertices(SnapshotRecord snapshot, String role, List<String> texts) {
-    if (texts.stream().anyMatch(Objects::isNull)) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, "a " + role + " is null");
-    }
-    LoadDetail detail = LoadDetail.decode(snapshot);
-    TextIds textIds = detail.textIds();
     List<String> names = texts.stream().distinct().toList();
-    long[] keys =
-        textIds == null
-            ? UserValues.parseIds(role, names)
-            : names.stream().mapToLong(textIds::computeKey).toArray();
-    long[] addresses =
-        callHolders(snapshot, RESOLVE, keys, detail.layout()::getDirectoryPart).stream()
-            .mapToLong(Long::longValue)
-            .toArray();
-    requireKnown(snapshot, role, names, index -> addresses[index] != VertexAddress.ABSENT);
+    long[] keys = computeKeys(snapshot, role, names);
+    return new Vertices(names, keys, resolveAddresses(snapshot, role, names));
+  }
+
+  /** Returns the address of each of {@code texts}, and keeps no object per id while it runs. */
+  long[] resolveAddresses(SnapshotRecord snapshot, String role, List<String> texts) {
+    LoadDetail detail = LoadDetail.decode(snapshot);
+    long[] addresses = computeKeys(snapshot, role, texts);
+    callHolders(
+        snapshot,
+        RESOLVE,
+        addresses,
+        detail.layout()::getDirectoryPart,
+        (found, position, index) -> addresses[index] = found[position]);
+    requireKnown(snapshot, role, texts, index -> addresses[index] != VertexAddress.ABSENT);
+    TextIds textIds = detail.textIds();
     if (textIds != null) {
       // A name that is not in the snapshot may share its key with one that is.
-      List<String> storedNames = readNames(snapshot, textIds, addresses);
-      requireKnown(snapshot, role, names, index -> names.get(index).equals(storedNames.get(index)));
+      BitSet known = new BitSet();
+      visitNames(
+          snapshot,
+          textIds,
+          addresses,
+          (names, position, index) -> known.set(index, names[position].equals(texts.get(index))));
+      requireKnown(snapshot, role, texts, known::get);
     }
-    return new Vertices(names, keys, addresses);
+    return addresses;
+  }
+
+  private static long[] computeKeys(SnapshotRecord snapshot, String role, List<String> texts) {
+    TextIds textIds = LoadDetail.decode(snapshot).textIds();
+    return texts.stream()
+        .mapToLong(
+            text -> textIds == null ? UserValues.parseId(role, text) : textIds.computeKey(text))
+        .toArray();
   }
 
   /** Returns the text id of each of {@code addresses}, without transferring whole cells' names. */
   public List<String> readNames(SnapshotRecord snapshot, TextIds textIds, long[] addresses) {
-    return callHolders(
+    String[] result = new String[addresses.length];
+    visitNames(
+        snapshot, textIds, addresses, (names, position, index) -> result[index] = names[position]);
+    return Arrays.asList(result);
+  }
+
+  private void visitNames(
+      SnapshotRecord snapshot, TextIds textIds, long[] addresses, ResponseSink<String[]> sink) {
+    callHolders(
         snapshot,
         READ_NAMES,
         addresses,
-        address -> textIds.firstPart() + VertexAddress.getCellIndex(address));
+        address -> textIds.firstPart() + VertexAddress.getCellIndex(address),
+        sink);
   }
 
   private <T> T readPart(BlobId part, PartSource.Decoder<T> decoder) {
-    return artifacts.openArtifact(part.artifactId()).getDecoded(part.partIndex(), decoder);
+    return limiter.runQuery(
+        () -> artifacts.openArtifact(part.artifactId()).getDecoded(part.partIndex(), decoder));
   }
 
-  /** Maps {@code values} by one concurrent call of {@code method} for each part that they need. */
-  private <T> List<T> callHolders(
+  /**
+   * Looks up {@code values} by concurrent calls of {@code method} on the holders of their parts.
+   */
+  private <T> void callHolders(
       SnapshotRecord snapshot,
-      RpcMethod<Lookup, T[]> method,
+      RpcMethod<Lookup, T> method,
       long[] values,
-      LongToIntFunction partOfValue) {
-    Map<Integer, CompletableFuture<Iterator<T>>> responses = new HashMap<>();
-    Map<Integer, LongArrayList> valuesOfPart = new HashMap<>();
-    for (long value : values) {
-      valuesOfPart
-          .computeIfAbsent(partOfValue.applyAsInt(value), _ -> new LongArrayList())
-          .add(value);
+      LongToIntFunction partOfValue,
+      ResponseSink<T> sink) {
+    Int2ObjectMap<IntArrayList> openBatchOfPart = new Int2ObjectOpenHashMap<>();
+    List<IntArrayList> batches = new ArrayList<>();
+    for (int index = 0; index < values.length; index++) {
+      int partIndex = partOfValue.applyAsInt(values[index]);
+      IntArrayList batch = openBatchOfPart.get(partIndex);
+      if (batch == null || batch.size() == MAX_CALL_SIZE) {
+        batch = new IntArrayList();
+        openBatchOfPart.put(partIndex, batch);
+        batches.add(batch);
+      }
+      batch.add(index);
     }
-    valuesOfPart.forEach(
-        (partIndex, partValues) -> {
-          BlobId part = new BlobId(snapshot.load().artifactId(), partIndex);
-          responses.put(
-              partIndex,
-              caller
-                  .callHolder(part, method, new Lookup(part, partValues.toLongArray()))
-                  .thenApply(results -> Arrays.asList(results).iterator()));
+    Iterator<IntArrayList> answeredBatches = batches.iterator();
+    OrderedWindow.runCalls(
+        batches.iterator(),
+        MAX_PENDING_VALUE_COUNT / batches.stream().mapToInt(List::size).max().orElse(1),
+        batch -> {
+          long[] batchValues = batch.intStream().mapToLong(index -> values[index]).toArray();
+          BlobId part =
+              new BlobId(snapshot.load().artifactId(), partOfValue.applyAsInt(batchValues[0]));
+          return caller.callHolder(part, method, new Lookup(part, batchValues));
+        },
+        response -> {
+          IntArrayList batch = answeredBatches.next();
+          for (int position = 0; position < batch.size(); position++) {
+            sink.acceptValue(response, position, batch.getInt(position));
+          }
         });
-    return Arrays.stream(values)
-        .mapToObj(value -> Objects.requireNonNull(responses.get(partOfValue.applyAsInt(value))))
-        .map(response -> Futures.awaitResult(response).next())
-        .toList();
   }
 
   private static void requireKnown(
       SnapshotRecord snapshot, String role, List<String> names, IntPredicate isKnown) {
-    List<String> unknown =
-        IntStream.range(0, names.size()).filter(isKnown.negate()).mapToObj(names::get).toList();
-    if (!unknown.isEmpty()) {
-      int namedCount = Math.min(unknown.size(), MAX_NAMED_IDS);
+    int[] unknown = IntStream.range(0, names.size()).filter(isKnown.negate()).toArray();
+    if (unknown.length > 0) {
+      List<String> named =
+          Arrays.stream(unknown).limit(MAX_NAMED_IDS).mapToObj(names::get).distinct().toList();
       String others =
-          unknown.size() > namedCount ? " and " + (unknown.size() - namedCount) + " more" : "";
+          unknown.length > MAX_NAMED_IDS
+              ? " and " + (unknown.length - MAX_NAMED_IDS) + " more"
+              : "";
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           "unknown %s %s%s: not a vertex of snapshot '%s'"
-              .formatted(
-                  role,
-                  String.join(", ", unknown.subList(0, namedCount)),
-                  others,
-                  snapshot.name()));
+              .formatted(role, String.join(", ", named), others, snapshot.name()));
     }
   }
 }

@@ -6,19 +6,22 @@ import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Role;
+import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.metrics.NodeMetrics;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.ClosedChannelException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,19 +30,27 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The protocol on a raw socket, with routes that echo their input. */
+/** The protocol and its limits on a raw socket, with routes that echo their input. */
 @Timeout(60)
 class ApiServerTest {
-  private static final Duration WRITE_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(2);
+  private static final int REQUEST_LIMIT = 8;
+  private static final ClusterCredentials CREDENTIALS = ClusterCredentials.generate();
 
   private final CompletableFuture<IOException> writeFailure = new CompletableFuture<>();
-  private ApiServer server;
+  private final Semaphore heldRequests = new Semaphore(0);
+  private final CompletableFuture<String> heldResponse = new CompletableFuture<>();
+  private final List<Socket> sockets = new ArrayList<>();
+  private HttpListener server;
 
   @BeforeEach
   void startServer() throws IOException {
-    Route.StreamedBody endlessBody =
-        response -> {
-          OutputStream output = response.openResponse("text/csv", 0);
+    startServer(Duration.ofMinutes(5));
+  }
+
+  private void startServer(Duration readTimeout) throws IOException {
+    Route.ContentWriter endlessBody =
+        output -> {
           try {
             while (true) {
               output.write(new byte[1 << 16]);
@@ -49,48 +60,82 @@ class ApiServerTest {
             throw failure;
           }
         };
-    Route.StreamedBody failingBody =
-        response -> {
-          response.openResponse("text/csv", 0).write(new byte[1 << 16]);
+    Route.ContentWriter failingBody =
+        output -> {
+          output.write(new byte[1 << 20]);
           throw new DeltaspanException(ErrorCode.UNAVAILABLE, "no replica");
         };
     List<Route> routes =
-        Stream.of(
-                Route.create("GET", "/query", request -> request.getQueryParameter("id")),
-                Route.create("POST", "/export", request -> request.readJson(ExportRequest.class)),
-                Route.create("POST", "/load", request -> request.readJson(LoadRequest.class)),
-                Route.create("POST", "/endless", _ -> endlessBody),
-                Route.create("POST", "/failing", _ -> failingBody))
-            .map(route -> route.withAccess(Route.Access.PUBLIC))
-            .toList();
+        List.of(
+            declareRoute("GET /query").serve(request -> request.getQueryParameter("id")),
+            declareRoute("POST /export")
+                .serveJson(ExportRequest.class, BodyLimit.TARGETS, (_, body) -> body),
+            declareRoute("POST /load")
+                .serveJson(LoadRequest.class, BodyLimit.FILES, (_, body) -> body),
+            Route.declare(Role.READER, "POST /private", "", "")
+                .serveJson(ExportRequest.class, BodyLimit.TARGETS, (_, body) -> body),
+            declareRoute("POST /held")
+                .serveJson(ExportRequest.class, BodyLimit.TARGETS, (_, _) -> holdRequest()),
+            declareRoute("POST /count")
+                .serveBytes(BodyLimit.SMALL, request -> request.getBody().readAllBytes().length),
+            declareRoute("POST /endless")
+                .serve(_ -> new Route.StreamedContent("text/csv", endlessBody)),
+            declareRoute("POST /failing")
+                .serve(_ -> new Route.StreamedContent("text/csv", failingBody)));
     server =
-        new ApiServer(
+        new HttpListener(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             null,
-            null,
-            new NodeMetrics(null),
-            routes,
-            WRITE_TIMEOUT);
+            new HttpListener.Limits(1, REQUEST_LIMIT, readTimeout, WRITE_TIMEOUT),
+            new ApiServer(
+                routes, new Authenticator(null, CREDENTIALS), new NodeMetrics(null), 64 << 20));
+  }
+
+  private static Route.Builder declareRoute(String request) {
+    return Route.declarePublic(request, "", "");
+  }
+
+  private String holdRequest() {
+    heldRequests.release();
+    return heldResponse.join();
   }
 
   @AfterEach
-  void stopServer() {
+  void stopServer() throws IOException {
+    heldResponse.complete("");
+    for (Socket socket : sockets) {
+      socket.close();
+    }
     server.close();
   }
 
+  private Socket sendText(String text) throws IOException {
+    sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+    sockets.getLast().getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+    return sockets.getLast();
+  }
+
+  private static String formatHead(String requestLine, int bodyBytes) {
+    return "%s\r\nHost: test\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+        .formatted(requestLine, bodyBytes);
+  }
+
   private Socket sendRequest(String requestLine, String body) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
-    String request =
-        "%s\r\nHost: test\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(requestLine, body.length(), body);
-    socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
-    return socket;
+    return sendText(formatHead(requestLine, body.length()) + body);
+  }
+
+  private static String readAll(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
   }
 
   private String fetchResponse(String requestLine, String body) throws IOException {
     try (Socket socket = sendRequest(requestLine, body)) {
-      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      return readAll(socket);
     }
+  }
+
+  private static String formatTargets(int count) {
+    return "{\"targets\": [" + "1,".repeat(count - 1) + "1]}";
   }
 
   @ParameterizedTest
@@ -103,6 +148,7 @@ class ApiServerTest {
         "/export | {\"targets\": \"1\"} | field 'targets' must be an array",
         "/export | {\"targets\": [\"1\", [2]]} | field 'targets[1]' must be a string",
         "/export | {\"targets\": | malformed JSON at line 1, column 12",
+        "/export | {\"targets\": [null]} | field 'targets[0]' must be a string",
         "/export | null | must be a JSON object",
         "/load | {\"weight_decimals\": 2.9} | field 'weight_decimals' must be an integer",
         "/load | {\"files\": [{\"name\": {}}]} | field 'files[0].name' must be a string",
@@ -146,6 +192,109 @@ class ApiServerTest {
     assertThat(fetchResponse("POST /failing HTTP/1.0", ""))
         .startsWith("HTTP/1.1 400")
         .contains("needs HTTP/1.1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/private, 1000000, 401", "/export, 19000000, 413", "/unknown, 1000000, 404"})
+  void refusesBeforeTheBodyArrivesAndStillAcceptsIt(String path, int bodyBytes, int expectedStatus)
+      throws IOException {
+    String requestLine = "POST " + path + " HTTP/1.1";
+    String response =
+        readAll(sendText(formatHead(requestLine + "\r\nExpect: 100-continue", bodyBytes)));
+    assertThat(response).startsWith("HTTP/1.1 " + expectedStatus);
+    assertThat(fetchResponse(requestLine, " ".repeat(bodyBytes))).isEqualTo(response);
+  }
+
+  @Test
+  void asksForAnAcceptableBody() throws IOException {
+    Socket socket = sendText(formatHead("POST /count HTTP/1.1\r\nExpect: 100-continue", 3));
+    assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+    socket.getOutputStream().write(new byte[3]);
+    assertThat(readAll(socket)).contains("HTTP/1.1 200").endsWith("\r\n3");
+  }
+
+  @Test
+  void limitsAChunkedBodyAndNeverTakesACutOffOneAsWhole() throws IOException {
+    String head = "POST /count HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
+    String chunk = "20000\r\n" + "x".repeat(1 << 17) + "\r\n";
+    assertThat(readAll(sendText(head + chunk.repeat(8) + "0\r\n\r\n"))).endsWith("1048576");
+    assertThat(readAll(sendText(head + chunk.repeat(9) + "0\r\n\r\n"))).startsWith("HTTP/1.1 413");
+    for (String cutOff :
+        List.of(
+            head + chunk, head + chunk + "zz\r\n", formatHead("POST /count HTTP/1.1", 9) + "x")) {
+      Socket socket = sendText(cutOff);
+      socket.shutdownOutput();
+      assertThat(readAll(socket)).isEmpty();
+    }
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrderAfterAHalfClose() throws IOException {
+    Socket socket = sendText("GET /query?id=a HTTP/1.1\r\n\r\nGET /query?id=b;c HTTP/1.1\r\n\r\n");
+    socket.shutdownOutput();
+    assertThat(readAll(socket)).containsSubsequence("200", "\"a\"", "200", "\"b;c\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"nonsense", "GET /query?id=%zz HTTP/1.1", "GET /query HTTP/1.1\r\nno header"})
+  void refusesMalformedHttp(String requestLine) throws IOException {
+    assertThat(fetchResponse(requestLine, ""))
+        .startsWith("HTTP/1.1 400")
+        .contains("malformed HTTP");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "POST /cou", "POST /count HTTP/1.1\r\nContent-Length: 9\r\n\r\nx"})
+  void closesStalledConnectionsAtTheLimitOrTheTimeout(String prefix) throws IOException {
+    Socket first = sendText(prefix);
+    for (int count = 0; count < 5 * REQUEST_LIMIT; count++) {
+      sendText(prefix);
+    }
+    String response;
+    do {
+      // A stalled request counts as running until its thread has begun to wait for the body.
+      response = fetchResponse("GET /query?id=1 HTTP/1.1", "");
+    } while (response.startsWith("HTTP/1.1 429"));
+    assertThat(response).startsWith("HTTP/1.1 200");
+    assertThat(readAll(first)).isEmpty();
+
+    server.close();
+    startServer(Duration.ofMillis(100));
+    assertThat(readAll(sendText(prefix))).isEmpty();
+  }
+
+  @Test
+  void refusesAsBusyBeyondTheRequestLimit() throws Exception {
+    for (int count = 0; count < REQUEST_LIMIT; count++) {
+      sendRequest("POST /held HTTP/1.1", "");
+      heldRequests.acquire();
+    }
+    assertThat(fetchResponse("GET /query?id=1 HTTP/1.1", ""))
+        .startsWith("HTTP/1.1 429")
+        .contains("Retry-After: 1", "serving 8 requests");
+    heldResponse.complete("done");
+    assertThat(readAll(sockets.getFirst())).endsWith("\"done\"");
+  }
+
+  /** The node's budget of 64 MiB gives parsed bodies 16 MiB together, and one at most 32 MiB. */
+  @Test
+  void admitsBodiesByTheirParsedSize() throws Exception {
+    assertThat(fetchResponse("POST /export HTTP/1.1", formatTargets(1_000_000)))
+        .startsWith("HTTP/1.1 413")
+        .contains("this node's limit is 32 MiB");
+    assertThat(
+            fetchResponse("POST /load HTTP/1.1", "{\"files\": [" + "{},".repeat(300_000) + "{}]}"))
+        .startsWith("HTTP/1.1 413");
+    Socket held = sendRequest("POST /held HTTP/1.1", formatTargets(300_000));
+    heldRequests.acquire();
+    assertThat(fetchResponse("POST /held HTTP/1.1", formatTargets(300_000)))
+        .startsWith("HTTP/1.1 429");
+    assertThat(fetchResponse("POST /export HTTP/1.1", formatTargets(10)))
+        .startsWith("HTTP/1.1 200");
+    heldResponse.complete("done");
+    assertThat(readAll(held)).endsWith("\"done\"");
+    assertThat(fetchResponse("POST /held HTTP/1.1", formatTargets(300_000))).endsWith("\"done\"");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,7 +17,7 @@ class ReadLimiterTest {
 
   @Test
   void refusesAsBusyUntilMemoryIsReleased() {
-    List<ReadLimiter.Reservation> reservations =
+    List<MemoryPool.Reservation> reservations =
         Stream.generate(() -> limiter.reserveMemory(1L << 40)).limit(4).toList();
     assertThatThrownBy(() -> limiter.reserveMemory(1))
         .isInstanceOfSatisfying(
@@ -29,9 +30,10 @@ class ReadLimiterTest {
   @Test
   void queuesExportsButNotQueriesBehindExport() throws Exception {
     AtomicBoolean secondRan = new AtomicBoolean();
-    Thread second = new Thread(() -> limiter.runExport(() -> secondRan.getAndSet(true)));
+    Thread second = new Thread(() -> limiter.runExport(0, () -> secondRan.getAndSet(true)));
     boolean overlapped =
         limiter.runExport(
+            0,
             () -> {
               second.start();
               while (second.isAlive() && second.getState() != Thread.State.WAITING) {

@@ -20,12 +20,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
 /** Netty's I/O threads and their socket types: epoll where its library loads, and else NIO. */
-final class EventLoops {
+public final class EventLoops {
   private static final long RESTART_DELAY_NANOS = 10_000_000;
 
   private EventLoops() {}
 
-  static Class<? extends ServerChannel> getListenerType() {
+  public static Class<? extends ServerChannel> getListenerType() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
@@ -33,14 +33,16 @@ final class EventLoops {
     return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
-  static EventLoopGroup createGroup(int threadCount) {
+  public static EventLoopGroup createGroup(String name, int threadCount) {
     return createGroup(
-        threadCount, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        name,
+        threadCount,
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  static EventLoopGroup createGroup(int threadCount, IoHandlerFactory handlerFactory) {
+  static EventLoopGroup createGroup(String name, int threadCount, IoHandlerFactory handlerFactory) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory("network", true), handlerFactory) {
+        threadCount, new DefaultThreadFactory(name, true), handlerFactory) {
       @Override
       protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... args) {
         return new RestartingLoop(this, executor, factory);

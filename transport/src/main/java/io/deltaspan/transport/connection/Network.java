@@ -85,7 +85,7 @@ public final class Network implements AutoCloseable {
     this.timeoutScale = timeoutScale;
     resolver.allowCoreThreadTimeOut(true);
     tlsContexts = tls ? TlsContexts.create(credentials) : null;
-    loops = EventLoops.createGroup(ioThreadCount);
+    loops = EventLoops.createGroup("network", ioThreadCount);
   }
 
   /** Port 0 in {@code advertisedAddress} stands for the port that was bound. */

@@ -12,6 +12,18 @@ import javax.net.ssl.SSLException;
 public record TlsContexts(SslContext server, SslContext client) {
   private static final String PROTOCOL = "TLSv1.3";
 
+  /** Returns the context of the HTTP API, whose clients may still speak TLS 1.2. */
+  public static SslContext createHttpsContext(ClusterCredentials credentials) {
+    try {
+      return SslContextBuilder.forServer(
+              credentials.parsePrivateKey(), credentials.parseCertificate())
+          .protocols(PROTOCOL, "TLSv1.2")
+          .build();
+    } catch (GeneralSecurityException | SSLException failure) {
+      throw ClusterCredentials.describeInvalidKey(failure);
+    }
+  }
+
   public static TlsContexts create(ClusterCredentials credentials) {
     try {
       X509Certificate certificate = credentials.parseCertificate();

@@ -31,7 +31,7 @@ class EventLoopsTest {
               Proxy.newProxyInstance(
                   getClass().getClassLoader(), new Class<?>[] {IoHandler.class}, failingHandler);
         };
-    EventLoopGroup loops = EventLoops.createGroup(1, failingFactory);
+    EventLoopGroup loops = EventLoops.createGroup("network", 1, failingFactory);
     try {
       loops.execute(() -> {});
       assertThat(polls.await(20, TimeUnit.SECONDS)).isTrue();
