@@ -136,6 +136,7 @@ final class MembershipManager {
               checks.values().removeIf(check -> !check.join());
               Configuration latest = leader.getConfiguration();
               return new VoterCheck(
+                  applied.listAddresses(),
                   List.copyOf(checks.keySet()),
                   !applied.previousMembers().isEmpty()
                       || !latest.previousMembers().isEmpty()

@@ -225,7 +225,6 @@ public final class RatisLog implements ReplicatedLog {
       }
       coordinator.runRound();
       refusalReason = coordinator.getRefusalReason();
-      host.scrubPromise();
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       if (closeSignal.getCount() > 0) {
         LOG.warn(

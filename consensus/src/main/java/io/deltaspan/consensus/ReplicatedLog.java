@@ -22,7 +22,7 @@ public interface ReplicatedLog extends AutoCloseable {
    * @param verifiedAddresses the voters whose files hold every entry committed before the check
    * @param changing whether a change of voters is in progress, so that two majorities may be needed
    */
-  record VoterCheck(List<String> verifiedAddresses, boolean changing) {}
+  record VoterCheck(List<String> addresses, List<String> verifiedAddresses, boolean changing) {}
 
   /**
    * The outcome of {@link #rebuildLog}.

@@ -47,7 +47,6 @@ final class VoterHost {
   private @Nullable Long replayDeadlineNanos;
   private long sealedGeneration;
   private boolean hasObsoleteLogs;
-  private boolean promiseDamaged;
   private boolean closed;
 
   VoterHost(
@@ -276,15 +275,8 @@ final class VoterHost {
         hasObsoleteLogs = false;
       }
     }
-  }
-
-  /** Repairs the promise once two checks have failed, so as not to race with a deletion. */
-  synchronized void scrubPromise() throws IOException {
-    if (promiseDamaged && !closed) {
-      promiseDamaged = false;
-      store.repairPromise();
-    } else {
-      promiseDamaged = !store.hasPromise();
+    if (!closed) {
+      store.scrubPromise();
     }
   }
 

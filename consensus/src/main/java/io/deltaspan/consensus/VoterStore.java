@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.FileScrubber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,12 +28,26 @@ final class VoterStore {
   private final String address;
   private final Map<MemberDirectory, LogSummary> stoppedLogs = new LinkedHashMap<>();
   private final Map<MemberDirectory, LogSummary> movedLogs = new LinkedHashMap<>();
+  private final FileScrubber promiseScrubber;
   private long promisedGeneration;
 
   /** Reads every log under {@code root}. A corrupt log counts as missing. */
   VoterStore(Path root, String address) throws IOException {
     this.root = root;
     this.address = address;
+    promiseScrubber =
+        new FileScrubber(root.resolve(PROMISE_FILE)) {
+          @Override
+          protected boolean isIntact(Path file) throws IOException {
+            return promisedGeneration == 0
+                || CheckedFile.readFile(file, Long.class) == promisedGeneration;
+          }
+
+          @Override
+          protected void rewriteFile(Path file) throws IOException {
+            CheckedFile.writeFile(file, promisedGeneration);
+          }
+        };
     for (Path path : listMemberPaths(root)) {
       loadLog(path);
     }
@@ -75,23 +90,8 @@ final class VoterStore {
     }
   }
 
-  /** Writes the promise again if it is missing, damaged or rolled back. */
-  void repairPromise() throws IOException {
-    Path file = root.resolve(PROMISE_FILE);
-    if (!hasPromise()) {
-      DurableFiles.createDirectories(root);
-      CheckedFile.writeFile(file, promisedGeneration);
-      LOG.warn("{} was missing or damaged, and has been written again", file);
-    }
-  }
-
-  boolean hasPromise() {
-    try {
-      return promisedGeneration == 0
-          || CheckedFile.readFile(root.resolve(PROMISE_FILE), Long.class) == promisedGeneration;
-    } catch (IOException _) {
-      return false;
-    }
+  void scrubPromise() {
+    promiseScrubber.scrubFile();
   }
 
   /** Returns the readable logs that were written at another address. */
@@ -139,7 +139,6 @@ final class VoterStore {
     forgetLog(directory.path());
     Path path = Path.of(directory.path() + "-restored");
     try {
-      repairPromise();
       cached.writeLog(
           new MemberDirectory(path, directory.member(), directory.lineage(), cached.committed()),
           state);

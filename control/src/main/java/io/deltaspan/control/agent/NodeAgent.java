@@ -169,6 +169,7 @@ public final class NodeAgent {
   }
 
   private void maintainRegistration() {
+    identity.scrubFile();
     Duration isolationTimeout = getTimings().probeTimeout().multipliedBy(ISOLATION_TIMEOUT_FACTOR);
     if (System.nanoTime() - probedAtNanos > isolationTimeout.toNanos()) {
       steps.abortSteps();

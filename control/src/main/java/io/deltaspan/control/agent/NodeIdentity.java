@@ -1,6 +1,7 @@
 package io.deltaspan.control.agent;
 
 import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.FileScrubber;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The file that ties a data directory to a cluster, and remembers where its voters were. */
-public final class NodeIdentity {
+public final class NodeIdentity extends FileScrubber {
   /** The content of the file. */
   record Content(
       int version, String diskId, @Nullable String clusterId, List<String> voterAddresses) {}
@@ -36,6 +38,7 @@ public final class NodeIdentity {
 
   /** Reads {@code file}. If it is absent or damaged, the disk gets a new identity. */
   public NodeIdentity(Path file) {
+    super(file);
     this.file = file;
     content = new Content(FORMAT_VERSION, UUID.randomUUID().toString(), null, List.of());
     Content stored = readContent(file).orElse(null);
@@ -87,12 +90,26 @@ public final class NodeIdentity {
     }
   }
 
+  @Override
+  protected synchronized boolean isIntact(Path path) throws IOException {
+    return Arrays.equals(Files.readAllBytes(path), encodeContent(content));
+  }
+
+  @Override
+  protected synchronized void rewriteFile(Path path) {
+    writeContent(content);
+  }
+
   /** The file is one line of JSON and one line with its CRC-32C. */
+  private static byte[] encodeContent(Content content) {
+    String json = new String(Json.encode(content), StandardCharsets.UTF_8);
+    return appendChecksum(json).getBytes(StandardCharsets.UTF_8);
+  }
+
   private void writeContent(Content updated) {
-    String json = new String(Json.encode(updated), StandardCharsets.UTF_8);
     try {
       DurableFiles.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
-      DurableFiles.writeFile(file, appendChecksum(json).getBytes(StandardCharsets.UTF_8));
+      DurableFiles.writeFile(file, encodeContent(updated));
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot write " + file, failure);
     }

@@ -1,10 +1,12 @@
 package io.deltaspan.control.leader;
 
+import io.deltaspan.consensus.ReplicatedLog.VoterCheck;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.protocol.Signal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,12 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps 2f + 1 voters on distinct machines: adds them at start-up, replaces dead, full and draining
- * ones.
+ * ones, and moves them out of a zone that has a majority.
  */
 final class VoterManager {
   private static final Logger LOG = LoggerFactory.getLogger(VoterManager.class);
@@ -41,6 +44,41 @@ final class VoterManager {
         .startLoop("voters", new Signal(), context.timings().probeInterval(), this::maintainVoters);
   }
 
+  /** Returns the voters for a status, after each has checked its files. */
+  static List<String> listReportedVoters(LeaderContext context, Collection<Member> members) {
+    return listReportedVoters(
+        context.awaitLog(context.log().checkVoters()),
+        context.endpoint().getAddress(),
+        members,
+        context.catalog().getSettings().countVoters());
+  }
+
+  /**
+   * Clients take {@code voterCount} live voters to mean that any f machines can be lost. So a live
+   * voter is listed only if it is verified and on a machine of its own, and one fewer during a
+   * change, when an election may need more than f + 1.
+   */
+  static List<String> listReportedVoters(
+      VoterCheck check, String leaderAddress, Collection<Member> members, int voterCount) {
+    boolean changing = check.changing() || check.addresses().size() > voterCount;
+    Set<String> machines = new HashSet<>();
+    Stream<String> live =
+        members.stream()
+            .filter(Member::live)
+            .map(Member::entry)
+            .filter(node -> check.verifiedAddresses().contains(node.getAddress()))
+            .sorted(Comparator.comparing(node -> !node.getAddress().equals(leaderAddress)))
+            .filter(node -> machines.add(node.getMachine()))
+            .limit(changing ? voterCount - 1 : voterCount)
+            .map(NodeEntry::getAddress);
+    Stream<String> down =
+        members.stream()
+            .filter(member -> !member.live())
+            .map(member -> member.entry().getAddress())
+            .filter(check.addresses()::contains);
+    return Stream.concat(live, down).toList();
+  }
+
   private void maintainVoters() {
     ClusterSettings settings = context.catalog().getSettings();
     List<String> voters = context.log().getVoterAddresses();
@@ -53,6 +91,8 @@ final class VoterManager {
     }
     // A candidate that cannot catch up must not be chosen every time.
     Collections.shuffle(members);
+    // Of the voters in a crowded zone, the leader stays.
+    members.sort(Comparator.comparing(member -> !member.entry().getAddress().equals(ownAddress)));
     List<String> selected =
         selectVoters(voters, members, findUnwritableAddresses(members), settings.countVoters());
     if (!Set.copyOf(selected).equals(Set.copyOf(voters))) {
@@ -91,25 +131,27 @@ final class VoterManager {
         allMembers.stream()
             .filter(member -> !unwritableAddresses.contains(member.entry().getAddress()))
             .toList();
-    Set<String> machines = new HashSet<>();
-    List<String> selected = new ArrayList<>();
-    for (Member member : members) {
-      NodeEntry node = member.entry();
-      if (selected.size() < voterCount
-          && voters.contains(node.getAddress())
-          && node.isActive()
-          && !member.overdue()
-          && machines.add(node.getMachine())) {
-        selected.add(node.getAddress());
+    List<Member> fitVoters =
+        members.stream()
+            .filter(member -> voters.contains(member.entry().getAddress()))
+            .filter(member -> member.entry().isActive() && !member.overdue())
+            .toList();
+    List<Member> candidates = members.stream().filter(Member::isUp).toList();
+    int minority = Math.max(1, voterCount / 2);
+    List<NodeEntry> nodes = new ArrayList<>();
+    // A move enlarges the majority, so it waits while a voter is down.
+    addVoters(
+        nodes,
+        fitVoters,
+        fitVoters.stream().allMatch(Member::live) ? minority : voterCount,
+        voterCount);
+    for (int zoneLimit = 1; zoneLimit <= voterCount; zoneLimit++) {
+      if (zoneLimit == minority + 1) {
+        addVoters(nodes, fitVoters, voterCount, voterCount);
       }
+      addVoters(nodes, candidates, zoneLimit, voterCount);
     }
-    for (Member member : members) {
-      if (selected.size() < voterCount
-          && member.isUp()
-          && machines.add(member.entry().getMachine())) {
-        selected.add(member.entry().getAddress());
-      }
-    }
+    List<String> selected = new ArrayList<>(nodes.stream().map(NodeEntry::getAddress).toList());
     Set<String> liveAddresses =
         allMembers.stream()
             .filter(Member::live)
@@ -123,5 +165,21 @@ final class VoterManager {
             .toList();
     selected.addAll(unfitVoters);
     return selected;
+  }
+
+  /**
+   * Adds members on unused machines, in zones with fewer than {@code zoneLimit} of {@code nodes}.
+   */
+  private static void addVoters(
+      List<NodeEntry> nodes, List<Member> members, int zoneLimit, int voterCount) {
+    for (Member member : members) {
+      NodeEntry node = member.entry();
+      if (nodes.size() < voterCount
+          && nodes.stream().noneMatch(other -> other.getMachine().equals(node.getMachine()))
+          && nodes.stream().filter(other -> other.getZone().equals(node.getZone())).count()
+              < zoneLimit) {
+        nodes.add(node);
+      }
+    }
   }
 }

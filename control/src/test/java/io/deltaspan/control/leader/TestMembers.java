@@ -25,8 +25,29 @@ final class TestMembers {
       int id, int machineIndex, NodeEntry.Lifecycle lifecycle, boolean live, boolean overdue) {
     NodeEntry.Registration registration =
         TestRequests.createRegistration("disk" + id, "machine" + machineIndex, "address" + id);
-    return new Member(
-        new NodeEntry(id, registration, lifecycle), live, overdue, false, 0, 1L << 30, 0);
+    return createMember(new NodeEntry(id, registration, lifecycle), live, overdue);
+  }
+
+  private static Member createMember(NodeEntry entry, boolean live, boolean overdue) {
+    return new Member(entry, live, overdue, false, 0, 1L << 30, 0);
+  }
+
+  static Member createInZone(int id, String zone) {
+    NodeEntry.Registration registration =
+        new NodeEntry.Registration(
+            "disk" + id,
+            "process",
+            "machine" + id,
+            zone,
+            "address" + id,
+            "http",
+            1,
+            1,
+            1000,
+            0,
+            0,
+            "/data");
+    return createMember(new NodeEntry(id, registration, NodeEntry.Lifecycle.ACTIVE), true, false);
   }
 
   static Member createDown(int id, boolean overdue) {

@@ -2,12 +2,20 @@ package io.deltaspan.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.consensus.ReplicatedLog.VoterCheck;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VoterManagerTest {
   private static final List<String> VOTERS = List.of("address1", "address2", "address3");
+  private static final List<String> FIVE_VOTERS =
+      List.of("address1", "address2", "address3", "address4", "address5");
 
   @Test
   void growsOnDistinctMachines() {
@@ -46,6 +54,63 @@ class VoterManagerTest {
             VoterManager.selectVoters(
                 VOTERS, members, Set.of("address3", "address4", "address5"), 3))
         .isEqualTo(VOTERS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "aaaaabbcc, aabbc|aabcc",
+    "aaaaabcdef, aabcd",
+    "aaaaabc, aaabc",
+    "aabbcabc, aabbc",
+    "aaabbab, aaabb",
+    "aaaaaaa, aaaaa"
+  })
+  void movesAsFewVotersAsLeaveNoZoneAMajority(String zones, String expectedZones) {
+    List<Member> members = createInZones(zones);
+    List<String> selected = VoterManager.selectVoters(FIVE_VOTERS, members, Set.of(), 5);
+    assertThat(
+            members.stream()
+                .filter(member -> selected.contains(member.entry().getAddress()))
+                .map(member -> member.entry().getZone())
+                .sorted()
+                .collect(Collectors.joining()))
+        .matches(expectedZones);
+    assertThat(VoterManager.selectVoters(selected, members.reversed(), Set.of(), 5))
+        .containsExactlyInAnyOrderElementsOf(selected);
+  }
+
+  @Test
+  void movesNoVoterWhileAnotherIsDown() {
+    List<Member> members = new ArrayList<>(createInZones("aaaabbcc"));
+    members.set(4, TestMembers.createDown(5, false));
+    assertThat(VoterManager.selectVoters(FIVE_VOTERS, members, Set.of(), 5))
+        .containsExactlyInAnyOrderElementsOf(FIVE_VOTERS);
+  }
+
+  @Test
+  void reportsAllVotersOnlyIfTheyAreVerifiedAndSettled() {
+    List<String> enlarged = List.of("address1", "address2", "address3", "address4");
+    assertThat(listReported(new VoterCheck(VOTERS, VOTERS, false))).hasSize(3);
+    assertThat(listReported(new VoterCheck(VOTERS, VOTERS.subList(1, 3), false)))
+        .containsExactly("address3", "address2");
+    assertThat(listReported(new VoterCheck(VOTERS, VOTERS, true)))
+        .containsExactly("address3", "address1");
+    assertThat(listReported(new VoterCheck(enlarged, VOTERS, false))).hasSize(2);
+
+    List<String> onTwoMachines = List.of("address1", "address11", "address3");
+    assertThat(listReported(new VoterCheck(onTwoMachines, onTwoMachines, false))).hasSize(2);
+  }
+
+  private static List<String> listReported(VoterCheck check) {
+    return VoterManager.listReportedVoters(
+        check, "address3", TestMembers.createUp(1, 2, 3, 4, 11), 3);
+  }
+
+  /** Returns nodes 1, 2 and so on, whose zones are the letters of {@code zones}. */
+  private static List<Member> createInZones(String zones) {
+    return IntStream.rangeClosed(1, zones.length())
+        .mapToObj(id -> TestMembers.createInZone(id, zones.substring(id - 1, id)))
+        .toList();
   }
 
   private static List<String> selectWith(Member down, int... upIds) {

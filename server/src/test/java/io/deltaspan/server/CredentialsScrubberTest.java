@@ -1,0 +1,62 @@
+package io.deltaspan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.transport.tls.ClusterCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CredentialsScrubberTest {
+  private final ClusterCredentials credentials = ClusterCredentials.generate();
+  private Path file;
+  private CredentialsScrubber scrubber;
+
+  @BeforeEach
+  void writeCredentials(@TempDir Path directory) {
+    file = directory.resolve("credentials.json");
+    credentials.write(file);
+    scrubber = new CredentialsScrubber(file, credentials);
+  }
+
+  @Test
+  void repairsAFlippedBitAnywhereAndAMissingFile() throws IOException {
+    byte[] original = Files.readAllBytes(file);
+    for (int offset = 0; offset < original.length; offset += 7) {
+      byte[] damaged = original.clone();
+      damaged[offset] ^= 1;
+      Files.write(file, damaged);
+      assertThat(scrubAndRead()).as("offset %d", offset).isEqualTo(credentials);
+    }
+    Files.delete(file);
+    assertThat(scrubAndRead()).isEqualTo(credentials);
+  }
+
+  @Test
+  void keepsANewRootTokenAndNewCredentials() throws IOException {
+    ClusterCredentials other = ClusterCredentials.generate();
+    ClusterCredentials withNewToken =
+        new ClusterCredentials(
+            credentials.clusterId(),
+            credentials.clusterSecret(),
+            other.clientToken(),
+            credentials.certificatePem(),
+            credentials.privateKeyPem());
+    for (ClusterCredentials replacement : List.of(withNewToken, other)) {
+      replacement.write(file);
+      assertThat(scrubAndRead()).isEqualTo(replacement);
+      Files.delete(file);
+      assertThat(scrubAndRead()).isEqualTo(replacement);
+    }
+  }
+
+  private ClusterCredentials scrubAndRead() {
+    scrubber.scrubFile();
+    scrubber.scrubFile();
+    return ClusterCredentials.read(file);
+  }
+}
