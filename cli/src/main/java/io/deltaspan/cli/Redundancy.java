@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Decides from a cluster's status whether it can lose as many machines as it promises. */
-final class Redundancy {
+public final class Redundancy {
   /** The leader may need 4 s to notice a node that stopped just before the wait. */
   private static final Duration STABLE_PERIOD = Duration.ofSeconds(5);
 
@@ -20,7 +20,7 @@ final class Redundancy {
   private Redundancy() {}
 
   /** Returns what is missing, if anything. */
-  static Optional<String> findDeficit(ClusterStatus status) {
+  public static Optional<String> findDeficit(ClusterStatus status) {
     int expectedVoterCount = 2 * status.replicaCount() - 1;
     long voterCount =
         status.nodes().stream().filter(node -> node.voter() && node.state().equals("up")).count();

@@ -35,12 +35,8 @@ final class DiskFaults {
   /** Copies the data directory of a running node, which is paused meanwhile. */
   static void createBackup(LocalNode node) {
     deleteBackup(node);
-    FaultyCluster.sendSignal(node, "STOP");
-    try {
-      copyDirectory(node.getDataDirectory(), getBackupDirectory(node));
-    } finally {
-      FaultyCluster.sendSignal(node, "CONT");
-    }
+    FaultyCluster.pauseNodes(
+        List.of(node), () -> copyDirectory(node.getDataDirectory(), getBackupDirectory(node)));
   }
 
   static void deleteBackup(LocalNode node) {
@@ -54,6 +50,17 @@ final class DiskFaults {
 
   static void wipeDisk(LocalNode node) {
     TemporaryCluster.deleteRecursively(node.getDataDirectory());
+  }
+
+  /** Deletes the Raft directory of a running node, if it has one. */
+  static void deleteLog(LocalNode node) {
+    FaultyCluster.pauseNodes(
+        List.of(node),
+        () -> TemporaryCluster.deleteRecursively(node.getDataDirectory().resolve("raft")));
+  }
+
+  static boolean hasBlobs(LocalNode node) {
+    return listFiles(getBlobDirectory(node)).stream().anyMatch(DiskFaults::isBlob);
   }
 
   /** Damages about a third of all files of a stopped node: logs, identity, blobs and uploads. */

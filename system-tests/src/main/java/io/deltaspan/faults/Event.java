@@ -45,6 +45,8 @@ public record Event(
     EXPORT,
     /** Fault kind, a description, nothing. */
     FAULT,
+    /** What a timed fault did at its moment, to which machines, nothing. */
+    FAULT_DETAIL,
     /** The cluster restored, or failed to restore, its copies and voters. */
     RECOVERY,
     /** The faults have ended; everything acknowledged is reread from here on. */

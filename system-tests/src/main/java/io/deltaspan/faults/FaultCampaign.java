@@ -17,6 +17,7 @@ import java.util.function.BiFunction;
  * their interleaving.
  *
  * @param directory receives the history, and the cluster's logs and disks
+ * @param keptJobCount the results that each {@code CATALOG_GROWTH} adds
  * @param roundCount the maximum number of rounds, of six faults each
  * @param duration the time after which no further round starts
  */
@@ -26,6 +27,7 @@ record FaultCampaign(
     List<FaultKind> kinds,
     int clientCount,
     int threadCount,
+    int keptJobCount,
     int roundCount,
     Duration duration) {
   static final String HISTORY_FILE_NAME = "history.jsonl";
@@ -73,10 +75,16 @@ record FaultCampaign(
     tasks.add(() -> workload.runMultiWaveClient(waveClient, waveRandom));
     RecordingClient burstClient = createClient.apply("burst", "burst");
     tasks.add(() -> workload.runBurst(burstClient));
+    RecordingClient keeper = createClient.apply("keeper", "keeper");
+    Runnable growCatalog = () -> workload.keepResults(keeper, keptJobCount);
     tasks.add(
         () -> {
           history.recordCall(
-              "harness", Operation.RECOVERY, "all rounds", "", () -> runRounds(injector));
+              "harness",
+              Operation.RECOVERY,
+              "all rounds",
+              "",
+              () -> runRounds(injector, growCatalog));
           workload.stopClients();
         });
     Threads.runInParallel(tasks);
@@ -98,12 +106,12 @@ record FaultCampaign(
   }
 
   /** Returns the number of rounds from which the cluster recovered. */
-  private int runRounds(FaultInjector injector) {
+  private int runRounds(FaultInjector injector, Runnable growCatalog) {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     int completedCount = 0;
     while (completedCount < roundCount
         && System.nanoTime() < deadlineNanos
-        && injector.runRound()) {
+        && injector.runRound(growCatalog)) {
       completedCount++;
     }
     return completedCount;

@@ -4,18 +4,13 @@ import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.faults.Event.Operation;
 import io.deltaspan.faults.FaultyCluster.LinkRule;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +19,6 @@ import java.util.stream.Stream;
  * replacement, so that a run covers them evenly.
  */
 final class FaultInjector {
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
   private static final int FAULTS_PER_MACHINE = 3;
 
   private final FaultyCluster cluster;
@@ -46,7 +40,7 @@ final class FaultInjector {
   }
 
   /** Runs one round; returns whether the cluster recovered. */
-  boolean runRound() {
+  boolean runRound(Runnable growCatalog) {
     List<String> machines = chooseMachines();
     for (String machine : machines) {
       for (LocalNode node : cluster.listNodes(machine)) {
@@ -58,7 +52,11 @@ final class FaultInjector {
     List<FaultKind> kinds = Stream.generate(this::drawKind).limit(2 * FAULTS_PER_MACHINE).toList();
     List<FaultKind> machineKinds =
         kinds.stream()
-            .filter(kind -> !kind.affectsWholeCluster() && kind != FaultKind.ADD_AND_DRAIN)
+            .filter(
+                kind ->
+                    !kind.affectsWholeCluster()
+                        && !kind.isTimed()
+                        && kind != FaultKind.ADD_AND_DRAIN)
             .toList();
     List<Runnable> sequences = new ArrayList<>();
     for (int index = 0; index < machines.size(); index++) {
@@ -76,10 +74,18 @@ final class FaultInjector {
             }
           });
     }
+    sequences.addAll(
+        Collections.nCopies(Collections.frequency(kinds, FaultKind.CATALOG_GROWTH), growCatalog));
     Threads.runInParallel(sequences);
     kinds.stream()
         .filter(FaultKind::affectsWholeCluster)
         .forEach(kind -> restartCluster(kind, machines));
+    for (FaultKind kind : kinds.stream().filter(FaultKind::isTimed).toList()) {
+      if (!awaitRecovery()) {
+        return false;
+      }
+      new TimedFaults(cluster, history, random.split()).injectFault(kind);
+    }
     return awaitRecovery();
   }
 
@@ -94,17 +100,7 @@ final class FaultInjector {
   }
 
   private List<String> listMachines(Predicate<ClusterStatus.Node> filter) {
-    ClusterStatus status = awaitValue("a leader", cluster::findStatus);
-    Set<String> addresses =
-        status.nodes().stream()
-            .filter(filter)
-            .map(ClusterStatus.Node::address)
-            .collect(Collectors.toSet());
-    return cluster.listNodes().stream()
-        .filter(node -> addresses.contains(node.getAddress()))
-        .map(LocalNode::getMachine)
-        .distinct()
-        .toList();
+    return cluster.selectNodes(filter).stream().map(LocalNode::getMachine).distinct().toList();
   }
 
   private FaultKind drawKind() {
@@ -126,27 +122,24 @@ final class FaultInjector {
     Runnable sustainFault = () -> Threads.sleepMillis(durationMillis);
     history.recordMarker(Operation.FAULT, kind.name(), machine + " for " + durationMillis + " ms");
     switch (kind) {
-      case RESTART -> restartNodes(nodes, node -> {}, sustainFault);
-      case RESTART_OLD_DISK -> restartNodes(nodes, DiskFaults::restoreBackup, sustainFault);
-      case RESTART_EMPTY_DISK -> restartNodes(nodes, DiskFaults::wipeDisk, sustainFault);
+      case RESTART -> cluster.restartNodes(nodes, node -> {}, sustainFault);
+      case RESTART_OLD_DISK -> cluster.restartNodes(nodes, DiskFaults::restoreBackup, sustainFault);
+      case RESTART_EMPTY_DISK -> cluster.restartNodes(nodes, DiskFaults::wipeDisk, sustainFault);
       case RESTART_CORRUPTED_DISK ->
-          restartNodes(nodes, node -> disks.corruptDisk(node, faultRandom), sustainFault);
+          cluster.restartNodes(nodes, node -> disks.corruptDisk(node, faultRandom), sustainFault);
       case DAMAGED_BLOBS, DELETED_BLOBS ->
           nodes.forEach(
               node -> disks.damageBlobs(node, kind == FaultKind.DELETED_BLOBS, faultRandom));
       case UNWRITABLE_BLOBS -> {
-        awaitJoin(nodes.getFirst());
+        cluster.awaitJoin(nodes.getFirst());
         DiskFaults.runWithUnwritableBlobs(nodes.getFirst(), sustainFault);
       }
       case FULL_DISK -> {
-        awaitJoin(nodes.getFirst());
+        cluster.awaitJoin(nodes.getFirst());
         DiskFaults.runWithFullDisk(nodes.getFirst(), sustainFault);
       }
-      case PAUSE -> {
-        nodes.forEach(node -> FaultyCluster.sendSignal(node, "STOP"));
-        sustainFault.run();
-        nodes.forEach(node -> FaultyCluster.sendSignal(node, "CONT"));
-      }
+      case LOST_LOG -> nodes.forEach(DiskFaults::deleteLog);
+      case PAUSE -> FaultyCluster.pauseNodes(nodes, sustainFault);
       case SLOW_LINKS ->
           impairLinks(createRules(nodes, others, 50 + faultRandom.nextInt(900)), sustainFault);
       case ONE_WAY_CUT ->
@@ -161,18 +154,9 @@ final class FaultInjector {
               List.of(others.get(faultRandom.nextInt(others.size()))),
               sustainFault);
       case ISOLATION -> cutLinks(nodes, others, sustainFault);
-      case ADD_AND_DRAIN -> replaceNode(nodes.getFirst());
-      case CLUSTER_RESTART, CLUSTER_RESTART_OLD_DISKS ->
-          throw new IllegalArgumentException(kind + " is not a fault of one machine");
+      case ADD_AND_DRAIN -> cluster.replaceNode(nodes.getFirst(), () -> {});
+      default -> throw new IllegalArgumentException(kind + " is not a fault of one machine");
     }
-  }
-
-  private void restartNodes(
-      List<LocalNode> nodes, Consumer<LocalNode> changeDisk, Runnable sustainFault) {
-    nodes.forEach(LocalNode::kill);
-    nodes.forEach(changeDisk);
-    sustainFault.run();
-    nodes.forEach(cluster::startNode);
   }
 
   /** Only the round's two machines get old disks, since their damage may be unrepaired. */
@@ -187,7 +171,7 @@ final class FaultInjector {
           .forEach(DiskFaults::restoreBackup);
     }
     cluster.listNodes().forEach(cluster::startNode);
-    awaitValue("a leader after the restart of all nodes", cluster::findStatus);
+    FaultyCluster.awaitValue("a leader after the restart of all nodes", cluster::findStatus);
   }
 
   private void cutLinks(
@@ -211,28 +195,6 @@ final class FaultInjector {
         .toList();
   }
 
-  /** Adds the spare node, drains {@code node}, and destroys its disk. */
-  private void replaceNode(LocalNode node) {
-    cluster.startNode(cluster.getSpareNode());
-    int nodeId = awaitJoin(node).id();
-    cluster.createClient("operator", RECOVERY_TIMEOUT).drainNode(nodeId);
-    awaitValue(
-        "the drain of node-" + node.getIndex(),
-        () -> findEntry(node).filter(entry -> entry.state().equals("drained")));
-    cluster.setSpareNode(node);
-    node.kill();
-    DiskFaults.wipeDisk(node);
-    DiskFaults.deleteBackup(node);
-  }
-
-  private ClusterStatus.Node awaitJoin(LocalNode node) {
-    return awaitValue("the registration of node-" + node.getIndex(), () -> findEntry(node));
-  }
-
-  private Optional<ClusterStatus.Node> findEntry(LocalNode node) {
-    return cluster.findStatus().flatMap(status -> FaultyCluster.findEntry(status, node));
-  }
-
   /** Waits for five voters and three copies of everything; returns whether they were restored. */
   boolean awaitRecovery() {
     return history
@@ -242,7 +204,7 @@ final class FaultInjector {
             "",
             "",
             () -> {
-              long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+              long deadlineNanos = System.nanoTime() + FaultyCluster.RECOVERY_TIMEOUT.toNanos();
               while (true) {
                 Optional<String> deficit =
                     disks.findUnrepairedBlob(cluster.listNodes()).or(cluster::findDeficit);
@@ -250,7 +212,8 @@ final class FaultInjector {
                   return "";
                 }
                 if (System.nanoTime() > deadlineNanos) {
-                  throw new TimeoutException(deficit.get() + " after " + RECOVERY_TIMEOUT);
+                  throw new TimeoutException(
+                      deficit.get() + " after " + FaultyCluster.RECOVERY_TIMEOUT);
                 }
                 Threads.sleepMillis(300);
               }
@@ -272,18 +235,5 @@ final class FaultInjector {
 
   List<String> listVoterMachines() {
     return listMachines(ClusterStatus.Node::voter);
-  }
-
-  private static <T> T awaitValue(String description, Supplier<Optional<T>> supplier) {
-    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
-    while (System.nanoTime() < deadlineNanos) {
-      Optional<T> value = supplier.get();
-      if (value.isPresent()) {
-        return value.get();
-      }
-      Threads.sleepMillis(300);
-    }
-    throw new IllegalStateException(
-        "timeout of " + RECOVERY_TIMEOUT + " while waiting for " + description);
   }
 }

@@ -22,7 +22,12 @@ enum FaultKind {
   ISOLATION,
   ADD_AND_DRAIN,
   CLUSTER_RESTART,
-  CLUSTER_RESTART_OLD_DISKS;
+  CLUSTER_RESTART_OLD_DISKS,
+  LOST_LOG,
+  CATALOG_GROWTH,
+  LOSS_AFTER_LOST_LOG,
+  LOSS_AFTER_VOTER_CHANGE,
+  LOSS_DURING_MOVE;
 
   /** Returns all kinds, without {@link #FULL_DISK} on a host that lacks prlimit(1). */
   static List<FaultKind> listSupportedKinds() {
@@ -32,6 +37,13 @@ enum FaultKind {
   }
 
   boolean affectsWholeCluster() {
-    return this == CLUSTER_RESTART || this == CLUSTER_RESTART_OLD_DISKS;
+    return this == CLUSTER_RESTART || this == CLUSTER_RESTART_OLD_DISKS || this == CATALOG_GROWTH;
+  }
+
+  /** See {@link TimedFaults}. */
+  boolean isTimed() {
+    return this == LOSS_AFTER_LOST_LOG
+        || this == LOSS_AFTER_VOTER_CHANGE
+        || this == LOSS_DURING_MOVE;
   }
 }

@@ -37,6 +37,9 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Option(names = "--clients", description = "Concurrent clients.")
   int clientCount = 40;
 
+  @Option(names = "--kept-jobs", description = "Results that each CATALOG_GROWTH adds.")
+  int keptJobCount = 200;
+
   @Option(names = "--threads-per-node", description = "Workers of each node.")
   int threadCount = 1;
 
@@ -67,7 +70,14 @@ public final class FaultTestCommand implements Callable<Integer> {
         checkOnly
             ? History.readEvents(historyFile)
             : new FaultCampaign(
-                    outputDirectory, seed, kinds, clientCount, threadCount, roundCount, duration)
+                    outputDirectory,
+                    seed,
+                    kinds,
+                    clientCount,
+                    threadCount,
+                    keptJobCount,
+                    roundCount,
+                    duration)
                 .recordHistory();
     events.stream()
         .collect(

@@ -1,6 +1,7 @@
 package io.deltaspan.faults;
 
 import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.cli.Redundancy;
 import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
@@ -20,9 +21,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** A local cluster whose processes and links can be impaired. One node is a stopped spare. */
 final class FaultyCluster implements AutoCloseable {
+  static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+
+  private static final int POLL_INTERVAL_MILLIS = 20;
   private static final int CLUSTER_SIZE = 9;
   private static final int MACHINE_COUNT = 8;
   private static final int VOTER_COUNT = 5;
@@ -70,8 +78,51 @@ final class FaultyCluster implements AutoCloseable {
     return spareNode;
   }
 
-  void setSpareNode(LocalNode node) {
+  /** Returns the nodes, but the spare, whose entry in the leader's status passes {@code filter}. */
+  List<LocalNode> selectNodes(Predicate<ClusterStatus.Node> filter) {
+    Set<String> addresses =
+        awaitValue("a leader", this::findStatus).nodes().stream()
+            .filter(filter)
+            .map(ClusterStatus.Node::address)
+            .collect(Collectors.toSet());
+    return listNodes().stream().filter(node -> addresses.contains(node.getAddress())).toList();
+  }
+
+  /** Adds the spare node, drains {@code node}, and makes it the spare, with an empty disk. */
+  void replaceNode(LocalNode node, Runnable duringDrain) {
+    startNode(spareNode);
+    awaitJoin(spareNode);
+    DeltaspanClient operator = createClient("operator", RECOVERY_TIMEOUT);
+    int nodeId = awaitJoin(node).id();
+    operator.drainNode(nodeId);
+    duringDrain.run();
+    int currentId = awaitJoin(node).id();
+    if (currentId != nodeId) {
+      operator.drainNode(currentId);
+    }
+    awaitValue(
+        "the drain of node-" + node.getIndex(),
+        () -> findEntry(node).filter(entry -> entry.state().equals("drained")));
     spareNode = node;
+    node.kill();
+    DiskFaults.wipeDisk(node);
+    DiskFaults.deleteBackup(node);
+  }
+
+  void restartNodes(List<LocalNode> nodes, Consumer<LocalNode> changeDisk, Runnable sustainFault) {
+    nodes.forEach(LocalNode::kill);
+    nodes.forEach(changeDisk);
+    sustainFault.run();
+    nodes.forEach(this::startNode);
+  }
+
+  static void pauseNodes(List<LocalNode> nodes, Runnable action) {
+    nodes.forEach(node -> sendSignal(node, "STOP"));
+    try {
+      action.run();
+    } finally {
+      nodes.forEach(node -> sendSignal(node, "CONT"));
+    }
   }
 
   synchronized void startNode(LocalNode node) {
@@ -155,8 +206,42 @@ final class FaultyCluster implements AutoCloseable {
     }
   }
 
+  /** Returns the voters' machines if {@code cluster status} would print "redundancy full". */
+  Optional<List<String>> findVotersAtFullRedundancy() {
+    return findStatus()
+        .filter(status -> Redundancy.findDeficit(status).isEmpty())
+        .map(
+            status ->
+                status.nodes().stream()
+                    .filter(node -> node.voter() && node.state().equals("up"))
+                    .map(ClusterStatus.Node::machine)
+                    .distinct()
+                    .toList());
+  }
+
+  ClusterStatus.Node awaitJoin(LocalNode node) {
+    return awaitValue("the registration of node-" + node.getIndex(), () -> findEntry(node));
+  }
+
+  static <T> T awaitValue(String description, Supplier<Optional<T>> supplier) {
+    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (System.nanoTime() < deadlineNanos) {
+      Optional<T> value = supplier.get();
+      if (value.isPresent()) {
+        return value.get();
+      }
+      Threads.sleepMillis(POLL_INTERVAL_MILLIS);
+    }
+    throw new IllegalStateException(
+        "timeout of " + RECOVERY_TIMEOUT + " while waiting for " + description);
+  }
+
+  private Optional<ClusterStatus.Node> findEntry(LocalNode node) {
+    return findStatus().flatMap(status -> findEntry(status, node));
+  }
+
   /** Returns the status entry of the current process of {@code node}. */
-  static Optional<ClusterStatus.Node> findEntry(ClusterStatus status, LocalNode node) {
+  private static Optional<ClusterStatus.Node> findEntry(ClusterStatus status, LocalNode node) {
     long pid = node.findPid().orElse(-1);
     return status.nodes().stream()
         .filter(entry -> entry.pid() == pid && !entry.state().equals("down"))

@@ -1,5 +1,7 @@
 package io.deltaspan.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -12,7 +14,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -27,11 +32,20 @@ final class History implements AutoCloseable {
   }
 
   static List<Event> readEvents(Path file) throws IOException {
+    List<Event> events = new ArrayList<>();
+    // Thousands of kept jobs repeat a few large summaries.
+    Map<JsonNode, JsonNode> summaries = new HashMap<>();
     try (Stream<String> lines = Files.lines(file)) {
-      return lines
-          .map(line -> Json.decode(line.getBytes(StandardCharsets.UTF_8), Event.class))
-          .toList();
+      lines.forEach(
+          line -> {
+            Event event = Json.decode(line.getBytes(StandardCharsets.UTF_8), Event.class);
+            if (event.reply() instanceof ObjectNode job && job.has("summary")) {
+              job.set("summary", summaries.computeIfAbsent(job.get("summary"), summary -> summary));
+            }
+            events.add(event);
+          });
     }
+    return events;
   }
 
   /** Runs {@code call}, and records its result or exception. */

@@ -9,14 +9,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the clients do. Traffic is uneven: client i pauses i + 1 times as long as client 0, and most
@@ -37,6 +40,11 @@ final class Workload {
   /** A wave has at most 1,024 sources, so this many need three. */
   private static final int MULTI_WAVE_SOURCE_COUNT = 2100;
 
+  private static final int DEPOT_COUNT = 500;
+
+  /** Few, since the checker keeps one copy of each distinct summary. */
+  private static final int DEPOT_LIST_COUNT = 8;
+
   private record LoadedGraph(String name, List<String> sampleVertexIds, int vertexCount) {}
 
   private record SubmittedJob(String jobId, String actor, Query query, LoadedGraph graph) {}
@@ -45,6 +53,7 @@ final class Workload {
   private final Set<LoadedGraph> liveGraphs = ConcurrentHashMap.newKeySet();
   private final Set<SubmittedJob> liveJobs = ConcurrentHashMap.newKeySet();
   private final AtomicLong nameCounter = new AtomicLong();
+  private @Nullable LoadedGraph depotGraph;
   private volatile boolean stopped;
 
   void loadSharedGraphs(RecordingClient client, SplittableRandom random) {
@@ -54,6 +63,24 @@ final class Workload {
           loadGraph(client, new GraphSpec(random.nextLong(), maxVertexCount), random)
               .orElseThrow());
     }
+    depotGraph = loadLargerGraph(client, DEPOT_COUNT + DEPOT_LIST_COUNT, random).orElseThrow();
+  }
+
+  /** Loads a graph with at least {@code sampleCount} vertices, and samples that many. */
+  private Optional<LoadedGraph> loadLargerGraph(
+      RecordingClient client, int sampleCount, SplittableRandom random) {
+    GraphSpec spec =
+        Stream.generate(() -> new GraphSpec(random.nextLong(), 2 * sampleCount))
+            .filter(candidate -> candidate.createGraph().listVertexIds().length >= sampleCount)
+            .findFirst()
+            .orElseThrow();
+    List<String> sample =
+        Arrays.stream(spec.createGraph().listVertexIds())
+            .limit(sampleCount)
+            .mapToObj(Long::toString)
+            .toList();
+    return loadGraph(client, spec, random)
+        .map(graph -> new LoadedGraph(graph.name(), sample, graph.vertexCount()));
   }
 
   /** Sends requests until {@link #stopClients} is called. */
@@ -89,22 +116,11 @@ final class Workload {
 
   /** Runs one job of several waves after another, until {@link #stopClients} is called. */
   void runMultiWaveClient(RecordingClient client, SplittableRandom random) {
-    GraphSpec spec =
-        Stream.generate(() -> new GraphSpec(random.nextLong(), 2 * MULTI_WAVE_SOURCE_COUNT))
-            .filter(
-                candidate ->
-                    candidate.createGraph().listVertexIds().length >= MULTI_WAVE_SOURCE_COUNT)
-            .findFirst()
-            .orElseThrow();
-    List<String> sources =
-        Arrays.stream(spec.createGraph().listVertexIds())
-            .limit(MULTI_WAVE_SOURCE_COUNT)
-            .mapToObj(Long::toString)
-            .toList();
-    Optional<LoadedGraph> graph = loadGraph(client, spec, random);
+    Optional<LoadedGraph> graph = loadLargerGraph(client, MULTI_WAVE_SOURCE_COUNT, random);
     while (graph.isPresent() && pauseClient(random.nextLong(2L * BASE_PAUSE_MILLIS))) {
       List<SubmittedJob> previousJobs = listJobs(job -> job.actor().equals(client.getActor()));
-      Query query = new Query(graph.get().name(), sources, random.nextBoolean());
+      Query query =
+          new Query(graph.get().name(), graph.get().sampleVertexIds(), random.nextBoolean());
       submitJob(client, createName("key"), query, graph.get())
           .filter(job -> client.awaitCompletion(job.jobId()))
           .ifPresent(job -> readResult(client, job, random));
@@ -126,6 +142,26 @@ final class Workload {
                       }
                     });
     Threads.runInParallel(Collections.nCopies(BURST_JOB_COUNT, task));
+  }
+
+  /** Runs {@code jobCount} depot runs on a small graph, and never deletes their results. */
+  void keepResults(RecordingClient client, int jobCount) {
+    LoadedGraph graph = Objects.requireNonNull(depotGraph);
+    AtomicInteger remainingCount = new AtomicInteger(jobCount);
+    Runnable task =
+        () -> {
+          for (int index; (index = remainingCount.getAndDecrement()) > 0; ) {
+            int first = index % DEPOT_LIST_COUNT;
+            Query query =
+                new Query(
+                    graph.name(),
+                    graph.sampleVertexIds().subList(first, first + DEPOT_COUNT),
+                    false);
+            submitJob(client, createName("key"), query, graph)
+                .ifPresent(job -> client.awaitCompletion(job.jobId()));
+          }
+        };
+    Threads.runInParallel(Collections.nCopies(4, task));
   }
 
   void stopClients() {
