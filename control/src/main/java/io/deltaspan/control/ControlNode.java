@@ -19,6 +19,7 @@ import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +46,8 @@ public final class ControlNode implements AutoCloseable {
       long memoryBytes,
       int faultTolerance) {}
 
-  private static final String LOG_DIRECTORY = "raft";
-  private static final String IDENTITY_FILE = "node.json";
+  public static final String LOG_DIRECTORY = "raft";
+  public static final String IDENTITY_FILE = "node.json";
 
   private final TaskGroup tasks = new TaskGroup();
   private final StepHost steps;
@@ -55,12 +56,24 @@ public final class ControlNode implements AutoCloseable {
   private final ReplicatedLog log;
   private final ControlPlane controlPlane;
 
+  /** For tests, which have no disk reserve. */
   ControlNode(
       Settings settings,
       RpcEndpoint endpoint,
       BlobStore store,
       BlobClient blobClient,
       StepDriver driver,
+      ControlTimings timings) {
+    this(settings, endpoint, store, blobClient, driver, _ -> {}, timings);
+  }
+
+  private ControlNode(
+      Settings settings,
+      RpcEndpoint endpoint,
+      BlobStore store,
+      BlobClient blobClient,
+      StepDriver driver,
+      LongConsumer spaceProvider,
       ControlTimings timings) {
     NodeIdentity identity = new NodeIdentity(settings.dataDirectory().resolve(IDENTITY_FILE));
     NodeEntry.Registration registration =
@@ -105,7 +118,8 @@ public final class ControlNode implements AutoCloseable {
             endpoint,
             leader::getSeedAddresses,
             leaderService.getState(),
-            leaderService);
+            leaderService,
+            spaceProvider);
     leaderService.start(log);
     agent.start(log, tasks);
   }
@@ -115,14 +129,20 @@ public final class ControlNode implements AutoCloseable {
     RatisLog.formatCluster(dataDirectory.resolve(LOG_DIRECTORY));
   }
 
-  /** Starts the node without blocking. */
+  /**
+   * Starts the node without blocking.
+   *
+   * @param spaceProvider receives the size of each write to the log before it starts
+   */
   public static ControlNode start(
       Settings settings,
       RpcEndpoint endpoint,
       BlobStore store,
       BlobClient blobClient,
-      StepDriver driver) {
-    return new ControlNode(settings, endpoint, store, blobClient, driver, ControlTimings.DEFAULT);
+      StepDriver driver,
+      LongConsumer spaceProvider) {
+    return new ControlNode(
+        settings, endpoint, store, blobClient, driver, spaceProvider, ControlTimings.DEFAULT);
   }
 
   public ControlPlane getControlPlane() {

@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FileModes;
+import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.agent.NodeIdentity;
 import io.deltaspan.transport.connection.PreviousReleaseProbe;
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -21,7 +22,6 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String LOCK_FILE = "node.lock";
-  private static final String LOG_DIRECTORY = "raft";
   private static final Duration RESERVE_INTERVAL = Duration.ofMillis(500);
 
   /** With the stored voters, a few seeds suffice; a thousand nodes may start at once. */
@@ -29,7 +29,13 @@ public final class DataDirectory implements AutoCloseable {
 
   /** What earlier releases and operators created with a wider mode. Other entries are not ours. */
   private static final List<String> RESTRICTED_NAMES =
-      List.of(LOCK_FILE, LOG_DIRECTORY, "blobs", "uploads", "credentials.json", "client.json");
+      List.of(
+          LOCK_FILE,
+          ControlNode.LOG_DIRECTORY,
+          "blobs",
+          "uploads",
+          "credentials.json",
+          "client.json");
 
   private final FileChannel lockFile;
   private final DiskReserve reserve;
@@ -40,7 +46,7 @@ public final class DataDirectory implements AutoCloseable {
     reserve =
         new DiskReserve(
             path.resolve("reserve"),
-            path.resolve(LOG_DIRECTORY),
+            path.resolve(ControlNode.LOG_DIRECTORY),
             path.toFile()::getUsableSpace,
             System::nanoTime);
     reserve.provideSpace(0);
@@ -71,7 +77,9 @@ public final class DataDirectory implements AutoCloseable {
    */
   public static void checkUpgrade(NodeConfig config) {
     List<String> addresses =
-        NodeIdentity.findVotersIfUnconverted(config.dataDirectory().resolve("node.json")).stream()
+        NodeIdentity.findVotersIfUnconverted(
+                config.dataDirectory().resolve(ControlNode.IDENTITY_FILE))
+            .stream()
             .flatMap(
                 voters ->
                     Stream.concat(

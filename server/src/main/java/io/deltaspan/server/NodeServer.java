@@ -40,9 +40,7 @@ import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -97,7 +95,7 @@ public final class NodeServer implements AutoCloseable {
 
   private void startServices(NodeConfig config) throws IOException {
     Path directory = config.dataDirectory();
-    lockDirectory(directory);
+    DataDirectory dataDirectory = closeOnShutdown(DataDirectory.open(config));
     ClusterCredentials credentials = readCredentials(config.credentialsFile());
     NettyEndpoint endpoint = startEndpoint(config, credentials);
     BlobStore store = new BlobStore(directory.resolve("blobs"));
@@ -125,7 +123,9 @@ public final class NodeServer implements AutoCloseable {
             config.faultTolerance());
     stepDriver.complete(new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs));
     ControlNode node =
-        closeOnShutdown(ControlNode.start(settings, endpoint, store, blobs, stepDriver.join()));
+        closeOnShutdown(
+            ControlNode.start(
+                settings, endpoint, store, blobs, stepDriver.join(), dataDirectory::provideSpace));
     controlPlane.complete(node.getControlPlane());
 
     CatalogLocator locator = new CatalogLocator(node.getControlPlane(), node::getKnownNodes);
@@ -219,20 +219,6 @@ public final class NodeServer implements AutoCloseable {
   public static String toHttpAddress(String address) {
     int portStart = address.lastIndexOf(':') + 1;
     return address.substring(0, portStart) + (Integer.parseInt(address.substring(portStart)) + 1);
-  }
-
-  private void lockDirectory(Path directory) throws IOException {
-    DurableFiles.createDirectories(directory);
-    FileChannel channel =
-        closeOnShutdown(
-            FileChannel.open(
-                directory.resolve("node.lock"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE));
-    if (channel.tryLock() == null) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT, "another node is using the data directory " + directory);
-    }
   }
 
   private <T extends AutoCloseable> T closeOnShutdown(T resource) {

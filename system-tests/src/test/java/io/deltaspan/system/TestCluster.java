@@ -134,7 +134,12 @@ final class TestCluster implements AutoCloseable {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     TableJoiner joiner = format.createJoiner(output);
     Path directory = Path.of(export.directory());
-    assertThat(directory.resolve("_SUCCESS")).exists();
+    // Unlike a node's own files, an export has the modes that the launcher's umask gives.
+    assertThat(Files.getPosixFilePermissions(directory.resolve("_SUCCESS")))
+        .isEqualTo(
+            Files.getPosixFilePermissions(Files.writeString(Path.of("target/umask-probe"), "")));
+    assertThat(Files.getPosixFilePermissions(directory))
+        .isEqualTo(Files.getPosixFilePermissions(Path.of("target/clusters")));
     for (String name : Stream.of(directory.toFile().list()).sorted().toList()) {
       if (name.startsWith("part-")) {
         joiner.appendTable(Files.readAllBytes(directory.resolve(name)));

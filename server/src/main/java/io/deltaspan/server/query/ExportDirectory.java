@@ -3,6 +3,7 @@ package io.deltaspan.server.query;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.FileModes;
 import io.deltaspan.common.Json;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -91,7 +92,12 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   }
 
   void createStaging() throws IOException {
+    boolean hasRoot = Files.isDirectory(root);
     DurableFiles.createDirectories(getStagingPath());
+    FileModes.applyInheritedUmask(getStagingPath());
+    if (!hasRoot) {
+      FileModes.applyInheritedUmask(root);
+    }
   }
 
   /**
@@ -167,6 +173,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     try {
       try (FileChannel channel =
           FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        FileModes.applyInheritedUmask(temporary);
         writer.writeContent(Channels.newOutputStream(channel));
         channel.force(false);
       }
