@@ -6,10 +6,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster's nodes and replica health.
  *
+ * @param underReplicatedCount parts with fewer than {@code replicaCount} copies on live machines
+ * @param lostCount those of them that have no copy on any live machine
+ * @param misplacedCount parts with two copies in one zone, although there are enough zones
  * @param writeRefusal why loads and jobs are refused now; absent when they are accepted
  */
 public record ClusterStatus(
-    List<Node> nodes, int replicaCount, long underReplicatedCount, @Nullable String writeRefusal) {
+    List<Node> nodes,
+    int replicaCount,
+    long underReplicatedCount,
+    long lostCount,
+    long misplacedCount,
+    @Nullable String writeRefusal) {
 
   /**
    * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out

@@ -31,7 +31,11 @@ import picocli.CommandLine.Spec;
     description =
         "Start a cluster, load a workload, time jobs, check their answers and print the counters.",
     sortOptions = false,
-    subcommands = {ScaleFailureCommand.class, NodeScalingCommand.class},
+    subcommands = {
+      ScaleFailureCommand.class,
+      NodeScalingCommand.class,
+      RepairPlanningCommand.class
+    },
     footer = {
       "%nExamples:",
       "  bin/benchmark --scale 22 --seed 7 --nodes 8",

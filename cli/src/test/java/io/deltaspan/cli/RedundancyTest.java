@@ -38,7 +38,7 @@ class RedundancyTest {
                         1,
                         1))
             .toList();
-    return new ClusterStatus(nodes, 3, underReplicatedCount, null);
+    return new ClusterStatus(nodes, 3, underReplicatedCount, 0, 0, null);
   }
 
   @ParameterizedTest

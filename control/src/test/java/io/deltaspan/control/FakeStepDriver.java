@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Runs steps that read every input part and write {@link #PART_COUNT} parts. A job's spec is its
@@ -54,7 +53,7 @@ final class FakeStepDriver implements StepDriver {
         new ArtifactWriter(
             blobClient,
             assignment.artifactId(),
-            part -> selectReplicas(nodes, part, assignment.replicaCount()),
+            part -> assignment.selectHolders(part, nodes.get(rank).id()),
             1 << 20);
     CompletableFuture<StepResult> result = new CompletableFuture<>();
     Thread.startVirtualThread(
@@ -101,7 +100,7 @@ final class FakeStepDriver implements StepDriver {
   private void readPart(StepAssignment assignment, int part) {
     for (ArtifactRecord artifact : assignment.artifacts()) {
       BlobId id = new BlobId(artifact.artifactId(), part);
-      int[] holderIds = artifact.parts().get(part).nodeIds();
+      int[] holderIds = artifact.findHolderIds(part);
       List<StorageNode> holders =
           assignment.readableNodes().stream()
               .filter(node -> Arrays.stream(holderIds).anyMatch(holderId -> holderId == node.id()))
@@ -111,13 +110,5 @@ final class FakeStepDriver implements StepDriver {
         throw new IllegalStateException(id + " has the wrong content");
       }
     }
-  }
-
-  /** Every test node is on a machine of its own. */
-  private static List<StorageNode> selectReplicas(
-      List<StorageNode> nodes, int part, int replicaCount) {
-    return IntStream.range(part, part + replicaCount)
-        .mapToObj(index -> nodes.get(index % nodes.size()))
-        .toList();
   }
 }

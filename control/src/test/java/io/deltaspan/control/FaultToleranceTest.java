@@ -105,7 +105,8 @@ class FaultToleranceTest {
     JobRecord job = control.awaitJob(jobId, TestCluster.TIMEOUT);
     assertThat(job.state()).isEqualTo(JobState.COMPLETE);
     waitUntil(
-        "the copies are restored", () -> control.getClusterView().underReplicatedCount() == 0);
+        "the copies are restored",
+        () -> control.getClusterView().health().underReplicatedCount() == 0);
     cluster.network.healLinks();
     gate.waitUntilHeld(0);
     cluster.waitUntilDisksMatch(listArtifactIds(snapshot, job));
@@ -234,7 +235,7 @@ class FaultToleranceTest {
                 .anyMatch(node -> node.state() == NodeRecord.State.DRAINED));
     assertThat(getVoterIndexes()).hasSize(3).doesNotContain(leader);
     cluster.killNode(leader);
-    assertThat(control.getClusterView().underReplicatedCount()).isZero();
+    assertThat(control.getClusterView().health().underReplicatedCount()).isZero();
     assertThat(cluster.awaitJob(job).steps()).hasSize(10);
   }
 
@@ -283,7 +284,7 @@ class FaultToleranceTest {
         .isEqualTo(ErrorCode.DATA_LOST);
     waitUntil(
         "the loss is reported",
-        () -> cluster.getControlPlane().getClusterView().underReplicatedCount() == 1);
+        () -> cluster.getControlPlane().getClusterView().health().underReplicatedCount() == 1);
   }
 
   private void startCluster(int nodeCount, int faultTolerance, ControlTimings timings) {

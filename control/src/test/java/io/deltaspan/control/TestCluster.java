@@ -15,7 +15,6 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
-import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
@@ -172,7 +171,7 @@ final class TestCluster implements AutoCloseable {
         () -> {
           ClusterView view = getControlPlane().getClusterView();
           return view.writeRefusal() == null
-              && view.underReplicatedCount() == 0
+              && view.health().underReplicatedCount() == 0
               && view.voterAddresses().size() == 2 * faultTolerance + 1
               && view.nodes().stream().filter(node -> node.state() != NodeRecord.State.DOWN).count()
                   == nodes.size();
@@ -199,13 +198,12 @@ final class TestCluster implements AutoCloseable {
           }
           Set<List<Object>> expected = new HashSet<>();
           for (ArtifactRecord artifact : artifacts) {
-            for (PartPlacement part : artifact.parts()) {
-              Arrays.stream(part.nodeIds())
-                  .forEach(
-                      nodeId ->
-                          expected.add(
-                              List.of(
-                                  nodeId, new BlobId(artifact.artifactId(), part.partIndex()))));
+            for (int part = 0;
+                part < artifact.partCount() + (artifact.hasManifest() ? 1 : 0);
+                part++) {
+              for (int nodeId : artifact.findHolderIds(part)) {
+                expected.add(List.of(nodeId, new BlobId(artifact.artifactId(), part)));
+              }
             }
           }
           Set<List<Object>> actual = new HashSet<>();
@@ -219,7 +217,7 @@ final class TestCluster implements AutoCloseable {
                               blobId -> actual.add(List.of(node.control().getNodeId(), blobId))));
           return actual.equals(expected)
               && actual.size()
-                  == (artifactIds.size() * (long) FakeStepDriver.PART_COUNT + detailsCount)
+                  == (artifactIds.size() * (FakeStepDriver.PART_COUNT + 1L) + detailsCount)
                       * (faultTolerance + 1);
         });
   }

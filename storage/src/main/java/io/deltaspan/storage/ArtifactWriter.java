@@ -45,7 +45,8 @@ public final class ArtifactWriter {
     List<CompletableFuture<byte[]>> copies =
         client.writeCopies(new BlobId(artifactId, partIndex), content, nodes);
     int[] nodeIds = nodes.stream().mapToInt(StorageNode::id).toArray();
-    placements.add(new PartPlacement(partIndex, content.length, nodeIds));
+    placements.add(
+        new PartPlacement(partIndex, content.length, Manifest.computeDigest(content), nodeIds));
     CompletableFuture<?>[] outcomes = new CompletableFuture<?>[nodes.size()];
     for (int index = 0; index < outcomes.length; index++) {
       StorageNode node = nodes.get(index);

@@ -94,8 +94,22 @@ public final class BlobClient {
             .formatted(id.partIndex(), id.artifactId(), causes));
   }
 
-  /** Makes a durable, verified local copy of a blob that {@code sources} hold. Blocks. */
+  /** Makes a durable, verified local copy of a blob from {@code sources}, unless there is one. */
   public void copyBlob(BlobId id, List<StorageNode> sources) {
-    store.writeBlob(id, readRange(id, 0, Integer.MAX_VALUE, sources));
+    if (!hasIntactCopy(id)) {
+      store.writeBlob(id, readRange(id, 0, Integer.MAX_VALUE, sources));
+    }
+  }
+
+  private boolean hasIntactCopy(BlobId id) {
+    try {
+      boolean isListed = store.containsBlob(id);
+      if (isListed) {
+        var _ = store.readRange(id, 0, Integer.MAX_VALUE);
+      }
+      return isListed;
+    } catch (DeltaspanException _) {
+      return false;
+    }
   }
 }

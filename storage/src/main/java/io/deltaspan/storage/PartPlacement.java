@@ -1,4 +1,8 @@
 package io.deltaspan.storage;
 
-/** The nodes, on distinct machines, that hold a durable copy of one part. */
-public record PartPlacement(int partIndex, int sizeBytes, int[] nodeIds) {}
+/**
+ * A written part, and the nodes, on distinct machines, that hold a durable copy of it.
+ *
+ * @param digest see {@link Manifest#computeDigest}
+ */
+public record PartPlacement(int partIndex, int sizeBytes, long digest, int[] nodeIds) {}

@@ -10,8 +10,9 @@ import io.deltaspan.control.protocol.NodeProtocol.RepairFence;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
-import io.deltaspan.storage.StoredParts;
-import java.util.HashMap;
+import io.deltaspan.storage.StorageNode;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -41,21 +42,35 @@ public final class ReplicaHost {
         incarnation, store.getFreeBytes(), store.getLossCount(), referenceNanos, progress);
   }
 
-  NodeProtocol.Inventory listCopies(String expectedIncarnation) {
-    checkIncarnation(expectedIncarnation);
-    Map<Long, int[]> partIndexes = new HashMap<>();
-    store.listBlobs().stream()
-        .collect(Collectors.groupingBy(BlobId::artifactId))
-        .forEach(
-            (artifactId, blobs) ->
-                partIndexes.put(artifactId, blobs.stream().mapToInt(BlobId::partIndex).toArray()));
-    return new NodeProtocol.Inventory(partIndexes);
+  NodeProtocol.Listing listCopies(NodeProtocol.ListRequest request) {
+    checkIncarnation(request.incarnation());
+    return NodeProtocol.Listing.collectPage(
+        store.streamArtifacts(request.firstArtifactId()).iterator());
   }
 
-  boolean makeCopy(NodeProtocol.CopyRequest request) {
+  BlobId[] makeCopy(NodeProtocol.CopyRequest request) {
     advanceEpoch(request.fence());
-    blobClient.copyBlob(request.blobId(), request.sources());
-    return true;
+    Map<Integer, StorageNode> sources =
+        request.sources().stream().collect(Collectors.toMap(StorageNode::id, node -> node));
+    List<BlobId> lostIds = new ArrayList<>();
+    for (NodeProtocol.BlobSources blob : request.blobs()) {
+      if (!store.containsBlob(blob.blobId()) && store.getFreeBytes() < request.minFreeBytes()) {
+        throw new DeltaspanException(
+            ErrorCode.INSUFFICIENT_CAPACITY,
+            "the disk has %d free bytes, and must keep %d"
+                .formatted(store.getFreeBytes(), request.minFreeBytes()));
+      }
+      try {
+        blobClient.copyBlob(
+            blob.blobId(), Arrays.stream(blob.sourceIds()).mapToObj(sources::get).toList());
+      } catch (DeltaspanException failure) {
+        if (failure.getCode() != ErrorCode.DATA_LOST) {
+          throw failure;
+        }
+        lostIds.add(blob.blobId());
+      }
+    }
+    return lostIds.toArray(BlobId[]::new);
   }
 
   synchronized boolean deleteCopies(NodeProtocol.DeleteRequest request) {
@@ -71,11 +86,15 @@ public final class ReplicaHost {
 
   /** Deletes the local artifacts for which the leader has a committed tombstone. */
   void collectGarbage(LeaderClient leader) {
-    Long[] artifactIds = store.streamArtifacts(0).map(StoredParts::artifactId).toArray(Long[]::new);
-    if (artifactIds.length > 0) {
-      List.of(leader.callLeader(LeaderProtocol.FIND_TOMBSTONES, artifactIds))
-          .forEach(id -> store.deleteArtifacts(id, id));
-    }
+    long[][] ranges;
+    long fromId = 0;
+    do {
+      ranges = leader.callLeader(LeaderProtocol.LIST_TOMBSTONES, fromId);
+      for (long[] range : ranges) {
+        store.deleteArtifacts(range[0], range[1]);
+        fromId = range[1] + 1;
+      }
+    } while (ranges.length == LeaderProtocol.TOMBSTONE_PAGE_SIZE);
   }
 
   private synchronized void advanceEpoch(RepairFence fence) {

@@ -1,17 +1,26 @@
 package io.deltaspan.control.catalog;
 
-import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.storage.PlacementTable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Artifact ids, placements and tombstones.
+ * Artifact ids, references, placements and tombstones.
  *
  * <p>A node trusts its own copy of a blob, so an id must never name two contents, even in another
  * history: that of an earlier cluster whose blobs were left in the directory, or that of a catalog
@@ -20,33 +29,31 @@ import org.jspecify.annotations.Nullable;
  * follows the clock, which advances faster than attempts start.
  *
  * <p>Tombstones are explicit and stored as ranges, of which there are at most as many as live
- * artifacts and terms.
+ * artifacts and terms. A placement table exists while it has an artifact.
  */
 final class ArtifactTable {
   /** The serialized table. */
   record Image(
       long lastId,
-      List<StoredArtifact> artifacts,
-      Map<Long, Long> tombstoneRanges,
-      @Nullable Map<Long, List<Long>> references,
-      @Nullable Map<Long, Integer> retainCounts) {}
-
-  /** An artifact whose placement is encoded against that of its base. */
-  record StoredArtifact(long id, long baseId, long version, byte[] placement) {}
+      long lastSequence,
+      List<PlacementTable> tables,
+      List<ArtifactEntry> artifacts,
+      Map<Long, Long> tombstoneRanges) {}
 
   private static final long IDS_PER_TERM = 1_000_000_000L;
 
-  private final TreeMap<Long, ArtifactEntry> artifacts = new TreeMap<>();
+  private final Long2ObjectSortedMap<ArtifactEntry> artifacts = new Long2ObjectAVLTreeMap<>();
+  private final Map<Long, PlacementTable> tables = new TreeMap<>();
+  private final Map<Long, Integer> artifactCountsByTable = new HashMap<>();
 
   /** Maps the first id of each range of tombstones to its last id. */
   private final TreeMap<Long, Long> tombstoneRanges = new TreeMap<>();
 
-  private final Map<Long, List<Long>> references = new TreeMap<>();
-
-  /** The references to each artifact beyond that of its first owner. */
-  private final Map<Long, Integer> retainCounts = new TreeMap<>();
-
   private long lastId;
+  private long lastSequence;
+  private long tombstoneCount;
+  private long placementRevision;
+  private @Nullable Placements placements;
 
   long allocateId(long term, long nowMillis) {
     if (lastId < term * IDS_PER_TERM) {
@@ -59,56 +66,172 @@ final class ArtifactTable {
     return Optional.ofNullable(artifacts.get(id));
   }
 
-  /** Returns the parts of artifact {@code id}, or none if it does not exist. */
-  List<PartPlacement> getParts(long id) {
-    return findArtifact(id).map(ArtifactEntry::parts).orElse(List.of());
-  }
-
-  List<ArtifactEntry> listArtifacts() {
-    return List.copyOf(artifacts.values());
-  }
-
-  void addArtifact(ArtifactEntry artifact) {
-    artifacts.put(artifact.id(), artifact);
+  ArtifactRecord getRecord(long id) {
+    ArtifactEntry artifact = getEntry(id);
+    return artifact.toRecord(getTable(artifact.tableId()));
   }
 
   int countArtifacts() {
     return artifacts.size();
   }
 
+  /** Returns the table, which is empty if it has no artifact. */
+  PlacementTable getTable(long tableId) {
+    return Objects.requireNonNullElseGet(
+        tables.get(tableId), () -> PlacementTable.createEmpty(tableId));
+  }
+
+  Placements getPlacements() {
+    if (placements == null) {
+      SortedMap<Long, Placements.Table> byId = new TreeMap<>();
+      tables.forEach((id, table) -> byId.put(id, new Placements.Table(table, new ArrayList<>())));
+      List<ArtifactEntry> stored =
+          artifacts.values().stream().filter(artifact -> artifact.blobCount() > 0).toList();
+      for (ArtifactEntry artifact : stored) {
+        Objects.requireNonNull(byId.get(artifact.tableId())).artifacts().add(artifact);
+      }
+      placements = new Placements(lastSequence, stored, byId);
+    }
+    return placements;
+  }
+
+  /** Changes whenever a table changes or an exception is added. It is not replicated. */
+  long getPlacementRevision() {
+    return placementRevision;
+  }
+
+  /** Fails unless {@code commit} is current and names enough machines for each blob. */
+  void checkCommit(ArtifactCommit commit, NodeTable nodes) {
+    PlacementTable table = getTable(commit.tableId());
+    int[] checkedIds = null;
+    for (int part = 0; part < commit.blobCount(); part++) {
+      int[] holderIds = commit.exceptions().get(part);
+      if (holderIds == null && table.version() != commit.tableVersion()) {
+        throw new DeltaspanException(
+            ErrorCode.CONFLICT, "placement table " + table.id() + " changed during the commit");
+      }
+      holderIds = holderIds != null ? holderIds : table.findHolderIds(part);
+      if (!Arrays.equals(holderIds, checkedIds)) {
+        nodes.checkPlacement("part " + part, holderIds, new int[0]);
+        checkedIds = holderIds;
+      }
+    }
+  }
+
+  /** Adds an artifact that has one owner. {@link #checkCommit} must have accepted it. */
+  void addArtifact(long id, ArtifactCommit commit) {
+    ArtifactEntry artifact =
+        ArtifactEntry.create(
+            id,
+            commit.tableId(),
+            ++lastSequence,
+            commit.blobCount(),
+            commit.hasManifest(),
+            commit.sizeBytes());
+    if (commit.blobCount() > getTable(commit.tableId()).countParts()) {
+      extendTable(
+          commit.tableId(), commit.blobCount(), commit.exceptions(), commit.maxGroupParts());
+    }
+    putArtifact(artifact.replaceExceptions(getTable(commit.tableId()), commit.exceptions()));
+  }
+
+  /** Gives a group to each part that has none, on the nodes of the oldest artifact that has it. */
+  void groupAllParts() {
+    for (ArtifactEntry artifact : List.copyOf(artifacts.values())) {
+      if (artifact.blobCount() > getTable(artifact.tableId()).countParts()) {
+        extendTable(artifact.tableId(), artifact.blobCount(), artifact.exceptions(), 1);
+      }
+    }
+  }
+
+  /** Applies the moves of those groups that still exist, or fails without a change. */
+  void moveGroups(List<Command.GroupMove> moves, NodeTable nodes) {
+    Map<Long, Map<Integer, Command.GroupMove>> movesByTable = new TreeMap<>();
+    for (Command.GroupMove move : moves) {
+      PlacementTable table = getTable(move.tableId());
+      if (move.group() < table.countGroups()) {
+        nodes.checkPlacement(
+            "group " + move.group(), move.holderIds(), table.holderIds()[move.group()]);
+        movesByTable.computeIfAbsent(table.id(), _ -> new TreeMap<>()).put(move.group(), move);
+      }
+    }
+    applyMoves(movesByTable);
+  }
+
+  /**
+   * Changes the holders of groups. The artifacts up to a move's sequence follow their group, with
+   * their exceptions; the blobs of later ones stay where they are.
+   */
+  void applyMoves(Map<Long, Map<Integer, Command.GroupMove>> movesByTable) {
+    Map<Long, PlacementTable> oldTables = new HashMap<>();
+    movesByTable.forEach(
+        (tableId, moves) -> {
+          PlacementTable table = getTable(tableId);
+          oldTables.put(tableId, table);
+          Map<Integer, int[]> holderIds = new HashMap<>();
+          moves.forEach((group, move) -> holderIds.put(group, move.holderIds()));
+          putTable(table.replaceHolders(holderIds));
+        });
+    Map<Long, Long> minSequences = new HashMap<>();
+    movesByTable.values().stream()
+        .flatMap(moves -> moves.values().stream())
+        .forEach(move -> minSequences.merge(move.tableId(), move.throughSequence(), Math::min));
+    for (ArtifactEntry artifact : List.copyOf(artifacts.values())) {
+      PlacementTable oldTable = oldTables.get(artifact.tableId());
+      if (oldTable != null
+          && (artifact.sequence() > minSequences.getOrDefault(oldTable.id(), 0L)
+              || !artifact.exceptions().isEmpty())) {
+        putArtifact(
+            followMoves(artifact, oldTable, movesByTable.getOrDefault(oldTable.id(), Map.of())));
+      }
+    }
+  }
+
+  private ArtifactEntry followMoves(
+      ArtifactEntry artifact, PlacementTable oldTable, Map<Integer, Command.GroupMove> moves) {
+    Map<Integer, int[]> holderIds = new TreeMap<>(artifact.exceptions());
+    moves.forEach(
+        (group, move) -> {
+          int endPart = Math.min(artifact.blobCount(), oldTable.partEnds()[group]);
+          for (int part = oldTable.findFirstPart(group); part < endPart; part++) {
+            if (artifact.sequence() <= move.throughSequence()) {
+              holderIds.remove(part);
+            } else {
+              holderIds.putIfAbsent(part, PlacementTable.sortNodes(oldTable.holderIds()[group]));
+            }
+          }
+        });
+    return artifact.replaceExceptions(getTable(oldTable.id()), holderIds);
+  }
+
   List<Long> getReferences(long id) {
-    return references.getOrDefault(id, List.of());
+    return findArtifact(id).stream()
+        .flatMap(artifact -> Arrays.stream(artifact.references()).boxed())
+        .toList();
   }
 
   /** Keeps artifact {@code toId} as long as artifact {@code fromId} exists. */
   void addReference(long fromId, long toId) {
     retain(toId);
-    references.put(fromId, Stream.concat(getReferences(fromId).stream(), Stream.of(toId)).toList());
+    putArtifact(getEntry(fromId).addReference(toId));
   }
 
   void retain(long id) {
-    retainCounts.merge(id, 1, Integer::sum);
+    putArtifact(getEntry(id).addRetainCount(1));
   }
 
   /** Removes one reference; without any, the artifact is deleted and releases what it refers to. */
   void release(long id) {
-    if (retainCounts.containsKey(id)) {
-      retainCounts.compute(id, (_, count) -> count == null || count == 1 ? null : count - 1);
-    } else {
-      addTombstone(id);
-      getReferences(id).forEach(this::release);
-      references.remove(id);
-    }
-  }
-
-  void moveParts(Command.Move move) {
-    ArtifactEntry artifact = artifacts.get(move.artifactId());
-    if (artifact != null && artifact.version() == move.expectedVersion()) {
-      List<PartPlacement> parts = new ArrayList<>(artifact.parts());
-      move.parts().forEach(part -> parts.set(part.partIndex(), part));
-      addArtifact(
-          new ArtifactEntry(
-              artifact.id(), artifact.baseId(), artifact.version() + 1, List.copyOf(parts)));
+    Deque<Long> releasedIds = new ArrayDeque<>(List.of(id));
+    while (!releasedIds.isEmpty()) {
+      long releasedId = releasedIds.pop();
+      ArtifactEntry artifact = artifacts.get(releasedId);
+      if (artifact != null && artifact.retainCount() > 0) {
+        putArtifact(artifact.addRetainCount(-1));
+      } else {
+        releasedIds.addAll(getReferences(releasedId));
+        addTombstone(releasedId);
+      }
     }
   }
 
@@ -117,10 +240,14 @@ final class ArtifactTable {
     if (hasTombstone(id)) {
       return;
     }
-    artifacts.remove(id);
+    ArtifactEntry artifact = artifacts.remove(id);
+    if (artifact != null) {
+      countArtifact(artifact, -1);
+    }
     Map.Entry<Long, Long> previous = tombstoneRanges.floorEntry(id);
     long firstId = previous != null && previous.getValue() == id - 1 ? previous.getKey() : id;
     tombstoneRanges.put(firstId, Objects.requireNonNullElse(tombstoneRanges.remove(id + 1), id));
+    tombstoneCount++;
   }
 
   boolean hasTombstone(long id) {
@@ -129,36 +256,85 @@ final class ArtifactTable {
   }
 
   long countTombstones() {
-    return tombstoneRanges.entrySet().stream()
-        .mapToLong(range -> range.getValue() - range.getKey() + 1)
-        .sum();
+    return tombstoneCount;
+  }
+
+  /**
+   * Returns the first and the last id of up to {@code limit} ranges that end at {@code fromId} or
+   * later.
+   */
+  long[][] listTombstones(long fromId, int limit) {
+    long firstId = hasTombstone(fromId) ? tombstoneRanges.floorKey(fromId) : fromId;
+    return tombstoneRanges.tailMap(firstId).entrySet().stream()
+        .limit(limit)
+        .map(range -> new long[] {range.getKey(), range.getValue()})
+        .toArray(long[][]::new);
   }
 
   Image saveImage() {
-    List<StoredArtifact> stored = new ArrayList<>();
-    for (ArtifactEntry artifact : artifacts.values()) {
-      byte[] placement = PlacementCodec.encode(artifact.parts(), getParts(artifact.baseId()));
-      stored.add(
-          new StoredArtifact(artifact.id(), artifact.baseId(), artifact.version(), placement));
-    }
     return new Image(
         lastId,
-        stored,
-        new TreeMap<>(tombstoneRanges),
-        new TreeMap<>(references),
-        new TreeMap<>(retainCounts));
+        lastSequence,
+        List.copyOf(tables.values()),
+        List.copyOf(artifacts.values()),
+        new TreeMap<>(tombstoneRanges));
   }
 
   void restoreImage(Image image) {
     lastId = image.lastId();
-    references.putAll(Objects.requireNonNullElse(image.references(), Map.of()));
-    retainCounts.putAll(Objects.requireNonNullElse(image.retainCounts(), Map.of()));
+    lastSequence = image.lastSequence();
     tombstoneRanges.putAll(image.tombstoneRanges());
-    // A base has a lower id than its dependents, so it is restored before them.
-    for (StoredArtifact stored : image.artifacts()) {
-      List<PartPlacement> parts =
-          PlacementCodec.decode(stored.placement(), getParts(stored.baseId()));
-      addArtifact(new ArtifactEntry(stored.id(), stored.baseId(), stored.version(), parts));
+    tombstoneRanges.forEach((firstId, lastId) -> tombstoneCount += lastId - firstId + 1);
+    image.tables().forEach(this::putTable);
+    image.artifacts().forEach(this::putArtifact);
+  }
+
+  void putArtifact(ArtifactEntry artifact) {
+    if (artifacts.put(artifact.id(), artifact) == null) {
+      countArtifact(artifact, 1);
+      placementRevision += artifact.exceptions().isEmpty() ? 0 : 1;
     }
+    placements = null;
+  }
+
+  void putTable(PlacementTable table) {
+    tables.put(table.id(), table);
+    placementRevision++;
+    placements = null;
+  }
+
+  private void extendTable(
+      long tableId, int partCount, Map<Integer, int[]> holderIds, int maxGroupParts) {
+    boolean hasArtifacts = tables.containsKey(tableId);
+    PlacementTable table =
+        getTable(tableId)
+            .appendGroups(
+                partCount, part -> Objects.requireNonNull(holderIds.get(part)), maxGroupParts);
+    putTable(table);
+    for (ArtifactEntry artifact :
+        hasArtifacts ? List.copyOf(artifacts.values()) : List.<ArtifactEntry>of()) {
+      if (artifact.tableId() == tableId && !artifact.exceptions().isEmpty()) {
+        putArtifact(artifact.replaceExceptions(table, artifact.exceptions()));
+      }
+    }
+  }
+
+  private void countArtifact(ArtifactEntry artifact, int change) {
+    long tableId = artifact.tableId();
+    if (artifact.blobCount() > 0) {
+      tables.computeIfAbsent(tableId, PlacementTable::createEmpty);
+      if (artifactCountsByTable.merge(tableId, change, Integer::sum) == 0) {
+        artifactCountsByTable.remove(tableId);
+        tables.remove(tableId);
+      }
+    }
+    placements = null;
+  }
+
+  private ArtifactEntry getEntry(long id) {
+    return findArtifact(id)
+        .orElseThrow(
+            () ->
+                new DeltaspanException(ErrorCode.NOT_FOUND, "artifact " + id + " does not exist"));
   }
 }

@@ -8,6 +8,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import io.deltaspan.consensus.ReplicatedState;
+import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
@@ -16,6 +17,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.storage.PlacementTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -261,17 +263,36 @@ public final class Catalog implements ReplicatedState {
     return artifacts.findArtifact(artifactId);
   }
 
-  public ArtifactEntry getArtifact(long artifactId) {
-    return findArtifact(artifactId)
-        .orElseThrow(
-            () ->
-                new DeltaspanException(
-                    ErrorCode.NOT_FOUND, "artifact " + artifactId + " does not exist"));
+  public synchronized ArtifactRecord getArtifact(long artifactId) {
+    return artifacts.getRecord(artifactId);
   }
 
-  /** Returns the committed artifacts by ascending id. */
-  public synchronized List<ArtifactEntry> listArtifacts() {
-    return artifacts.listArtifacts();
+  /** Returns the artifacts at one position of the log, so that they agree on their tables. */
+  public synchronized List<ArtifactRecord> getArtifacts(List<Long> artifactIds) {
+    return artifactIds.stream().map(artifacts::getRecord).toList();
+  }
+
+  public synchronized int countArtifacts() {
+    return artifacts.countArtifacts();
+  }
+
+  /** Returns a placement table, which is empty if it has no artifact. */
+  public synchronized PlacementTable getTable(long tableId) {
+    return artifacts.getTable(tableId);
+  }
+
+  public synchronized Placements getPlacements() {
+    return artifacts.getPlacements();
+  }
+
+  /** Changes whenever a placement table changes or an exception is added. */
+  public synchronized long getPlacementRevision() {
+    return artifacts.getPlacementRevision();
+  }
+
+  /** Returns the first and last id of up to {@code limit} ranges, from {@code fromId} on. */
+  public synchronized long[][] listTombstones(long fromId, int limit) {
+    return artifacts.listTombstones(fromId, limit);
   }
 
   public synchronized boolean hasTombstone(long artifactId) {
@@ -307,6 +328,7 @@ public final class Catalog implements ReplicatedState {
       if (logVersion == RELEASED_VERSION) {
         // Every voter does this at the same entry, wherever it took its last version-1 image.
         ReleasedImage.addReferences(jobIndex, snapshots, artifacts);
+        artifacts.groupAllParts();
         logVersion = version;
       }
       idempotency.removeSurplus();
@@ -317,13 +339,14 @@ public final class Catalog implements ReplicatedState {
       case Command.MarkFormed _ -> nodes.markFormed();
       case Command.StartDrain drain -> nodes.startDrain(drain.nodeId());
       case Command.FinishDrain drain ->
-          nodes.finishDrain(drain.nodeId(), artifacts.listArtifacts());
+          nodes.finishDrain(drain.nodeId(), artifacts.getPlacements());
       case Command.SubmitJob submit -> value = jobs.submitJob(submit.request(), nowMillis);
       case Command.StartAttempt start ->
           value = jobs.openStage(start.jobId(), StagePlan.createStep(List.of()), term, nowMillis);
       case Command.OpenStage open ->
           value = jobs.openStage(open.jobId(), open.plan(), term, nowMillis);
       case Command.CommitStep commit -> jobs.commitStep(commit, nowMillis);
+      case Command.CommitStage commit -> jobs.commitStage(commit, nowMillis);
       case Command.OpenDetails open -> value = jobs.openDetails(open.jobIds(), term, nowMillis);
       case Command.CommitDetails commit -> jobs.commitDetails(commit.blobs());
       case Command.FailJob fail ->
@@ -340,7 +363,9 @@ public final class Catalog implements ReplicatedState {
       case Command.RevokeToken revoke ->
           idempotency.deleteOnce(
               revoke.requestId(), nowMillis, () -> tokens.revokeToken(revoke.name()));
-      case Command.MoveParts move -> move.moves().forEach(artifacts::moveParts);
+      case Command.MoveParts move ->
+          move.moves().forEach(new ReleasedPlacements(artifacts)::moveParts);
+      case Command.MoveGroups move -> artifacts.moveGroups(move.moves(), nodes);
     }
     return value;
   }

@@ -6,7 +6,6 @@ import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
-import io.deltaspan.storage.PartPlacement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.StartAttempt.class, name = "start_attempt"),
   @JsonSubTypes.Type(value = Command.OpenStage.class, name = "open_stage"),
   @JsonSubTypes.Type(value = Command.CommitStep.class, name = "commit_step"),
+  @JsonSubTypes.Type(value = Command.CommitStage.class, name = "commit_stage"),
   @JsonSubTypes.Type(value = Command.OpenDetails.class, name = "open_details"),
   @JsonSubTypes.Type(value = Command.CommitDetails.class, name = "commit_details"),
   @JsonSubTypes.Type(value = Command.FailJob.class, name = "fail_job"),
@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.DeleteJob.class, name = "delete_job"),
   @JsonSubTypes.Type(value = Command.DeleteSnapshot.class, name = "delete_snapshot"),
   @JsonSubTypes.Type(value = Command.MoveParts.class, name = "move_parts"),
+  @JsonSubTypes.Type(value = Command.MoveGroups.class, name = "move_groups"),
   @JsonSubTypes.Type(value = Command.CreateToken.class, name = "create_token"),
   @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token")
 })
@@ -57,10 +58,14 @@ public sealed interface Command {
   /** Aborts the job's open stage, opens a new one, and responds with its artifact id. */
   record OpenStage(String jobId, StagePlan plan) implements Command {}
 
+  /** Publishes the artifact of an open stage. */
+  record CommitStage(String jobId, CommittedStep step, boolean lastStep, ArtifactCommit artifact)
+      implements Command {}
+
   /**
-   * Publishes the artifact of an open stage.
+   * Version 1 of {@link CommitStage}.
    *
-   * @param placement encoded by {@link PlacementCodec} against the job's snapshot
+   * @param placement each part's size and holders, encoded against the job's snapshot
    * @param baseVersion the version of the snapshot's placement that it was encoded against
    */
   record CommitStep(
@@ -76,8 +81,7 @@ public sealed interface Command {
   /** Replaces details by their durable blobs. Ignores the blobs of aborted moves. */
   record CommitDetails(List<DetailsBlob> blobs) implements Command {}
 
-  /** {@code placement} is encoded by {@link PlacementCodec}, without a base. */
-  record DetailsBlob(String jobId, long artifactId, byte[] summary, byte[] placement) {}
+  record DetailsBlob(String jobId, long artifactId, byte[] summary, ArtifactCommit artifact) {}
 
   record FailJob(String jobId, JobRecord.Failure failure) implements Command {}
 
@@ -96,9 +100,20 @@ public sealed interface Command {
   /** A repeated {@code requestId} gets the first response and changes nothing. */
   record RevokeToken(String requestId, String name) implements Command {}
 
-  /** Replaces the placements of some parts, in those artifacts that still exist. */
+  /** Replaces the holders of those placement groups that still exist. */
+  record MoveGroups(List<GroupMove> moves) implements Command {}
+
+  /**
+   * States that {@code holderIds} have every blob of a group, for the artifacts whose {@link
+   * ArtifactEntry#sequence} is at most {@code throughSequence}.
+   */
+  record GroupMove(long tableId, int group, int[] holderIds, long throughSequence) {}
+
+  /** Version 1: replaces the placements of some parts, in those artifacts that still exist. */
   record MoveParts(List<Move> moves) implements Command {}
 
   /** New placements for an artifact; ignored unless it is still at {@code expectedVersion}. */
-  record Move(long artifactId, long expectedVersion, List<PartPlacement> parts) {}
+  record Move(long artifactId, long expectedVersion, List<ReleasedPart> parts) {}
+
+  record ReleasedPart(int partIndex, int sizeBytes, int[] nodeIds) {}
 }

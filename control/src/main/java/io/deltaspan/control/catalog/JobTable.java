@@ -10,7 +10,6 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
-import io.deltaspan.storage.PartPlacement;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -103,19 +102,24 @@ final class JobTable {
     return artifactId;
   }
 
+  void commitStage(Command.CommitStage command, long nowMillis) {
+    JobEntry entry = jobs.getJob(command.jobId());
+    StagePlan plan = getOpenPlan(entry, command.step().artifactId());
+    artifacts.checkCommit(command.artifact(), nodes);
+    artifacts.addArtifact(command.step().artifactId(), command.artifact());
+    closeStage(entry, plan, command.step(), command.lastStep(), nowMillis);
+  }
+
   void commitStep(Command.CommitStep command, long nowMillis) {
     JobEntry entry = jobs.getJob(command.jobId());
-    CommittedStep step = command.step();
-    StagePlan plan = getOpenPlan(entry, step.artifactId());
-    long baseId = entry.status().snapshotArtifactId();
-    if (artifacts.findArtifact(baseId).map(ArtifactEntry::version).orElse(0L)
-        != command.baseVersion()) {
-      throw createConflict("the placement of artifact " + baseId + " changed during the commit");
-    }
-    List<PartPlacement> parts =
-        PlacementCodec.decode(command.placement(), artifacts.getParts(baseId));
-    parts.forEach(nodes::checkReplication);
-    artifacts.addArtifact(new ArtifactEntry(step.artifactId(), baseId, 0, parts));
+    StagePlan plan = getOpenPlan(entry, command.step().artifactId());
+    new ReleasedPlacements(artifacts)
+        .commitStep(command, entry.status().snapshotArtifactId(), nodes);
+    closeStage(entry, plan, command.step(), command.lastStep(), nowMillis);
+  }
+
+  private void closeStage(
+      JobEntry entry, StagePlan plan, CommittedStep step, boolean lastStep, long nowMillis) {
     JobKind kind = entry.status().kind();
     // Nothing reads a verification's artifact, so it does not keep a deleted snapshot's blobs.
     if (kind != JobKind.VERIFY) {
@@ -125,7 +129,7 @@ final class JobTable {
     }
     plan.inputIds().forEach(artifacts::release);
     JobEntry committed = entry.commitStage(step, plan.output());
-    if (plan.output() == StagePlan.Output.RESULT && (command.lastStep() || kind.isBuild())) {
+    if (plan.output() == StagePlan.Output.RESULT && (lastStep || kind.isBuild())) {
       completeJob(committed, step, nowMillis);
     } else {
       jobs.putJob(committed);
@@ -161,14 +165,12 @@ final class JobTable {
 
   void commitDetails(List<Command.DetailsBlob> blobs) {
     for (Command.DetailsBlob blob : blobs) {
-      PlacementCodec.decode(blob.placement(), List.of()).forEach(nodes::checkReplication);
+      artifacts.checkCommit(blob.artifact(), nodes);
     }
     for (Command.DetailsBlob blob : blobs) {
       JobEntry entry = jobs.findJob(blob.jobId()).orElse(null);
       if (entry != null && entry.intentId() == blob.artifactId()) {
-        artifacts.addArtifact(
-            new ArtifactEntry(
-                blob.artifactId(), 0, 0, PlacementCodec.decode(blob.placement(), List.of())));
+        artifacts.addArtifact(blob.artifactId(), blob.artifact());
         for (long resultId : entry.listResultIds()) {
           artifacts.addReference(blob.artifactId(), resultId);
           artifacts.release(resultId);

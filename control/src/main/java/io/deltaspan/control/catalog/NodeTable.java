@@ -3,7 +3,7 @@ package io.deltaspan.control.catalog;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.NodeEntry.Lifecycle;
-import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -76,34 +76,57 @@ final class NodeTable {
     setLifecycle(node, Lifecycle.DRAINING);
   }
 
-  /** Retires a draining node, unless one of {@code artifacts} still has a copy on it. */
-  void finishDrain(int nodeId, List<ArtifactEntry> artifacts) {
+  /** Retires a draining node, unless {@code placements} still name it. */
+  void finishDrain(int nodeId, Placements placements) {
     NodeEntry node = nodes.get(nodeId);
-    boolean holdsCopies = artifacts.stream().anyMatch(artifact -> artifact.hasCopyOn(nodeId));
-    if (node != null && node.lifecycle() == Lifecycle.DRAINING && !holdsCopies) {
+    if (node != null && node.lifecycle() == Lifecycle.DRAINING && !placements.hasCopyOn(nodeId)) {
       setLifecycle(node, Lifecycle.DRAINED);
     }
   }
 
-  /** Fails with {@code UNAVAILABLE} unless {@code part} has all its copies on distinct machines. */
-  void checkReplication(PartPlacement part) {
-    List<NodeEntry> holders =
-        Arrays.stream(part.nodeIds())
-            .mapToObj(nodes::get)
+  /**
+   * Fails with {@code UNAVAILABLE} unless {@code nodeIds} are exactly f + 1 nodes on distinct
+   * machines. Only those among {@code formerIds} may have been replaced, for lack of another node.
+   */
+  void checkPlacement(String subject, int[] nodeIds, int[] formerIds) {
+    long replacedCount =
+        Arrays.stream(nodeIds)
+            .distinct()
             .filter(
-                node -> node != null && (node.isActive() || node.lifecycle() == Lifecycle.DRAINING))
-            .toList();
-    int machineCount = NodeEntry.countMachines(holders);
+                nodeId -> PlacementTable.containsNode(formerIds, nodeId) && !mayHoldCopies(nodeId))
+            .count();
+    checkMachineCount(subject, nodeIds, countMachines(nodeIds) + (int) replacedCount);
+    if (nodeIds.length != settings.countReplicas()) {
+      throw new DeltaspanException(
+          ErrorCode.INTERNAL,
+          "%s names the nodes %s; expected %d"
+              .formatted(subject, Arrays.toString(nodeIds), settings.countReplicas()));
+    }
+  }
+
+  /** The check of version 1: fails unless at least f + 1 machines are among {@code nodeIds}. */
+  void checkReplication(String subject, int[] nodeIds) {
+    checkMachineCount(subject, nodeIds, countMachines(nodeIds));
+  }
+
+  private void checkMachineCount(String subject, int[] nodeIds, int machineCount) {
     if (machineCount < settings.countReplicas()) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
-          "part %d on nodes %s has copies on %d machines; expected %d"
+          "%s on nodes %s has copies on %d machines; expected %d"
               .formatted(
-                  part.partIndex(),
-                  Arrays.toString(part.nodeIds()),
-                  machineCount,
-                  settings.countReplicas()));
+                  subject, Arrays.toString(nodeIds), machineCount, settings.countReplicas()));
     }
+  }
+
+  private int countMachines(int[] nodeIds) {
+    return NodeEntry.countMachines(
+        Arrays.stream(nodeIds).filter(this::mayHoldCopies).mapToObj(nodes::get).toList());
+  }
+
+  private boolean mayHoldCopies(int nodeId) {
+    NodeEntry node = nodes.get(nodeId);
+    return node != null && (node.isActive() || node.lifecycle() == Lifecycle.DRAINING);
   }
 
   Image saveImage() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 record ReleasedImage(
     long term,
     NodeTable.Image nodes,
-    ArtifactTable.Image artifacts,
+    ReleasedPlacements.Image artifacts,
     Idempotency idempotency,
     Jobs jobs,
     TokenTable.Image tokens) {
@@ -99,7 +99,7 @@ record ReleasedImage(
         1,
         image.term,
         image.nodes,
-        image.artifacts,
+        image.artifacts.convert(),
         image.idempotency.convert(),
         image.jobs.convert(),
         image.jobs.snapshots(),

@@ -1,23 +1,17 @@
 package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.catalog.ArtifactCommit;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.JobEntry;
-import io.deltaspan.control.catalog.PlacementCodec;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
-import io.deltaspan.storage.ArtifactWriter;
-import io.deltaspan.storage.BlobClient;
-import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Moves the details of complete jobs from the catalog into blobs, one artifact per job. Like a
@@ -27,8 +21,8 @@ import java.util.concurrent.TimeUnit;
 record DetailMover(
     LeaderContext context,
     Membership membership,
-    Inventories inventories,
-    BlobClient blobs,
+    InventoryCollector inventories,
+    ArtifactPublisher publisher,
     StepDriver driver) {
   /** Collects the jobs of this long into one batch, which costs two log entries. */
   private static final Duration INTERVAL = Duration.ofMillis(500);
@@ -63,18 +57,19 @@ record DetailMover(
     long[] artifactIds =
         Json.fromTree(context.commitCommand(new Command.OpenDetails(jobIds)), long[].class);
     List<StorageNode> nodes = holders.stream().map(each -> each.entry().toStorageNode()).toList();
-    List<ArtifactWriter> writers = new ArrayList<>();
+    List<ArtifactPublisher.StandaloneWrite> writes = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
-      writers.add(
-          writeDetails(artifactIds[index], batch.get(index).job().details().encodeBlob(), nodes));
+      writes.add(
+          publisher.writeStandalone(
+              artifactIds[index], batch.get(index).job().details().encodeBlob(), nodes));
     }
     List<Command.DetailsBlob> written = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
       try {
-        byte[] placement = PlacementCodec.encode(writers.get(index).awaitDurable(), List.of());
+        ArtifactCommit artifact = writes.get(index).awaitCommit();
         written.add(
             new Command.DetailsBlob(
-                jobIds.get(index), artifactIds[index], summaries.get(index), placement));
+                jobIds.get(index), artifactIds[index], summaries.get(index), artifact));
       } catch (DeltaspanException failure) {
         TaskGroup.logFailure("details", failure);
       }
@@ -82,21 +77,5 @@ record DetailMover(
     context.commitCommand(new Command.CommitDetails(written));
     inventories.recheckHolders(holders);
     return written.size() == batch.size();
-  }
-
-  private ArtifactWriter writeDetails(long artifactId, byte[] content, List<StorageNode> nodes) {
-    int replicaCount = context.catalog().getSettings().countReplicas();
-    ArtifactWriter writer =
-        new ArtifactWriter(
-            blobs,
-            artifactId,
-            _ -> ReplicaSelector.selectNodes(nodes, new int[0], artifactId, replicaCount),
-            MAX_BATCH_BYTES);
-    writer.writePart(0, content);
-    CompletableFuture.delayedExecutor(
-            context.timings().callTimeout().toMillis(), TimeUnit.MILLISECONDS)
-        .execute(
-            () -> writer.abort(new DeltaspanException(ErrorCode.UNAVAILABLE, "a write timed out")));
-    return writer;
   }
 }

@@ -28,8 +28,7 @@ record JobReader(Catalog catalog, Membership membership, Scheduler scheduler, St
           status, withDetails ? entry.job().details() : null, 0, List.of());
     }
     List<StorageNode> holders =
-        Arrays.stream(
-                catalog.getArtifact(entry.detailsId()).toRecord().parts().getFirst().nodeIds())
+        Arrays.stream(catalog.getArtifact(entry.detailsId()).findHolderIds(0))
             .mapToObj(membership.getMembers()::get)
             .filter(Objects::nonNull)
             .map(member -> member.entry().toStorageNode())

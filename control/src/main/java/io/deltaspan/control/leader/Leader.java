@@ -17,6 +17,7 @@ import io.deltaspan.control.protocol.LeaderProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,8 @@ final class Leader implements AutoCloseable {
   private final LeaderContext context;
   private final Catalog catalog;
   private final Membership membership;
-  private final Inventories inventories;
+  private final InventoryCollector inventories;
+  private final Reconciler reconciler;
   private final StepPlanner planner;
   private final Scheduler scheduler;
   private final JobReader jobReader;
@@ -42,14 +44,24 @@ final class Leader implements AutoCloseable {
     AttemptFences fences = new AttemptFences(context.term());
     LinkFailures linkFailures = new LinkFailures(() -> context.timings().exclusionDuration());
     membership = new Membership(context, fences);
-    inventories = new Inventories(context, membership);
-    planner = new StepPlanner(catalog, inventories, linkFailures);
+    inventories = new InventoryCollector(context, membership);
+    reconciler = new Reconciler(context, membership, inventories, fences);
+    ArtifactPublisher publisher =
+        new ArtifactPublisher(context, node.blobs(), inventories, reconciler);
+    planner = new StepPlanner(catalog, membership, inventories, linkFailures);
     scheduler =
         new Scheduler(
             new StepAttempt.Services(
-                context, membership, inventories, fences, linkFailures, planner, node.control()));
+                context,
+                membership,
+                reconciler,
+                publisher,
+                fences,
+                linkFailures,
+                planner,
+                node.control()));
     jobReader = new JobReader(catalog, membership, scheduler, node.driver());
-    detailMover = new DetailMover(context, membership, inventories, node.blobs(), node.driver());
+    detailMover = new DetailMover(context, membership, inventories, publisher, node.driver());
   }
 
   /** Does not block. */
@@ -68,7 +80,7 @@ final class Leader implements AutoCloseable {
               detailMover.start();
               new IndexRetrier(context, this::submitJob).start();
               new VoterManager(context, membership).start();
-              new Repairer(context, membership, inventories, scheduler::isParticipant).start();
+              reconciler.start(scheduler::isParticipant);
             });
   }
 
@@ -140,22 +152,23 @@ final class Leader implements AutoCloseable {
   ClusterView getClusterView() {
     awaitReady();
     context.confirmLeadership();
-    ReplicaView view = inventories.awaitView(REPORT_TIMEOUT);
+    inventories.awaitValid(REPORT_TIMEOUT);
+    Map<Integer, Member> members = membership.getMembers();
     ClusterSettings settings = catalog.getSettings();
     List<String> voterAddresses = new ArrayList<>(context.log().getVoterAddresses());
     voterAddresses.removeAll(context.log().getRejoiningAddresses());
     return readCatalog(
         () ->
             new ClusterView(
-                view.members().values().stream()
+                members.values().stream()
                     .map(member -> member.entry().toRecord(member.live()))
                     .toList(),
-                planner.listExcludedIds(view.members().values()),
+                planner.listExcludedIds(members.values()),
                 voterAddresses,
                 context.endpoint().getAddress(),
                 settings.countReplicas(),
-                view.countUnderReplicated(catalog.listArtifacts(), settings.countReplicas()),
-                Admission.findWriteRefusal(settings, view.members().values()).orElse(null)));
+                reconciler.countParts(members),
+                Admission.findWriteRefusal(settings, members.values()).orElse(null)));
   }
 
   /** Discards the read if the term ended during it, since the log may then reset the catalog. */

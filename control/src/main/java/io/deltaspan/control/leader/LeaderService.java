@@ -84,10 +84,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
                 .toArray(SnapshotRecord[]::new));
     registerRead(
         LeaderProtocol.GET_ARTIFACTS,
-        ids ->
-            Arrays.stream(ids)
-                .map(id -> catalog.getArtifact(id).toRecord())
-                .toArray(ArtifactRecord[]::new));
+        ids -> Arrays.stream(ids).map(catalog::getArtifact).toArray(ArtifactRecord[]::new));
     registerRead(LeaderProtocol.LIST_TOKENS, _ -> catalog.listTokens().toArray(TokenRecord[]::new));
     registerRead(
         LeaderProtocol.FIND_TOKEN,
@@ -97,11 +94,11 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
                 .toArray(TokenRecord[]::new));
     // A tombstone is permanent, so even a deposed leader's answer is true.
     endpoint.register(
-        LeaderProtocol.FIND_TOMBSTONES,
-        ids ->
+        LeaderProtocol.LIST_TOMBSTONES,
+        fromId ->
             getLeader()
                 .readCatalog(
-                    () -> Arrays.stream(ids).filter(catalog::hasTombstone).toArray(Long[]::new)));
+                    () -> catalog.listTombstones(fromId, LeaderProtocol.TOMBSTONE_PAGE_SIZE)));
     updateLeader();
   }
 

@@ -2,6 +2,7 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.control.catalog.NodeEntry;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node as the leader saw it at one moment.
@@ -41,6 +42,11 @@ record Member(
 
   DiskVersion getDiskVersion() {
     return new DiskVersion(entry.registration().incarnation(), lossCount);
+  }
+
+  /** Returns whether {@code current}, a later state of this node, has lost no copy since. */
+  boolean hasSameDisk(@Nullable Member current) {
+    return current != null && current.getDiskVersion().equals(getDiskVersion());
   }
 
   static int countMachines(Collection<Member> members) {

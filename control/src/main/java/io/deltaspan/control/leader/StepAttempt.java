@@ -3,12 +3,12 @@ package io.deltaspan.control.leader;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
-import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.Command;
-import io.deltaspan.control.catalog.PlacementCodec;
+import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
@@ -33,7 +33,8 @@ final class StepAttempt {
   record Services(
       LeaderContext context,
       Membership membership,
-      Inventories inventories,
+      Reconciler reconciler,
+      ArtifactPublisher publisher,
       AttemptFences fences,
       LinkFailures linkFailures,
       StepPlanner planner,
@@ -47,8 +48,6 @@ final class StepAttempt {
 
   /** The probe timeouts within which a request or a response must be delivered. */
   private static final int LOST_CALL_FACTOR = 5;
-
-  private static final int MAX_COMMIT_TRIES = 5;
 
   private final Services services;
   private final LeaderContext context;
@@ -96,18 +95,19 @@ final class StepAttempt {
           request.inputJobId() == null ? null : services.control().getJob(request.inputJobId());
       StepPlanner.Inputs inputs = services.planner().getInputs(request);
       StagePlan stage =
-          StagePlan.createStep(inputs.artifacts().stream().map(ArtifactEntry::id).toList());
+          StagePlan.createStep(
+              inputs.artifacts().stream().map(ArtifactRecord::artifactId).toList());
       artifactId = context.commitCommand(new Command.OpenStage(jobId, stage)).asLong();
       long startNanos = System.nanoTime();
       services.fences().addAttempt(artifactId);
-      dispatchStep(inputs, inputJob);
+      StepAssignment assignment = dispatchStep(inputs.snapshot(), stage, inputJob);
       accountedAtNanos = System.nanoTime();
       JobRecord.Failure failure = awaitOutcomes();
       if (failure != null) {
         abortParticipants();
         return Optional.of(findRootCause(failure));
       }
-      commitStep(Duration.ofNanos(System.nanoTime() - startNanos));
+      commitStep(assignment, Duration.ofNanos(System.nanoTime() - startNanos));
       return Optional.empty();
     } catch (RuntimeException failure) {
       // Most failures here mean that the job was cancelled, or the log or a holder is unavailable.
@@ -121,14 +121,21 @@ final class StepAttempt {
     }
   }
 
-  private void dispatchStep(StepPlanner.Inputs inputs, @Nullable JobRecord inputJob) {
+  private StepAssignment dispatchStep(
+      @Nullable SnapshotRecord snapshot, StagePlan stage, @Nullable JobRecord inputJob) {
+    // The attempt is in the fence by now, so the holders that these placements name keep their
+    // copies.
+    List<ArtifactRecord> inputs = context.catalog().getArtifacts(stage.inputIds());
     StepAssignment assignment =
         new StepAssignment(
             artifactId,
             context.catalog().getEntry(jobId).job(),
-            inputs.snapshot(),
+            snapshot,
             inputJob,
-            inputs.artifacts().stream().map(ArtifactEntry::toRecord).toList(),
+            inputs,
+            inputs.isEmpty()
+                ? Map.of()
+                : services.reconciler().getMovingGroups(inputs.getFirst().table().id()),
             plan.participants().stream().map(member -> member.entry().toRecord(true)).toList(),
             plan.readableNodes().stream().map(member -> member.entry().toStorageNode()).toList(),
             context.catalog().getSettings().countReplicas());
@@ -144,6 +151,7 @@ final class StepAttempt {
               .exceptionally(failure -> describeCallFailure(address, failure))
               .thenAccept(outcome -> recordOutcome(participantIndex, outcome));
     }
+    return assignment;
   }
 
   /** A failed call counts against the node alone, so the retry avoids it before a probe fails. */
@@ -285,7 +293,7 @@ final class StepAttempt {
         .orElse(first);
   }
 
-  private void commitStep(Duration duration) {
+  private void commitStep(StepAssignment assignment, Duration duration) {
     List<StepResult> results =
         outcomes.values().stream()
             .map(outcome -> Objects.requireNonNull(outcome.result()))
@@ -298,27 +306,14 @@ final class StepAttempt {
     checkParts(parts);
     CommittedStep step =
         new CommittedStep(artifactId, duration.toMillis(), results.getFirst().output());
-    for (int tryCount = 1; context.catalog().findArtifact(artifactId).isEmpty(); tryCount++) {
-      Optional<ArtifactEntry> base = context.catalog().findArtifact(request.snapshotArtifactId());
-      byte[] placement =
-          PlacementCodec.encode(parts, base.map(ArtifactEntry::parts).orElse(List.of()));
-      try {
-        context.commitCommand(
-            new Command.CommitStep(
-                jobId,
-                step,
-                results.getFirst().lastStep(),
-                placement,
-                base.map(ArtifactEntry::version).orElse(0L)));
-        break;
-      } catch (DeltaspanException failure) {
-        // A repair may have moved the snapshot's parts, or the log may have been slow.
-        if (tryCount == MAX_COMMIT_TRIES) {
-          throw failure;
-        }
-      }
-    }
-    services.inventories().recheckHolders(plan.participants());
+    services
+        .publisher()
+        .publishStep(
+            assignment,
+            plan.participants(),
+            parts,
+            artifact ->
+                new Command.CommitStage(jobId, step, results.getFirst().lastStep(), artifact));
   }
 
   private void checkParts(List<PartPlacement> parts) {

@@ -2,19 +2,21 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.Catalog;
+import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.placement.ReplicaView;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.storage.PartPlacement;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes of a job's next step. */
@@ -27,14 +29,20 @@ final class StepPlanner {
   record Plan(List<Member> participants, List<Member> readableNodes, boolean hasAbsentHolders) {}
 
   /** What a step reads. */
-  record Inputs(@Nullable SnapshotRecord snapshot, List<ArtifactEntry> artifacts) {}
+  record Inputs(@Nullable SnapshotRecord snapshot, List<ArtifactRecord> artifacts) {}
 
   private final Catalog catalog;
-  private final Inventories inventories;
+  private final Membership membership;
+  private final InventoryCollector inventories;
   private final LinkFailures linkFailures;
 
-  StepPlanner(Catalog catalog, Inventories inventories, LinkFailures linkFailures) {
+  StepPlanner(
+      Catalog catalog,
+      Membership membership,
+      InventoryCollector inventories,
+      LinkFailures linkFailures) {
     this.catalog = catalog;
+    this.membership = membership;
     this.inventories = inventories;
     this.linkFailures = linkFailures;
   }
@@ -44,20 +52,19 @@ final class StepPlanner {
       return new Inputs(null, List.of());
     }
     SnapshotRecord snapshot = catalog.getSnapshot(request.snapshotName());
-    return new Inputs(
-        snapshot,
-        catalog.listInputIds(request, snapshot).stream().map(catalog::getArtifact).toList());
+    return new Inputs(snapshot, catalog.getArtifacts(catalog.listInputIds(request, snapshot)));
   }
 
   /** Fails, with the reason, if the step cannot run now. */
   Plan planStep(JobRequest request) {
-    ReplicaView view = inventories.getView();
-    List<Member> participants = selectParticipants(request, view.members().values());
-    List<ArtifactEntry> artifacts = getInputs(request).artifacts();
+    Map<Integer, Member> members = membership.getMembers();
+    ReplicaView view = inventories.getView(members);
+    List<Member> participants = selectParticipants(request, members.values());
+    List<ArtifactRecord> artifacts = getInputs(request).artifacts();
     // Excluded nodes may be slow or cut off, so they serve reads only if a part has no other
     // holder.
     Set<Member> participantSet = Set.copyOf(participants);
-    List<Member> liveNodes = view.members().values().stream().filter(Member::live).toList();
+    List<Member> liveNodes = members.values().stream().filter(Member::live).toList();
     List<Member> readableNodes =
         liveNodes.stream()
             .filter(
@@ -77,15 +84,15 @@ final class StepPlanner {
       }
     }
     boolean hasAbsentHolders =
-        readableNodes.size() < view.members().size()
-            && hasAbsentHolders(artifacts, getIds(readableNodes), view.members().keySet());
+        readableNodes.size() < members.size()
+            && hasAbsentHolders(artifacts, getIds(readableNodes), members.keySet());
     return new Plan(participants, readableNodes, hasAbsentHolders);
   }
 
   /** Returns whether a new step of {@code request} would leave out {@code member}. */
   boolean isAvoidable(JobRequest request, Member member) {
     try {
-      return !getIds(selectParticipants(request, inventories.getView().members().values()))
+      return !getIds(selectParticipants(request, membership.getMembers().values()))
           .contains(member.getId());
     } catch (DeltaspanException _) {
       return false;
@@ -146,13 +153,16 @@ final class StepPlanner {
   }
 
   private static Optional<BlobId> findUnreadablePart(
-      List<ArtifactEntry> artifacts, List<Member> readableNodes, ReplicaView view) {
+      List<ArtifactRecord> artifacts, List<Member> readableNodes, ReplicaView view) {
     Set<Integer> readableIds = getIds(readableNodes);
-    for (ArtifactEntry artifact : artifacts) {
-      for (PartPlacement part : artifact.parts()) {
-        BlobId blobId = new BlobId(artifact.id(), part.partIndex());
-        if (Arrays.stream(part.nodeIds())
-            .noneMatch(nodeId -> readableIds.contains(nodeId) && !view.isMissing(nodeId, blobId))) {
+    for (ArtifactRecord artifact : artifacts) {
+      for (int part = 0; part < artifact.partCount(); part++) {
+        BlobId blobId = new BlobId(artifact.artifactId(), part);
+        if (Arrays.stream(artifact.findHolderIds(part))
+            .noneMatch(
+                nodeId ->
+                    readableIds.contains(nodeId)
+                        && !view.isMissing(nodeId, blobId.artifactId(), blobId.partIndex()))) {
           return Optional.of(blobId);
         }
       }
@@ -161,10 +171,11 @@ final class StepPlanner {
   }
 
   private static boolean hasAbsentHolders(
-      List<ArtifactEntry> artifacts, Set<Integer> readableIds, Set<Integer> memberIds) {
+      List<ArtifactRecord> artifacts, Set<Integer> readableIds, Set<Integer> memberIds) {
     return artifacts.stream()
-        .flatMap(artifact -> artifact.parts().stream())
-        .flatMapToInt(part -> Arrays.stream(part.nodeIds()))
+        .flatMap(
+            artifact -> IntStream.range(0, artifact.partCount()).mapToObj(artifact::findHolderIds))
+        .flatMapToInt(Arrays::stream)
         .anyMatch(nodeId -> memberIds.contains(nodeId) && !readableIds.contains(nodeId));
   }
 

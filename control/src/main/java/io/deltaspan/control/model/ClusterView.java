@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param excludedNodeIds nodes that are up but that steps leave out, for a failed link, slowness or
  *     a full disk
  * @param voterAddresses the voters, without those that have restarted and not yet caught up
- * @param underReplicatedCount parts with fewer copies on live machines than {@code replicaCount}
  * @param writeRefusal why loads and jobs are refused now, or null when they are accepted
  */
 public record ClusterView(
@@ -18,5 +17,5 @@ public record ClusterView(
     List<String> voterAddresses,
     String leaderAddress,
     int replicaCount,
-    long underReplicatedCount,
+    ReplicaHealth health,
     @Nullable String writeRefusal) {}

@@ -1,7 +1,10 @@
 package io.deltaspan.control.model;
 
+import io.deltaspan.storage.PlacementTable;
+import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param artifactId the artifact to write. Unique to the attempt and increasing, so also its epoch
  * @param snapshot null for a load
  * @param artifacts the snapshot's, its index's and those of {@code inputJob}
+ * @param movingGroups the new holders of those groups of the snapshot's table that are moving
  * @param participants the nodes that compute and that may receive replicas, in rank order
  * @param readableNodes every node that may serve reads, participants included
  */
@@ -19,6 +23,32 @@ public record StepAssignment(
     @Nullable SnapshotRecord snapshot,
     @Nullable JobRecord inputJob,
     List<ArtifactRecord> artifacts,
+    Map<Integer, int[]> movingGroups,
     List<NodeRecord> participants,
     List<StorageNode> readableNodes,
-    int replicaCount) {}
+    int replicaCount) {
+
+  /** Returns the placement table of the step's output: the snapshot's, or a new one for a load. */
+  public PlacementTable findOutputTable() {
+    return artifacts.isEmpty() || artifacts.getFirst().table().id() == PlacementTable.NO_ID
+        ? PlacementTable.createEmpty(artifactId)
+        : artifacts.getFirst().table();
+  }
+
+  /**
+   * Places an output part on the holders of its group or, in a load, first on its writer. Other
+   * participants stand in for holders that take no part in the step.
+   */
+  public List<StorageNode> selectHolders(int partIndex, int writerId) {
+    List<StorageNode> nodes = participants.stream().map(NodeRecord::node).toList();
+    PlacementTable table = findOutputTable();
+    int group = table.findGroup(partIndex);
+    int[] preferredIds =
+        snapshot == null
+            ? ReplicaSelector.listPreferredIds(nodes, writerId, partIndex)
+            : movingGroups.getOrDefault(group, table.findHolderIds(partIndex));
+    long key =
+        table.id() << 32 | (group < table.countGroups() ? table.findFirstPart(group) : partIndex);
+    return ReplicaSelector.selectNodes(nodes, preferredIds, key, replicaCount);
+  }
+}

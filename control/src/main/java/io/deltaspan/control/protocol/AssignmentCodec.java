@@ -1,13 +1,12 @@
 package io.deltaspan.control.protocol;
 
 import io.deltaspan.common.Json;
-import io.deltaspan.control.catalog.PlacementCodec;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StepAssignment;
-import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.ByteArrayInputStream;
@@ -17,8 +16,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -34,16 +36,16 @@ public final class AssignmentCodec {
   public record Encoded(
       long artifactId, SharedContent.Reference job, SharedContent.Reference inputs) {}
 
-  /** Everything but the job; each placement is encoded against that of the first artifact. */
+  /** Everything but the job; each placement table is sent once, apart from its artifacts. */
   record Inputs(
       @Nullable SnapshotRecord snapshot,
       @Nullable JobRecord inputJob,
-      List<Placement> placements,
+      List<PlacementTable> tables,
+      List<ArtifactRecord> artifacts,
+      Map<Integer, int[]> movingGroups,
       List<NodeRecord> participants,
       List<StorageNode> readableNodes,
       int replicaCount) {}
-
-  record Placement(long artifactId, byte[] encoded) {}
 
   private record DecodedInputs(String digest, Inputs inputs, List<ArtifactRecord> artifacts) {}
 
@@ -57,18 +59,17 @@ public final class AssignmentCodec {
   /** Returns the request of each participant, in rank order. */
   public List<NodeProtocol.StepRequest> createRequests(
       NodeProtocol.Fence fence, StepAssignment assignment) {
-    List<Placement> placements = new ArrayList<>();
-    for (ArtifactRecord artifact : assignment.artifacts()) {
-      List<PartPlacement> base =
-          placements.isEmpty() ? List.of() : assignment.artifacts().getFirst().parts();
-      placements.add(
-          new Placement(artifact.artifactId(), PlacementCodec.encode(artifact.parts(), base)));
-    }
+    Map<Long, PlacementTable> tables = new TreeMap<>();
+    assignment.artifacts().forEach(artifact -> tables.put(artifact.table().id(), artifact.table()));
     Inputs inputs =
         new Inputs(
             assignment.snapshot(),
             assignment.inputJob(),
-            placements,
+            List.copyOf(tables.values()),
+            assignment.artifacts().stream()
+                .map(each -> each.replaceTable(PlacementTable.createEmpty(each.table().id())))
+                .toList(),
+            assignment.movingGroups(),
             assignment.participants(),
             assignment.readableNodes(),
             assignment.replicaCount());
@@ -102,6 +103,7 @@ public final class AssignmentCodec {
         inputs.snapshot(),
         inputs.inputJob(),
         decoded.artifacts(),
+        inputs.movingGroups(),
         inputs.participants(),
         inputs.readableNodes(),
         inputs.replicaCount());
@@ -110,14 +112,14 @@ public final class AssignmentCodec {
   private DecodedInputs decodeInputs(
       SharedContent.Reference reference, List<String> sourceAddresses) {
     Inputs inputs = decompressJson(content.getContent(reference, sourceAddresses), Inputs.class);
-    List<ArtifactRecord> artifacts = new ArrayList<>();
-    for (Placement placement : inputs.placements()) {
-      List<PartPlacement> base = artifacts.isEmpty() ? List.of() : artifacts.getFirst().parts();
-      artifacts.add(
-          new ArtifactRecord(
-              placement.artifactId(), PlacementCodec.decode(placement.encoded(), base)));
-    }
-    return new DecodedInputs(reference.digest(), inputs, List.copyOf(artifacts));
+    Map<Long, PlacementTable> tables =
+        inputs.tables().stream().collect(Collectors.toMap(PlacementTable::id, table -> table));
+    return new DecodedInputs(
+        reference.digest(),
+        inputs,
+        inputs.artifacts().stream()
+            .map(each -> each.replaceTable(Objects.requireNonNull(tables.get(each.table().id()))))
+            .toList());
   }
 
   private static byte[] compressJson(Object value) {

@@ -82,9 +82,13 @@ public final class LeaderProtocol {
   public static final RpcMethod<Boolean, NodeRecord[]> LIST_NODES =
       RpcMethod.forJson("control.list_nodes", Boolean.class, NodeRecord[].class);
 
-  /** Returns those of the given artifact ids that have a committed tombstone. */
-  public static final RpcMethod<Long[], Long[]> FIND_TOMBSTONES =
-      RpcMethod.forJson("control.find_tombstones", Long[].class, Long[].class);
+  public static final int TOMBSTONE_PAGE_SIZE = 8192;
+
+  /**
+   * Returns a page of ranges of committed tombstones, each as its first and last id, from an id on.
+   */
+  public static final RpcMethod<Long, long[][]> LIST_TOMBSTONES =
+      RpcMethod.forJson("control.list_tombstones", Long.class, long[][].class);
 
   private LeaderProtocol() {}
 }

@@ -4,10 +4,19 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
+import io.deltaspan.storage.StoredParts;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that every node serves, mostly to the leader. */
@@ -84,11 +93,72 @@ public final class NodeProtocol {
   /** Addresses one process, which refuses a deletion once it has seen a later {@code epoch}. */
   public record RepairFence(String incarnation, Epoch epoch) {}
 
-  /** The part indexes that a node holds, by artifact id. */
-  public record Inventory(Map<Long, int[]> partIndexes) {}
+  /** Asks the process {@code incarnation} for its copies of the artifacts from an id on. */
+  public record ListRequest(String incarnation, long firstArtifactId) {}
 
-  /** Makes a durable copy, from the node's own copy if it has an intact one. */
-  public record CopyRequest(RepairFence fence, BlobId blobId, List<StorageNode> sources) {}
+  /**
+   * A page of a node's copies. Artifacts of one placement table usually have the same parts on a
+   * node, so each list of parts is sent once.
+   *
+   * @param artifactIds ascending
+   * @param listIndexes for each artifact, its index in {@code partLists}
+   */
+  public record Listing(
+      long[] artifactIds, int[] listIndexes, int[][] partLists, boolean lastPage) {
+    private static final int MAX_ARTIFACTS = 8192;
+    private static final int MAX_PARTS = 65_536;
+
+    /** Returns the first page of {@code artifacts}. */
+    public static Listing collectPage(Iterator<StoredParts> artifacts) {
+      LongArrayList artifactIds = new LongArrayList();
+      IntArrayList listIndexes = new IntArrayList();
+      Map<IntArrayList, Integer> indexesByList = new LinkedHashMap<>();
+      int partCount = 0;
+      while (artifactIds.size() < MAX_ARTIFACTS && partCount < MAX_PARTS && artifacts.hasNext()) {
+        StoredParts parts = artifacts.next();
+        IntArrayList list = IntArrayList.wrap(parts.partIndexes());
+        Integer index = indexesByList.putIfAbsent(list, indexesByList.size());
+        artifactIds.add(parts.artifactId());
+        listIndexes.add(index == null ? indexesByList.size() - 1 : index);
+        partCount += index == null ? list.size() : 0;
+      }
+      return new Listing(
+          artifactIds.toLongArray(),
+          listIndexes.toIntArray(),
+          indexesByList.keySet().stream().map(IntArrayList::elements).toArray(int[][]::new),
+          !artifacts.hasNext());
+    }
+
+    /** Iterates over all pages, and requests each by its first id when it is needed. */
+    public static Iterator<StoredParts> iteratePages(LongFunction<Listing> pageReader) {
+      return Stream.iterate(
+              pageReader.apply(0),
+              Objects::nonNull,
+              page ->
+                  page.lastPage
+                      ? null
+                      : pageReader.apply(page.artifactIds[page.artifactIds.length - 1] + 1))
+          .flatMap(Listing::streamArtifacts)
+          .iterator();
+    }
+
+    private Stream<StoredParts> streamArtifacts() {
+      return IntStream.range(0, artifactIds.length)
+          .mapToObj(index -> new StoredParts(artifactIds[index], partLists[listIndexes[index]]));
+    }
+  }
+
+  /** A blob, and the nodes from which to read it, in this order. */
+  public record BlobSources(BlobId blobId, int[] sourceIds) {}
+
+  /**
+   * Makes durable copies. A blob of which the node has an intact copy is only verified.
+   *
+   * @param sources the nodes that {@code blobs} name
+   * @param minFreeBytes the free disk space below which the node refuses further copies
+   */
+  public record CopyRequest(
+      RepairFence fence, List<BlobSources> blobs, List<StorageNode> sources, long minFreeBytes) {}
 
   /** Deletes surplus copies. */
   public record DeleteRequest(RepairFence fence, List<BlobId> blobIds) {}
@@ -104,12 +174,13 @@ public final class NodeProtocol {
   public static final RpcMethod<Fence, Boolean> UPDATE_FENCE =
       RpcMethod.forJson("control.update_fence", Fence.class, Boolean.class);
 
-  /** Takes the incarnation that the leader expects. */
-  public static final RpcMethod<String, Inventory> LIST_COPIES =
-      RpcMethod.forJson("control.list_copies", String.class, Inventory.class);
+  public static final RpcMethod<ListRequest, Listing> LIST_COPIES =
+      RpcMethod.forJson("control.list_copies", ListRequest.class, Listing.class);
 
-  public static final RpcMethod<CopyRequest, Boolean> MAKE_COPY =
-      RpcMethod.forJson("control.make_copy", CopyRequest.class, Boolean.class);
+  /** Returns the blobs of which no source has an intact copy. */
+  public static final RpcMethod<CopyRequest, BlobId[]> MAKE_COPY =
+      RpcMethod.forJson("control.make_copies", CopyRequest.class, BlobId[].class);
+
   public static final RpcMethod<DeleteRequest, Boolean> DELETE_COPIES =
       RpcMethod.forJson("control.delete_copies", DeleteRequest.class, Boolean.class);
 

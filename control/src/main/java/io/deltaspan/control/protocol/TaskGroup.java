@@ -22,6 +22,20 @@ public final class TaskGroup implements AutoCloseable {
     Thread.ofPlatform().daemon().name("control-" + name).start(task);
   }
 
+  /** Runs {@code task} on a virtual thread, logs its failure, and then runs {@code cleanup}. */
+  public void startVirtualTask(Runnable task, Runnable cleanup) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | OutOfMemoryError failure) {
+            logFailure("a background task", failure);
+          } finally {
+            cleanup.run();
+          }
+        });
+  }
+
   /** Runs {@code iteration} after each change of {@code signal}, and at least once per interval. */
   public void startLoop(String name, Signal signal, Duration interval, Runnable iteration) {
     startTask(

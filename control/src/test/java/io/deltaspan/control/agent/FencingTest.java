@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,7 +37,11 @@ class FencingTest {
             store, new BlobClient(new MemoryNetwork().openEndpoint("node"), store), "process");
     store.writeBlob(BLOB, new byte[1]);
     replicas.makeCopy(
-        new NodeProtocol.CopyRequest(new RepairFence("process", new Epoch(2, 1)), BLOB, List.of()));
+        new NodeProtocol.CopyRequest(
+            new RepairFence("process", new Epoch(2, 1)),
+            List.of(new NodeProtocol.BlobSources(BLOB, new int[0])),
+            List.of(),
+            0));
     assertFails(
         ErrorCode.UNAVAILABLE,
         "superseded",
@@ -57,7 +62,9 @@ class FencingTest {
             _ -> {
               throw new AssertionError("the step must not start");
             },
-            _ -> new StepAssignment(7, null, null, null, List.of(), List.of(), List.of(), 3));
+            _ ->
+                new StepAssignment(
+                    7, null, null, null, List.of(), Map.of(), List.of(), List.of(), 3));
     host.updateFence(new Fence(new Epoch(2, 0), List.of()));
     NodeProtocol.StepOutcome outcome =
         host.runStep(

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
+import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobKind;
@@ -21,12 +22,13 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.PlacementTable;
 import java.math.BigDecimal;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -267,7 +269,7 @@ class CatalogTest {
     assertThat(catalog.getEntry(snapshot.indexJobId()).status().state())
         .isEqualTo(JobState.CANCELLED);
     assertThat(catalog.hasTombstone(indexIntentId)).isTrue();
-    assertThat(catalog.listArtifacts()).isEmpty();
+    assertThat(catalog.getPlacements().tables()).isEmpty();
     assertThat(catalog.countTombstones()).isEqualTo(3);
   }
 
@@ -318,38 +320,79 @@ class CatalogTest {
   }
 
   @Test
-  void refusesAPlacementEncodedAgainstAnOlderBase() {
+  void refusesAPlacementThatDiffersFromAnOlderTable() {
     SnapshotRecord snapshot = loadSnapshot("roads", null);
+    long tableId = snapshot.load().artifactId();
     String jobId = submitJob(createQuery("ana", snapshot, 1));
     long artifactId = startAttempt(jobId);
     Command stale =
-        new Command.CommitStep(
-            jobId, createStep(artifactId), true, PlacementCodec.encode(PARTS, PARTS), 0);
-    apply(
-        new Command.MoveParts(
-            List.of(
-                new Command.Move(
-                    snapshot.load().artifactId(), 0, List.of(createPart(0, 1, 2, 4))))));
+        new Command.CommitStage(
+            jobId,
+            createStep(artifactId),
+            true,
+            ArtifactCommit.describeBlobs(catalog.getTable(tableId), PARTS, false));
+    moveGroup(tableId, catalog.getPlacements().sequence(), 1, 2, 4);
     assertFails(ErrorCode.CONFLICT, "changed", () -> apply(stale));
+
     commitStep(jobId, artifactId, PARTS, true);
-    assertThat(catalog.getArtifact(artifactId).parts()).usingRecursiveComparison().isEqualTo(PARTS);
+    assertThat(catalog.getArtifact(artifactId).exceptions()).containsOnlyKeys(0);
+    assertThat(catalog.getArtifact(artifactId).findHolderIds(0)).containsExactly(1, 2, 3);
   }
 
   @Test
-  void encodesPartsBesideTheirCellsInTwoBytesEach() {
+  void movesOnlyTheArtifactsThatWereCommittedBeforeTheCopying() {
+    SnapshotRecord snapshot = loadSnapshot("roads", null);
+    long earlierId = completeJob(submitJob(createQuery("ana", snapshot, 1)));
+    long sequence = catalog.getPlacements().sequence();
+    long laterId = completeJob(submitJob(createQuery("ana", snapshot, 1)));
+    String jobId = submitJob(createQuery("ana", snapshot, 1));
+    long redirectedId = startAttempt(jobId);
+    commitStep(jobId, redirectedId, List.of(createPart(0, 4, 2, 1)), true);
+
+    moveGroup(snapshot.load().artifactId(), sequence, 1, 2, 4);
+    assertThat(catalog.getArtifact(earlierId).findHolderIds(0)).containsExactly(1, 2, 4);
+    assertThat(catalog.getArtifact(laterId).findHolderIds(0)).containsExactly(1, 2, 3);
+    assertThat(catalog.getArtifact(redirectedId).exceptions()).isEmpty();
+  }
+
+  @Test
+  void refusesAMoveThatDoesNotNameThreeMachines() {
+    registerNode("disk6", "machine1", "address6");
+    long tableId = loadSnapshot("roads", null).load().artifactId();
+    assertFails(ErrorCode.UNAVAILABLE, "on 1 machines", () -> moveGroup(tableId, 1, 4, 4, 4));
+    assertFails(ErrorCode.UNAVAILABLE, "on 2 machines", () -> moveGroup(tableId, 1, 1, 2, 6));
+    assertFails(ErrorCode.UNAVAILABLE, "on 2 machines", () -> moveGroup(tableId, 1, 1, 2, 9));
+    assertFails(ErrorCode.INTERNAL, "expected 3", () -> moveGroup(tableId, 1, 1, 2, 3, 4));
+    assertThat(catalog.getTable(tableId).version()).isZero();
+  }
+
+  @Test
+  void storesAResultBesideItsCellsInASizeThatDoesNotDependOnItsParts() {
     SplittableRandom random = new SplittableRandom(1);
-    List<PartPlacement> base = new ArrayList<>();
-    List<PartPlacement> parts = new ArrayList<>();
-    for (int index = 0; index < 8000; index++) {
-      int[] holders = random.ints(1, 1000).distinct().limit(3).toArray();
-      base.add(new PartPlacement(index, 1 << 20, holders));
-      parts.add(
-          new PartPlacement(
-              index, random.nextInt(30_000), index == 17 ? new int[] {1, 2, 3} : holders));
-    }
-    byte[] encoded = PlacementCodec.encode(parts, base);
-    assertThat(encoded.length).isLessThan(2 * parts.size());
-    assertThat(Json.encode(PlacementCodec.decode(encoded, base))).isEqualTo(Json.encode(parts));
+    List<PartPlacement> parts =
+        IntStream.range(0, 8000)
+            .mapToObj(index -> createPart(index, random.ints(1, 6).distinct().limit(3).toArray()))
+            .toList();
+    String loadId = submitJob(createLoad("roads", null));
+    commitStep(loadId, startAttempt(loadId), parts, true);
+    SnapshotRecord snapshot = catalog.getSnapshot("roads");
+    String jobId = submitJob(createQuery("ana", snapshot, 1));
+    long artifactId = startAttempt(jobId);
+    PlacementTable table = catalog.getTable(snapshot.load().artifactId());
+    assertThat(Json.encode(ArtifactCommit.describeBlobs(table, parts, false))).hasSizeLessThan(200);
+
+    commitStep(jobId, artifactId, parts, true);
+    assertThat(Json.encode(catalog.findArtifact(artifactId).orElseThrow())).hasSizeLessThan(250);
+    ArtifactRecord result = catalog.getArtifact(artifactId);
+    assertThat(table.countGroups()).isLessThan(parts.size());
+    assertThat(parts)
+        .allMatch(part -> Arrays.equals(part.nodeIds(), result.findHolderIds(part.partIndex())));
+  }
+
+  private void moveGroup(long tableId, long throughSequence, int... holderIds) {
+    apply(
+        new Command.MoveGroups(
+            List.of(new Command.GroupMove(tableId, 0, holderIds, throughSequence))));
   }
 
   /** Applies each command to a catalog that is restored from the snapshot of the previous one. */
@@ -395,7 +438,8 @@ class CatalogTest {
   }
 
   private void commitDetails(String jobId, long artifactId) {
-    byte[] placement = PlacementCodec.encode(PARTS.subList(0, 1), List.of());
+    ArtifactCommit placement =
+        ArtifactCommit.describeBlobs(PlacementTable.createEmpty(-1), PARTS.subList(0, 1), false);
     apply(
         new Command.CommitDetails(
             List.of(new Command.DetailsBlob(jobId, artifactId, new byte[1], placement))));
@@ -433,17 +477,14 @@ class CatalogTest {
 
   private void commitStep(
       String jobId, long artifactId, List<PartPlacement> parts, boolean lastStep) {
-    Optional<ArtifactEntry> base =
-        catalog.findArtifact(catalog.getEntry(jobId).status().snapshotArtifactId());
-    byte[] placement =
-        PlacementCodec.encode(parts, base.map(ArtifactEntry::parts).orElse(List.of()));
+    long snapshotId = catalog.getEntry(jobId).status().snapshotArtifactId();
+    PlacementTable table = catalog.getTable(snapshotId == 0 ? artifactId : snapshotId);
     apply(
-        new Command.CommitStep(
+        new Command.CommitStage(
             jobId,
             createStep(artifactId),
             lastStep,
-            placement,
-            base.map(ArtifactEntry::version).orElse(0L)));
+            ArtifactCommit.describeBlobs(table, parts, false)));
   }
 
   private SnapshotRecord loadSnapshot(String name, @Nullable JobRequest followUp) {
@@ -457,6 +498,6 @@ class CatalogTest {
   }
 
   private static PartPlacement createPart(int partIndex, int... nodeIds) {
-    return new PartPlacement(partIndex, 10, nodeIds);
+    return new PartPlacement(partIndex, 10, 0, nodeIds);
   }
 }

@@ -15,10 +15,19 @@ import java.util.function.Supplier;
 
 /** Locates replicas through the catalog, with a short-lived cache of placements. */
 public final class CatalogLocator implements ReplicaLocator {
+  /** About 10 MiB: the tables of 25 artifacts of the largest graphs. */
+  private static final int MAX_CACHED_GROUPS = 1 << 18;
+
   private final ControlPlane control;
   private final Supplier<List<NodeRecord>> knownNodes;
   private final Cache<Long, ArtifactRecord> artifacts =
-      Caffeine.newBuilder().maximumSize(1000).expireAfterWrite(Duration.ofSeconds(30)).build();
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_GROUPS)
+          .weigher(
+              (Long _, ArtifactRecord artifact) ->
+                  16 + artifact.table().countGroups() + artifact.exceptions().size())
+          .expireAfterWrite(Duration.ofSeconds(30))
+          .build();
 
   public CatalogLocator(ControlPlane control, Supplier<List<NodeRecord>> knownNodes) {
     this.control = control;
@@ -37,7 +46,7 @@ public final class CatalogLocator implements ReplicaLocator {
     ArtifactRecord artifact =
         artifacts.get(id.artifactId(), key -> control.getArtifacts(List.of(key)).getFirst());
     List<NodeRecord> nodes = refresh ? control.getClusterView().nodes() : knownNodes.get();
-    return Arrays.stream(artifact.parts().get(id.partIndex()).nodeIds())
+    return Arrays.stream(artifact.findHolderIds(id.partIndex()))
         .boxed()
         .flatMap(nodeId -> nodes.stream().filter(record -> record.node().id() == nodeId))
         .sorted(Comparator.comparing(record -> record.state() == NodeRecord.State.DOWN))

@@ -48,7 +48,12 @@ public final class CatalogViews {
     List<ClusterStatus.Node> nodes =
         view.nodes().stream().map(record -> describeNode(record, view)).toList();
     return new ClusterStatus(
-        nodes, view.replicaCount(), view.underReplicatedCount(), view.writeRefusal());
+        nodes,
+        view.replicaCount(),
+        view.health().underReplicatedCount(),
+        view.health().lostCount(),
+        view.health().misplacedCount(),
+        view.writeRefusal());
   }
 
   private static ClusterStatus.Node describeNode(NodeRecord record, ClusterView view) {

@@ -84,7 +84,7 @@ public final class NodeStepDriver implements StepDriver {
         new ArtifactWriter(
             blobs,
             assignment.artifactId(),
-            part -> context.selectReplicas(part, self.node().id()),
+            part -> assignment.selectHolders(part, self.node().id()),
             (int) Math.min(MAX_WRITE_WINDOW_BYTES, config.memoryBytes() / 32));
     StepExecution execution =
         new StepExecution(

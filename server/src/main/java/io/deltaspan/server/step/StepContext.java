@@ -11,8 +11,6 @@ import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.storage.BlobClient;
-import io.deltaspan.storage.PartPlacement;
-import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -104,21 +102,7 @@ final class StepContext {
     return new AssignedSnapshot(layout, reader.openArtifact(artifactId), rankOfCell);
   }
 
-  /** Places a part beside the same part of the snapshot or, in a load, first on its writer. */
-  List<StorageNode> selectReplicas(int partIndex, int localNodeId) {
-    SnapshotRecord snapshot = assignment.snapshot();
-    int[] preferredIds =
-        snapshot == null
-            ? ReplicaSelector.listPreferredIds(participants, localNodeId, partIndex)
-            : getHolderIds(snapshot.load().artifactId(), partIndex);
-    long key =
-        (snapshot == null ? assignment.artifactId() : snapshot.load().artifactId()) << 32
-            | partIndex;
-    return ReplicaSelector.selectNodes(participants, preferredIds, key, assignment.replicaCount());
-  }
-
   private int[] getHolderIds(long artifactId, int partIndex) {
-    List<PartPlacement> parts = Objects.requireNonNull(artifacts.get(artifactId)).parts();
-    return partIndex < parts.size() ? parts.get(partIndex).nodeIds() : new int[0];
+    return Objects.requireNonNull(artifacts.get(artifactId)).findHolderIds(partIndex);
   }
 }

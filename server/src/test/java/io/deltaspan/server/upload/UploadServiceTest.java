@@ -8,6 +8,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.ReplicaHealth;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.UploadStore;
 import io.deltaspan.storage.StorageNode;
@@ -69,7 +70,8 @@ class UploadServiceTest {
                         1,
                         ""))
             .toList();
-    ClusterView view = new ClusterView(nodes, excludedIds, List.of(), "", 3, 0, null);
+    ClusterView view =
+        new ClusterView(nodes, excludedIds, List.of(), "", 3, new ReplicaHealth(0, 0, 0), null);
     return services
         .getFirst()
         .acceptUpload(new ByteArrayInputStream(content), maxCopyCount, 0, () -> view);

@@ -1,0 +1,52 @@
+package io.deltaspan.control.catalog;
+
+import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.PlacementTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Where the blobs of a new artifact were written, as a command states it. Blobs beyond the table
+ * extend it, so the first artifact of a table creates it.
+ *
+ * @param tableVersion the version of the table from which {@code exceptions} differ
+ * @param blobCount the parts, including the manifest
+ * @param sizeBytes of one copy of all blobs
+ * @param exceptions the holders of those blobs that differ from their group's or have no group
+ * @param maxGroupParts how many consecutive parts with equal holders may form one new group
+ */
+public record ArtifactCommit(
+    long tableId,
+    long tableVersion,
+    int blobCount,
+    boolean hasManifest,
+    long sizeBytes,
+    Map<Integer, int[]> exceptions,
+    int maxGroupParts) {
+
+  /** Groups are the unit of balancing, so a node should hold at least about this many. */
+  private static final int MIN_GROUPS_PER_NODE = 32;
+
+  /** Describes {@code blobs}, which are ordered by part index, relative to {@code table}. */
+  public static ArtifactCommit describeBlobs(
+      PlacementTable table, List<PartPlacement> blobs, boolean hasManifest) {
+    Map<Integer, int[]> exceptions = new TreeMap<>();
+    for (PartPlacement blob : blobs) {
+      if (!PlacementTable.hasSameNodes(blob.nodeIds(), table.findHolderIds(blob.partIndex()))) {
+        exceptions.put(blob.partIndex(), blob.nodeIds());
+      }
+    }
+    long nodeCount =
+        blobs.stream().flatMapToInt(blob -> Arrays.stream(blob.nodeIds())).distinct().count();
+    return new ArtifactCommit(
+        blobs.isEmpty() ? PlacementTable.NO_ID : table.id(),
+        table.version(),
+        blobs.size(),
+        hasManifest,
+        blobs.stream().mapToLong(PartPlacement::sizeBytes).sum(),
+        exceptions,
+        (int) Math.max(1, blobs.size() / Math.max(1, MIN_GROUPS_PER_NODE * nodeCount)));
+  }
+}

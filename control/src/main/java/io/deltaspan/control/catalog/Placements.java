@@ -1,0 +1,57 @@
+package io.deltaspan.control.catalog;
+
+import io.deltaspan.storage.PlacementTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Where all committed blobs belong, at one position of the log. Immutable.
+ *
+ * @param sequence the {@link ArtifactEntry#sequence} of the latest commit
+ * @param artifacts those with blobs, by ascending id
+ * @param tables by ascending id
+ */
+public record Placements(
+    long sequence, List<ArtifactEntry> artifacts, SortedMap<Long, Table> tables) {
+  /** A placement table and its artifacts, by ascending id. */
+  public record Table(PlacementTable groups, List<ArtifactEntry> artifacts) {
+    /** Returns for each group the sum, over all its blobs, of {@code valuePerBlob}. */
+    public long[] sumByGroup(ToLongFunction<ArtifactEntry> valuePerBlob) {
+      long[] sumsByBlobCount = new long[groups.countParts() + 1];
+      for (ArtifactEntry artifact : artifacts) {
+        sumsByBlobCount[Math.min(artifact.blobCount(), groups.countParts())] +=
+            valuePerBlob.applyAsLong(artifact);
+      }
+      long[] sums = new long[groups.countGroups()];
+      long partSum = 0;
+      for (int group = sums.length - 1; group >= 0; group--) {
+        for (int end = groups.partEnds()[group]; end > groups.findFirstPart(group); end--) {
+          partSum += sumsByBlobCount[end];
+          sums[group] += partSum;
+        }
+      }
+      return sums;
+    }
+
+    /** Returns the holders of each group and of each exception. */
+    public Stream<int[]> streamHolderIds() {
+      return Stream.concat(
+          Arrays.stream(groups.holderIds()),
+          artifacts.stream().flatMap(artifact -> artifact.exceptions().values().stream()));
+    }
+  }
+
+  public PlacementTable getGroups(long tableId) {
+    return Objects.requireNonNull(tables.get(tableId)).groups();
+  }
+
+  public boolean hasCopyOn(int nodeId) {
+    return tables.values().stream()
+        .flatMap(Table::streamHolderIds)
+        .anyMatch(nodeIds -> PlacementTable.containsNode(nodeIds, nodeId));
+  }
+}

@@ -1,0 +1,78 @@
+package io.deltaspan.control.placement;
+
+import io.deltaspan.control.catalog.ArtifactEntry;
+import io.deltaspan.control.catalog.Placements;
+import io.deltaspan.storage.PlacementTable;
+import io.deltaspan.storage.StoredParts;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * How the copies on one node differ from the placements.
+ *
+ * @param missing copies that a placement names and the node lacks
+ * @param surplus copies of committed blobs that the node has and no placement names
+ */
+public record Inventory(BlobSet missing, BlobSet surplus) {
+  /**
+   * Compares a node's listing with {@code placements}, which must have been read before it. Every
+   * copy that they name was then durable before the listing, so an absent one is really lost.
+   *
+   * @param listing the node's artifacts by ascending id; only the current one is kept in memory
+   */
+  public static Inventory compareListing(
+      Placements placements, int nodeId, Iterator<StoredParts> listing) {
+    Inventory inventory = new Inventory(new BlobSet(), new BlobSet());
+    Map<Long, int[]> partsByTable = new HashMap<>();
+    StoredParts stored = null;
+    for (ArtifactEntry artifact : placements.artifacts()) {
+      while ((stored == null || stored.artifactId() < artifact.id()) && listing.hasNext()) {
+        stored = listing.next();
+      }
+      int[] tableParts =
+          partsByTable.computeIfAbsent(
+              artifact.tableId(), id -> placements.getGroups(id).listParts(nodeId));
+      inventory.compareArtifact(
+          artifact,
+          listExpectedParts(artifact, tableParts, nodeId),
+          stored != null && stored.artifactId() == artifact.id()
+              ? stored.partIndexes()
+              : new int[0]);
+    }
+    return inventory;
+  }
+
+  private static int[] listExpectedParts(ArtifactEntry artifact, int[] tableParts, int nodeId) {
+    int[] parts = selectPartsBelow(tableParts, artifact.blobCount());
+    Map<Integer, int[]> exceptions = artifact.exceptions();
+    return exceptions.isEmpty()
+        ? parts
+        : IntStream.concat(
+                Arrays.stream(parts).filter(part -> !exceptions.containsKey(part)),
+                exceptions.entrySet().stream()
+                    .filter(entry -> PlacementTable.containsNode(entry.getValue(), nodeId))
+                    .mapToInt(Map.Entry::getKey))
+            .sorted()
+            .toArray();
+  }
+
+  private void compareArtifact(ArtifactEntry artifact, int[] expected, int[] held) {
+    if (!Arrays.equals(expected, held)) {
+      missing.addParts(artifact, subtractParts(expected, held));
+      surplus.addParts(
+          artifact, subtractParts(selectPartsBelow(held, artifact.blobCount()), expected));
+    }
+  }
+
+  private static int[] selectPartsBelow(int[] parts, int limit) {
+    int index = Arrays.binarySearch(parts, limit);
+    return Arrays.copyOf(parts, index >= 0 ? index : -1 - index);
+  }
+
+  private static int[] subtractParts(int[] parts, int[] removed) {
+    return Arrays.stream(parts).filter(part -> Arrays.binarySearch(removed, part) < 0).toArray();
+  }
+}

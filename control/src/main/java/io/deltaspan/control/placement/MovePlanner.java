@@ -1,0 +1,241 @@
+package io.deltaspan.control.placement;
+
+import io.deltaspan.control.catalog.ArtifactEntry;
+import io.deltaspan.control.catalog.Placements;
+import io.deltaspan.storage.PlacementTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the moves that give every placement group its copies. It replaces a holder that has lost
+ * its disk, is overdue, is draining, shares a machine or a zone with another holder, or cannot
+ * store the copies that it lacks. If no group needs that, it plans the shares of new nodes.
+ *
+ * <p>A plan takes time in proportion to the groups plus the artifacts, not to their product. Not
+ * thread-safe.
+ */
+public final class MovePlanner {
+  /** The consecutive failures to make copies after which a holder is replaced. */
+  private static final int MAX_FAILURE_COUNT = 3;
+
+  private final ShareBalancer balancer = new ShareBalancer();
+
+  /**
+   * Returns the moves, those of the groups with the fewest copies first.
+   *
+   * @param deferredGroups groups that may not move now, as {@code movingGroups} may not
+   */
+  public List<Move> planMoves(
+      Placements placements,
+      ReplicaView view,
+      Set<Move.Group> movingGroups,
+      Set<Move.Group> deferredGroups) {
+    DiskUsage usage = new DiskUsage(placements, view);
+    List<NodeStatus> surplusNodes = view.listNodesWith(Inventory::surplus);
+    List<Defect> defects = new ArrayList<>();
+    placements.tables().values().forEach(table -> findDefects(table, view, defects));
+    defects.sort(Comparator.comparingInt(defect -> defect.copyCount));
+    List<Move> moves = new ArrayList<>();
+    for (Defect defect : defects) {
+      boolean hasSource =
+          defect.hasLiveHolder
+              || surplusNodes.stream()
+                  .anyMatch(node -> node.hasSurplusCopy(defect.table, defect.group.index()));
+      // Without a source the holders stay, since one of them may return.
+      if ((hasSource || usage.getGroupBytes(defect.group) == 0)
+          && !movingGroups.contains(defect.group)
+          && !deferredGroups.contains(defect.group)) {
+        planMove(defect, view, usage).ifPresent(moves::add);
+      }
+    }
+    if (moves.isEmpty() && movingGroups.isEmpty() && view.isComplete()) {
+      Set<Move.Group> fixedGroups = new HashSet<>(deferredGroups);
+      defects.forEach(defect -> fixedGroups.add(defect.group));
+      return balancer.planMoves(placements, view, usage, fixedGroups);
+    }
+    return moves;
+  }
+
+  /** A group that is not as it should be. */
+  private static final class Defect {
+    final PlacementTable table;
+    final Move.Group group;
+
+    /** Nodes that lack a blob of the group, as its holders or as those of an exception. */
+    final BitSet lackingIds = new BitSet();
+
+    int copyCount;
+    boolean hasLiveHolder;
+    boolean hasException;
+
+    Defect(PlacementTable table, int groupIndex, ReplicaView view) {
+      this.table = table;
+      group = new Move.Group(table.id(), groupIndex);
+      copyCount = view.getReplicaCount();
+      addPlacement(getHolderIds(), view);
+    }
+
+    int[] getHolderIds() {
+      return table.holderIds()[group.index()];
+    }
+
+    void addException(int[] nodeIds, ReplicaView view) {
+      hasException = true;
+      addPlacement(nodeIds, view);
+      Arrays.stream(getHolderIds())
+          .filter(nodeId -> !PlacementTable.containsNode(nodeIds, nodeId))
+          .forEach(lackingIds::set);
+    }
+
+    private void addPlacement(int[] nodeIds, ReplicaView view) {
+      int[] liveIds = view.selectLive(nodeIds);
+      int[] damagedIds =
+          view.selectNodes(liveIds, node -> node.hasMissingCopy(table, group.index()));
+      Arrays.stream(damagedIds).forEach(lackingIds::set);
+      hasLiveHolder |= liveIds.length > 0;
+      copyCount = Math.min(copyCount, liveIds.length - damagedIds.length);
+    }
+  }
+
+  private static void findDefects(Placements.Table table, ReplicaView view, List<Defect> defects) {
+    PlacementTable groups = table.groups();
+    Map<Integer, Defect> defectsByGroup = new TreeMap<>();
+    for (int index = 0; index < groups.countGroups(); index++) {
+      int group = index;
+      int[] soundIds =
+          view.selectNodes(
+              groups.holderIds()[group],
+              node -> isRetained(node) && !node.hasMissingCopy(groups, group));
+      if (soundIds.length != view.getReplicaCount()
+          || view.sharesMachine(soundIds)
+          || view.sharesZone(soundIds)) {
+        defectsByGroup.put(group, new Defect(groups, group, view));
+      }
+    }
+    for (ArtifactEntry artifact : table.artifacts()) {
+      artifact
+          .exceptions()
+          .forEach(
+              (part, nodeIds) -> {
+                if (part < groups.countParts()) {
+                  defectsByGroup
+                      .computeIfAbsent(
+                          groups.findGroup(part), group -> new Defect(groups, group, view))
+                      .addException(nodeIds, view);
+                }
+              });
+    }
+    defects.addAll(defectsByGroup.values());
+  }
+
+  private static boolean isRetained(NodeStatus node) {
+    return node.active() && !node.overdue();
+  }
+
+  private static Optional<Move> planMove(Defect defect, ReplicaView view, DiskUsage usage) {
+    int[] holderIds = Arrays.copyOf(defect.getHolderIds(), view.getReplicaCount());
+    IntArrayList retainedIds = new IntArrayList();
+    Deque<Integer> openSlots = new ArrayDeque<>();
+    for (int slot = 0; slot < holderIds.length; slot++) {
+      NodeStatus holder = view.findNode(holderIds[slot]);
+      if (holder == null) {
+        // Slots without data are filled first, in case there are too few targets for all.
+        openSlots.addFirst(slot);
+      } else if (!isRetained(holder)
+          || isUnable(holder, defect)
+          || view.hasMachineOf(retainedIds.toIntArray(), holder)
+          || view.hasZoneOf(retainedIds.toIntArray(), holder)) {
+        openSlots.addLast(slot);
+      } else {
+        retainedIds.add(holder.getId());
+      }
+    }
+    for (int slot : openSlots) {
+      NodeStatus target =
+          selectTarget(defect, holderIds, slot, retainedIds.toIntArray(), view, usage);
+      if (target != null) {
+        usage.recordMove(defect.group, holderIds[slot], target.getId());
+        holderIds[slot] = target.getId();
+        retainedIds.add(target.getId());
+      }
+    }
+    int[] targetIds =
+        view.selectNodes(
+            holderIds,
+            node ->
+                node.isWritable()
+                    && (defect.lackingIds.get(node.getId())
+                        || !PlacementTable.containsNode(defect.getHolderIds(), node.getId())));
+    return targetIds.length > 0 || defect.hasException
+        ? Optional.of(new Move(defect.group, holderIds, defect.copyCount, targetIds, 0))
+        : Optional.empty();
+  }
+
+  private static boolean isUnable(NodeStatus holder, Defect defect) {
+    return holder.live()
+        && defect.lackingIds.get(holder.getId())
+        && (holder.usableBytes() == 0 || holder.failureCount() >= MAX_FAILURE_COUNT);
+  }
+
+  /**
+   * Prefers, in this order, a node in an unused zone, one whose copies have not failed, one with
+   * surplus copies of the group, and the one that stores the fewest bytes for its weight.
+   */
+  private static @Nullable NodeStatus selectTarget(
+      Defect defect,
+      int[] holderIds,
+      int slot,
+      int[] retainedIds,
+      ReplicaView view,
+      DiskUsage usage) {
+    int[] otherIds = holderIds.clone();
+    otherIds[slot] = 0;
+    otherIds = view.selectNodes(otherIds, _ -> true);
+    NodeStatus holder = view.findNode(holderIds[slot]);
+    // A holder whose only fault is its zone is replaced only by a node in an unused zone.
+    boolean isZoneMove =
+        holder != null
+            && isRetained(holder)
+            && !isUnable(holder, defect)
+            && !view.hasMachineOf(retainedIds, holder);
+    long groupBytes = usage.getGroupBytes(defect.group);
+    NodeStatus best = null;
+    int bestRank = Integer.MAX_VALUE;
+    double bestLoad = 0;
+    for (NodeStatus node : view.getNodes()) {
+      // Replaced copies are deleted after the plan, so only a lost copy may take all free space.
+      long limitBytes = node.usableBytes() / (isZoneMove ? 2 : 1);
+      if (!node.isWritable()
+          || node.getId() == holderIds[slot]
+          || !usage.fitsWithin(node, groupBytes, limitBytes)
+          || view.hasMachineOf(otherIds, node)) {
+        continue;
+      }
+      boolean sharesZone = view.hasZoneOf(retainedIds, node);
+      int rank =
+          (sharesZone ? 4 : 0)
+              + (node.failureCount() > 0 ? 2 : 0)
+              + (node.hasSurplusCopy(defect.table, defect.group.index()) ? 0 : 1);
+      double load = usage.computeLoad(node, groupBytes);
+      if (!(isZoneMove && sharesZone)
+          && (rank < bestRank || (rank == bestRank && load < bestLoad))) {
+        best = node;
+        bestRank = rank;
+        bestLoad = load;
+      }
+    }
+    return best;
+  }
+}

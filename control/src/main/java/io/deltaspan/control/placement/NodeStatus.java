@@ -1,0 +1,44 @@
+package io.deltaspan.control.placement;
+
+import io.deltaspan.storage.PlacementTable;
+import io.deltaspan.storage.StorageNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader knows about a node's storage.
+ *
+ * @param active whether it may receive copies; a draining node may not
+ * @param overdue whether it has been down for the replacement delay
+ * @param failureCount its latest consecutive failures to make copies
+ * @param inventory null unless it is live and has listed its copies since it last could lose one
+ */
+public record NodeStatus(
+    StorageNode node,
+    boolean live,
+    boolean active,
+    boolean overdue,
+    long usableBytes,
+    int failureCount,
+    @Nullable Inventory inventory) {
+
+  int getId() {
+    return node.id();
+  }
+
+  boolean isWritable() {
+    return inventory != null && active && usableBytes > 0;
+  }
+
+  /** Returns whether the node, which the blob's placement names, is known to lack the blob. */
+  boolean isMissing(long artifactId, int partIndex) {
+    return inventory != null && inventory.missing().containsBlob(artifactId, partIndex);
+  }
+
+  boolean hasMissingCopy(PlacementTable table, int group) {
+    return inventory != null && inventory.missing().intersectsGroup(table, group);
+  }
+
+  boolean hasSurplusCopy(PlacementTable table, int group) {
+    return inventory != null && inventory.surplus().intersectsGroup(table, group);
+  }
+}

@@ -1,0 +1,147 @@
+package io.deltaspan.control.placement;
+
+import io.deltaspan.control.catalog.Placements;
+import io.deltaspan.storage.PlacementTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Gives a node that holds no group of a table, being new or long absent, its share of the groups,
+ * so that it computes on local cells. Smaller imbalances stay, since every move costs a cached
+ * cell. Not thread-safe.
+ */
+final class ShareBalancer {
+  private record Recipient(long tableId, int nodeId) {}
+
+  /** With fewer copies per node, a node that took part in the load may have none. */
+  private static final int MIN_SHARE = 4;
+
+  /** Nodes that have received only some of their share. */
+  private final Set<Recipient> recipients = new HashSet<>();
+
+  /** Plans the moves of all tables, the newest first. No group moves twice in one plan. */
+  List<Move> planMoves(
+      Placements placements, ReplicaView view, DiskUsage usage, Set<Move.Group> fixedGroups) {
+    List<NodeStatus> nodes = view.getNodes().stream().filter(NodeStatus::isWritable).toList();
+    List<Move> moves = new ArrayList<>();
+    for (Placements.Table table : placements.tables().reversed().values()) {
+      Shares shares = new Shares(table.groups(), nodes, view, usage);
+      for (NodeStatus node : nodes) {
+        Recipient recipient = new Recipient(table.groups().id(), node.getId());
+        if (shares.equalShare >= MIN_SHARE && shares.partCounts[node.getId()] == 0) {
+          recipients.add(recipient);
+        }
+        if (recipients.contains(recipient) && node.failureCount() == 0) {
+          shares.fillNode(node, fixedGroups, moves);
+        }
+      }
+    }
+    if (moves.isEmpty() && nodes.stream().allMatch(node -> node.failureCount() == 0)) {
+      recipients.clear();
+    }
+    return moves;
+  }
+
+  /** How many parts of one table each node holds, and should hold. */
+  private static final class Shares {
+    final int[] partCounts;
+    final double equalShare;
+    private final PlacementTable table;
+    private final ReplicaView view;
+    private final DiskUsage usage;
+
+    Shares(PlacementTable table, List<NodeStatus> nodes, ReplicaView view, DiskUsage usage) {
+      this.table = table;
+      this.view = view;
+      this.usage = usage;
+      partCounts = new int[view.getIdLimit()];
+      for (int group = 0; group < table.countGroups(); group++) {
+        for (int nodeId : view.selectLive(table.holderIds()[group])) {
+          partCounts[nodeId] += countParts(group);
+        }
+      }
+      equalShare =
+          Arrays.stream(partCounts).sum()
+              / nodes.stream().mapToDouble(node -> usage.getWeight(node.getId())).sum();
+    }
+
+    void fillNode(NodeStatus target, Set<Move.Group> fixedGroups, List<Move> moves) {
+      // Cells precede the directory shards, and a shuffled order takes a share of both.
+      List<Integer> groups =
+          new ArrayList<>(IntStream.range(0, table.countGroups()).boxed().toList());
+      Collections.shuffle(groups, new SplittableRandom(target.getId()));
+      // A node that returns after its copies were replaced takes them back without a transfer.
+      groups.sort(Comparator.comparing(group -> !target.hasSurplusCopy(table, group)));
+      // Zones can rule out the donors that are above their share; then any fuller one will do.
+      for (boolean aboveShare : new boolean[] {true, false}) {
+        for (int index : groups) {
+          Move.Group group = new Move.Group(table.id(), index);
+          double targetLoad = computeLoad(target.getId(), countParts(index));
+          if (targetLoad <= equalShare
+              && !fixedGroups.contains(group)
+              && usage.fitsWithin(
+                  target, usage.getGroupBytes(group), usage.getBalancingLimit(target))) {
+            int slot = selectDonor(index, target, aboveShare ? equalShare : targetLoad);
+            if (slot >= 0) {
+              fixedGroups.add(group);
+              moves.add(moveGroup(group, slot, target));
+            }
+          }
+        }
+      }
+    }
+
+    /** Returns the slot of the fullest holder above {@code minLoad} that may be replaced, or -1. */
+    private int selectDonor(int group, NodeStatus target, double minLoad) {
+      int[] holderIds = table.holderIds()[group];
+      if (!view.isReplicated(holderIds) || PlacementTable.containsNode(holderIds, target.getId())) {
+        return -1;
+      }
+      return IntStream.range(0, holderIds.length)
+          .filter(slot -> computeLoad(holderIds[slot], 0) > minLoad)
+          .filter(
+              slot -> {
+                int[] changed = replaceSlot(holderIds, slot, target);
+                return !view.sharesMachine(changed) && !view.sharesZone(changed);
+              })
+          .boxed()
+          .max(Comparator.comparingDouble(slot -> computeLoad(holderIds[slot], 0)))
+          .orElse(-1);
+    }
+
+    private Move moveGroup(Move.Group group, int slot, NodeStatus target) {
+      int[] holderIds = table.holderIds()[group.index()];
+      partCounts[holderIds[slot]] -= countParts(group.index());
+      partCounts[target.getId()] += countParts(group.index());
+      usage.recordMove(group, holderIds[slot], target.getId());
+      // The sizes are estimates, so the target itself stops before it is full.
+      return new Move(
+          group,
+          replaceSlot(holderIds, slot, target),
+          holderIds.length + 1,
+          new int[] {target.getId()},
+          target.usableBytes() / 6);
+    }
+
+    private double computeLoad(int nodeId, int addedCount) {
+      return (partCounts[nodeId] + addedCount) / usage.getWeight(nodeId);
+    }
+
+    private int countParts(int group) {
+      return table.partEnds()[group] - table.findFirstPart(group);
+    }
+
+    private static int[] replaceSlot(int[] holderIds, int slot, NodeStatus node) {
+      int[] changed = holderIds.clone();
+      changed[slot] = node.getId();
+      return changed;
+    }
+  }
+}

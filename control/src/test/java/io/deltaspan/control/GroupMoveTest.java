@@ -1,0 +1,201 @@
+package io.deltaspan.control;
+
+import static io.deltaspan.control.TestCluster.TIMINGS;
+import static io.deltaspan.control.TestCluster.listArtifactIds;
+import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.TestRequests.createQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.ReplicaHealth;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Moves of placement groups, with their copy requests held while something else happens. */
+class GroupMoveTest {
+  @TempDir Path directory;
+  private final AtomicInteger heldCount = new AtomicInteger();
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
+  private TestCluster cluster;
+  private SnapshotRecord snapshot;
+
+  @AfterEach
+  void stopCluster() {
+    release.complete(null);
+    cluster.close();
+  }
+
+  @Test
+  void keepsEveryCopyWhenStepsAndADeletionRaceWithAMove() {
+    startCluster(3);
+    JobRecord deletedJob = cluster.runJob(createQuery("ana", snapshot, 1));
+    StepGate gate = new StepGate(assignment -> assignment.job().request().user().equals("early"));
+    cluster.setHook(gate);
+    JobRecord earlyJob = cluster.getControlPlane().submitJob(createQuery("early", snapshot, 1));
+    gate.waitUntilHeld(3);
+    long version = getSnapshotArtifact().table().version();
+
+    holdCopies();
+    cluster.startNode(3);
+    waitUntil("a move has started", () -> heldCount.get() > 0);
+    gate.openGate();
+    earlyJob = cluster.awaitJob(earlyJob);
+    JobRecord lateJob = cluster.runJob(createQuery("ana", snapshot, 1));
+    cluster.getControlPlane().deleteJob(deletedJob.jobId());
+    assertThat(getSnapshotArtifact().table().version()).isEqualTo(version);
+    assertThat(cluster.getNode(3).store().listBlobs())
+        .as("the new holder receives writes before the move ends")
+        .anyMatch(id -> id.artifactId() == lateJob.steps().getFirst().artifactId());
+
+    release.complete(null);
+    waitUntilSettled(listArtifactIds(snapshot, earlyJob, lateJob));
+    assertThat(getSnapshotArtifact().table().listParts(getNodeId(3))).isNotEmpty();
+  }
+
+  @Test
+  void finishesADrainWhoseLeaderDiesDuringItsMoves() {
+    startCluster(5);
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 2));
+    int leader = cluster.getLeaderIndex();
+    int drained = (leader + 1) % 5;
+    holdCopies();
+    cluster.getControlPlane().drainNode(getNodeId(drained));
+    waitUntil("a move has started", () -> heldCount.get() > 0);
+    cluster.killNode(leader);
+    cluster.startNode(leader);
+    cluster.network.setDeliveryHook((_, _) -> {});
+    waitUntil(
+        "the node is drained",
+        () ->
+            cluster.getControlPlane().getClusterView().nodes().stream()
+                .anyMatch(node -> node.state() == NodeRecord.State.DRAINED));
+
+    // The requests of the former leader arrive only now.
+    release.complete(null);
+    waitUntilSettled(listArtifactIds(snapshot, job));
+    assertThat(cluster.getNode(drained).store().listBlobs()).isEmpty();
+  }
+
+  @Test
+  void reportsLostPartsAndAdoptsThemFromAnOldDisk() throws IOException {
+    startCluster(4);
+    int[] holderIds = getSnapshotArtifact().findHolderIds(0);
+    int oldHolder =
+        IntStream.range(0, 4)
+            .filter(index -> getNodeId(index) == holderIds[0])
+            .findFirst()
+            .orElseThrow();
+    cluster.killNode(oldHolder);
+    waitUntilSettled(listArtifactIds(snapshot));
+
+    BlobId part = new BlobId(snapshot.load().artifactId(), 0);
+    holdCopies();
+    for (int index = 0; index < 4; index++) {
+      if (index != oldHolder) {
+        cluster.getNode(index).store().deleteBlob(part);
+      }
+    }
+    release.complete(null);
+    waitUntil("the loss is reported", () -> getHealth().equals(new ReplicaHealth(1, 1, 0)));
+
+    cluster.startNode(oldHolder);
+    waitUntilSettled(listArtifactIds(snapshot));
+    assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).state())
+        .isEqualTo(JobState.COMPLETE);
+  }
+
+  @Test
+  void separatesTheCopiesOfEarlierDataWhenNodesRestartWithZones() {
+    startCluster(6);
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
+    cluster.close();
+    for (int index = 0; index < 6; index++) {
+      cluster.setZone(index, "zone" + index / 2);
+      cluster.startNode(index);
+    }
+    List<Long> artifactIds = listArtifactIds(snapshot, job);
+    waitUntilSettled(artifactIds);
+    for (int first = 0; first < 6; first += 2) {
+      assertThat(cluster.getNode(first).store().listBlobs())
+          .filteredOn(cluster.getNode(first + 1).store()::containsBlob)
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void storesAManifestOfEachStep() {
+    startCluster(3);
+    ArtifactRecord artifact = getSnapshotArtifact();
+    BlobId manifestId = new BlobId(artifact.artifactId(), artifact.partCount());
+    List<Manifest.Entry> expected =
+        IntStream.range(0, FakeStepDriver.PART_COUNT)
+            .mapToObj(part -> FakeStepDriver.createContent(new BlobId(artifact.artifactId(), part)))
+            .map(
+                content ->
+                    new Manifest.Entry(
+                        artifact.artifactId(), content.length, Manifest.computeDigest(content)))
+            .toList();
+    assertThat(
+            IntStream.range(0, 3)
+                .mapToObj(index -> cluster.getNode(index).store())
+                .filter(store -> store.containsBlob(manifestId))
+                .map(
+                    store ->
+                        Manifest.decode(store.readRange(manifestId, 0, Integer.MAX_VALUE))
+                            .entries()))
+        .containsExactly(expected, expected);
+  }
+
+  private void startCluster(int nodeCount) {
+    cluster = TestCluster.start(directory, nodeCount, 1, TIMINGS);
+    snapshot = cluster.loadSnapshot("roads");
+    waitUntilSettled(listArtifactIds(snapshot));
+  }
+
+  private void holdCopies() {
+    cluster.network.setDeliveryHook(
+        (_, method) -> {
+          if (method.equals(NodeProtocol.MAKE_COPY.name())) {
+            heldCount.incrementAndGet();
+            release.join();
+          }
+        });
+  }
+
+  private void waitUntilSettled(List<Long> artifactIds) {
+    cluster.waitUntilHealthy();
+    waitUntil(
+        "every part is with its group",
+        () ->
+            getHealth().misplacedCount() == 0
+                && cluster.getControlPlane().getArtifacts(artifactIds).stream()
+                    .allMatch(artifact -> artifact.exceptions().isEmpty()));
+    cluster.waitUntilDisksMatch(artifactIds);
+  }
+
+  private ReplicaHealth getHealth() {
+    return cluster.getControlPlane().getClusterView().health();
+  }
+
+  private ArtifactRecord getSnapshotArtifact() {
+    return cluster.getControlPlane().getArtifacts(listArtifactIds(snapshot)).getFirst();
+  }
+
+  private int getNodeId(int index) {
+    return cluster.getNode(index).control().getNodeId();
+  }
+}

@@ -1,0 +1,120 @@
+package io.deltaspan.storage;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Maps ranges of part indexes, the placement groups, to the nodes that hold them. A snapshot, its
+ * indexes and its results share one table, so that their parts of one index are stored together.
+ * The arrays are never changed.
+ *
+ * @param version the number of changes to the holders; appending groups does not count
+ * @param partEnds for each group, the index after its last part
+ * @param holderIds for each group, its nodes; the first is preferred for computing
+ */
+public record PlacementTable(long id, long version, int[] partEnds, int[][] holderIds) {
+  /** The id of the table of an artifact without parts. */
+  public static final long NO_ID = 0;
+
+  public static PlacementTable createEmpty(long id) {
+    return new PlacementTable(id, 0, new int[0], new int[0][]);
+  }
+
+  public int countGroups() {
+    return partEnds.length;
+  }
+
+  public int countParts() {
+    return findFirstPart(countGroups());
+  }
+
+  public int findFirstPart(int group) {
+    return group == 0 ? 0 : partEnds[group - 1];
+  }
+
+  /** Returns the group of a part, or {@link #countGroups} for a part beyond the table. */
+  public int findGroup(int partIndex) {
+    if (partEnds.length == countParts()) {
+      return Math.min(partIndex, partEnds.length);
+    }
+    int index = Arrays.binarySearch(partEnds, partIndex);
+    return index >= 0 ? index + 1 : -1 - index;
+  }
+
+  /** Returns the holders of a part's group, or none for a part beyond the table. */
+  public int[] findHolderIds(int partIndex) {
+    int group = findGroup(partIndex);
+    return group < countGroups() ? holderIds[group] : new int[0];
+  }
+
+  /** Returns the holders of a part of an artifact that has the given {@code exceptions}. */
+  public int[] findHolderIds(int partIndex, Map<Integer, int[]> exceptions) {
+    int[] exception = exceptions.isEmpty() ? null : exceptions.get(partIndex);
+    return exception != null ? exception : findHolderIds(partIndex);
+  }
+
+  /** Returns the parts of the groups that the node holds, in ascending order. */
+  public int[] listParts(int nodeId) {
+    IntArrayList parts = new IntArrayList();
+    for (int group = 0; group < countGroups(); group++) {
+      if (containsNode(holderIds[group], nodeId)) {
+        IntStream.range(findFirstPart(group), partEnds[group]).forEach(parts::add);
+      }
+    }
+    return parts.toIntArray();
+  }
+
+  /** Returns the next version, in which the given groups have the given holders. */
+  public PlacementTable replaceHolders(Map<Integer, int[]> holderIdsByGroup) {
+    int[][] changed = holderIds.clone();
+    holderIdsByGroup.forEach((group, nodeIds) -> changed[group] = nodeIds);
+    return new PlacementTable(id, version + 1, partEnds, changed);
+  }
+
+  /**
+   * Appends groups until the table has {@code partCount} parts. Up to {@code maxGroupParts}
+   * consecutive parts with equal holders form one group.
+   */
+  public PlacementTable appendGroups(
+      int partCount, IntFunction<int[]> holderIdsOfPart, int maxGroupParts) {
+    IntArrayList ends = new IntArrayList(partEnds);
+    List<int[]> holders = new ArrayList<>(Arrays.asList(holderIds));
+    for (int first = countParts(); first < partCount; first = ends.getInt(ends.size() - 1)) {
+      int[] nodeIds = holderIdsOfPart.apply(first);
+      int end = first + 1;
+      while (end < partCount
+          && end - first < maxGroupParts
+          && Arrays.equals(nodeIds, holderIdsOfPart.apply(end))) {
+        end++;
+      }
+      ends.add(end);
+      holders.add(nodeIds);
+    }
+    return new PlacementTable(id, version, ends.toIntArray(), holders.toArray(int[][]::new));
+  }
+
+  public static boolean containsNode(int[] nodeIds, int nodeId) {
+    for (int holderId : nodeIds) {
+      if (holderId == nodeId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether both arrays name the same nodes equally often, in any order. */
+  public static boolean hasSameNodes(int[] first, int[] second) {
+    return Arrays.equals(first, second) || Arrays.equals(sortNodes(first), sortNodes(second));
+  }
+
+  public static int[] sortNodes(int[] nodeIds) {
+    int[] sorted = nodeIds.clone();
+    Arrays.sort(sorted);
+    return sorted;
+  }
+}
