@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.ColumnResolver;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,14 +54,14 @@ final class FileInspector implements AutoCloseable {
   private final Worker worker;
   private final Exchange exchange;
   private final UploadStore store;
-  private final ColumnResolver columns;
   private final Map<BlockId, UploadedChunk> ownBlocks = new HashMap<>();
   private final Map<BlockId, ByteBuffer> partialBlocks = new HashMap<>();
+  private LayoutDetector detector;
 
   FileInspector(Worker worker, UploadStore store, ColumnResolver columns) {
     this.worker = worker;
     this.store = store;
-    this.columns = columns;
+    detector = new LayoutDetector(columns, false, null);
     exchange = worker.getExchange();
   }
 
@@ -72,6 +74,9 @@ final class FileInspector implements AutoCloseable {
     Agreement agreement = new Agreement(exchange);
     List<byte[]> inspections = new ArrayList<>();
     worker.reportProgress("opening files", 0);
+    if (files.size() > 1) {
+      shareFirstLayout(files);
+    }
     exchange.exchangeRecords(
         outbox -> {
           for (int index = exchange.getRank();
@@ -102,6 +107,40 @@ final class FileInspector implements AutoCloseable {
         .toList();
   }
 
+  /** Tells all workers the layout of the first file, whose header the others may lack. */
+  private void shareFirstLayout(List<FileContent> files) {
+    Agreement agreement = new Agreement(exchange);
+    List<Proposal> layouts = new ArrayList<>();
+    if (exchange.getRank() == 0) {
+      agreement.runDeferringFailure(
+          0,
+          () ->
+              files.stream()
+                  .filter(file -> file.getSizeBytes() > 0)
+                  .findFirst()
+                  .flatMap(this::detectTextLayout)
+                  .ifPresent(layout -> layouts.add(new Proposal(0, Json.encode(layout)))));
+    }
+    agreement.throwFirstFailure();
+    agreement
+        .selectFirst(layouts)
+        .map(layout -> Json.decode(layout.content(), FileLayout.class))
+        .ifPresent(layout -> detector = detector.withFirstPart(layout));
+  }
+
+  private Optional<FileLayout> detectTextLayout(FileContent file) {
+    byte[] head = file.readRange(0, LayoutDetector.HEAD_SIZE_BYTES);
+    if (ParquetReader.isParquet(head)) {
+      return Optional.empty();
+    }
+    if (TextDecoder.isEncoded(head)) {
+      head =
+          TextDecoder.decodeHead(
+              file, LayoutDetector.HEAD_SIZE_BYTES, worker.getMemoryBudgetBytes());
+    }
+    return Optional.of(detector.detectLayout(file.getName(), head));
+  }
+
   /** Reads a block that was sent to this worker. */
   byte[] readBlock(int fileIndex, int blockIndex) {
     UploadedChunk block = Objects.requireNonNull(ownBlocks.get(new BlockId(fileIndex, blockIndex)));
@@ -116,14 +155,14 @@ final class FileInspector implements AutoCloseable {
       try (ParquetReader reader = new ParquetReader(file)) {
         return new Inspection(
             fileIndex,
-            reader.detectLayout(columns),
+            reader.detectLayout(detector.columns()),
             reader.listSlices(ParquetReader.MAX_SLICE_ROW_COUNT),
             null);
       }
     }
     if (!TextDecoder.isEncoded(head)) {
       return new Inspection(
-          fileIndex, LayoutDetector.detectLayout(file.getName(), head, columns), List.of(), null);
+          fileIndex, detector.detectLayout(file.getName(), head), List.of(), null);
     }
     BlockDistributor distributor = new BlockDistributor(fileIndex, file.getName(), outbox);
     TextDecoder.decodeFile(file, distributor, worker.getMemoryBudgetBytes());
@@ -203,7 +242,7 @@ final class FileInspector implements AutoCloseable {
       if (layout == null) {
         byte[] head =
             Arrays.copyOf(block.array(), Math.min(sizeBytes, LayoutDetector.HEAD_SIZE_BYTES));
-        layout = LayoutDetector.detectLayout(fileName, head, columns);
+        layout = detector.detectLayout(fileName, head);
       }
       int rank = getRankOfBlock(fileIndex, blockSizes.size(), exchange.getWorkerCount());
       // The last record fills a frame, which the empty one after it sends, so no block stays

@@ -37,6 +37,10 @@ public record LayoutDetector(
     return new LayoutDetector(columns, false, null).detectLayout(fileName, head);
   }
 
+  public LayoutDetector withFirstPart(FileLayout layout) {
+    return new LayoutDetector(columns, ignoresFirstThruNode, layout);
+  }
+
   /**
    * Detects the layout from the first {@link #HEAD_SIZE_BYTES} bytes of a file, or all if fewer.
    */

@@ -3,6 +3,7 @@ package io.deltaspan.tables.edges;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -10,6 +11,7 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,6 +36,10 @@ public final class TextDecoder {
   private static final Pattern BZIP2 = Pattern.compile("BZh[1-9](1AY&SY|\\x17rE8P\\x90)");
 
   private static final Pattern UTF_16 = Pattern.compile("\\xff\\xfe|\\xfe\\xff");
+
+  private interface TextReader {
+    void readText(InputStream text, boolean isUtf16) throws IOException;
+  }
 
   private TextDecoder() {}
 
@@ -70,21 +76,45 @@ public final class TextDecoder {
    * compression window needs more than {@code maxWindowBytes}.
    */
   public static void decodeFile(FileContent file, OutputStream output, long maxWindowBytes) {
+    readDecompressed(
+        file,
+        maxWindowBytes,
+        (text, isUtf16) -> {
+          if (isUtf16) {
+            Writer writer = new OutputStreamWriter(output, StandardCharsets.UTF_8);
+            new InputStreamReader(text, StandardCharsets.UTF_16).transferTo(writer);
+            writer.flush();
+          } else {
+            byte[] buffer = new byte[BUFFER_BYTES];
+            for (int length; (length = text.read(buffer)) >= 0; ) {
+              output.write(buffer, 0, length);
+            }
+          }
+        });
+  }
+
+  /** Returns the first {@code maxBytes} of the text of {@code file}, or all if it has fewer. */
+  public static byte[] decodeHead(FileContent file, int maxBytes, long maxWindowBytes) {
+    ByteArrayOutputStream head = new ByteArrayOutputStream();
+    readDecompressed(
+        file,
+        maxWindowBytes,
+        (text, isUtf16) ->
+            head.write(
+                isUtf16
+                    ? new String(text.readNBytes(2 * maxBytes + 2), StandardCharsets.UTF_16)
+                        .getBytes(StandardCharsets.UTF_8)
+                    : text.readNBytes(maxBytes)));
+    return Arrays.copyOf(head.toByteArray(), Math.min(head.size(), maxBytes));
+  }
+
+  private static void readDecompressed(FileContent file, long maxWindowBytes, TextReader reader) {
     try (InputStream text =
         new BufferedInputStream(openDecompressed(file, maxWindowBytes), BUFFER_BYTES)) {
       text.mark(SIGNATURE_BYTES);
       boolean isUtf16 = hasSignature(text.readNBytes(SIGNATURE_BYTES), UTF_16);
       text.reset();
-      if (isUtf16) {
-        Writer writer = new OutputStreamWriter(output, StandardCharsets.UTF_8);
-        new InputStreamReader(text, StandardCharsets.UTF_16).transferTo(writer);
-        writer.flush();
-      } else {
-        byte[] buffer = new byte[BUFFER_BYTES];
-        for (int length; (length = text.read(buffer)) >= 0; ) {
-          output.write(buffer, 0, length);
-        }
-      }
+      reader.readText(text, isUtf16);
     } catch (MemoryLimitException e) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,

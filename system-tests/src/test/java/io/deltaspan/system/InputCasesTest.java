@@ -1,0 +1,79 @@
+package io.deltaspan.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.Job;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Loads files in the shapes that other tools export. Each line of the *.cases files has four
+ * fields, separated by ¦:
+ *
+ * <ol>
+ *   <li>The arguments of {@code load}. One with a slash is a path in the directory of the cases.
+ *   <li>The job and its options; {@code sssp --source 1} if empty.
+ *   <li>The result in any order: VERTEX:DISTANCE for sssp, the edge ids for mst, or {@code
+ *       refused}.
+ *   <li>Fragments of the error or of the notes, separated by …
+ * </ol>
+ */
+@Timeout(300)
+class InputCasesTest {
+  private static final Path CASES = Path.of("src/test/resources/cases").toAbsolutePath();
+
+  private final TestCluster cluster = TestCluster.getShared();
+
+  static List<String> listCases() throws IOException {
+    List<String> lines = new ArrayList<>();
+    try (Stream<Path> files = Files.list(CASES)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".cases")).sorted().toList()) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    return lines.stream().filter(line -> !line.isBlank() && !line.startsWith("#")).toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void givesTheExpectedResultOrRefusal(String line) {
+    String[] fields = line.split("\\s*¦\\s*", -1);
+    String[] fragments = fields[3].split("\\s*…\\s*");
+    String name = TestCluster.createName();
+    CommandResult load = runCommand("load " + fields[0] + " --name " + name);
+    boolean isRefused = fields[2].equals("refused");
+    if (isRefused && fields[1].isEmpty()) {
+      load.requireFailure(2, fragments);
+      return;
+    }
+    load.requireSuccess();
+    String command = fields[1].isEmpty() ? "sssp --source 1" : fields[1];
+    CommandResult job = runCommand(command + " " + name + " --json");
+    if (isRefused) {
+      job.requireFailure(2, fragments);
+      return;
+    }
+    assertThat(
+            cluster.exportLines(job.decodeJson(Job.class)).stream()
+                .skip(1)
+                .map(row -> row.split(","))
+                .map(row -> command.startsWith("mst") ? row[0] : row[1] + ":" + row[2]))
+        .as(line)
+        .containsExactlyInAnyOrder(fields[2].split(" "));
+    assertThat(load.error() + job.error()).as(line).contains(fragments);
+  }
+
+  private CommandResult runCommand(String arguments) {
+    return cluster.run(
+        Stream.of(arguments.split(" +"))
+            .map(argument -> argument.contains("/") ? CASES.resolve(argument) : argument)
+            .toArray());
+  }
+}
