@@ -74,6 +74,7 @@ class Client:
         skip_missing_weights: bool = False,
         direction_values: Mapping[Any, str] | None = None,
         normalize_ids: bool = False,
+        ignore_first_thru_node: bool = False,
         expected_edge_count: int | None = None,
         allow_missing_newline: bool = False,
         allow_uncommitted_files: bool = False,
@@ -100,6 +101,7 @@ class Client:
             direction_values: What values of the direction column mean, as in ``{"T": "backward"}``.
                 The meanings are ``forward``, ``backward``, ``both`` and ``none``.
             normalize_ids: Read the spellings of an id, such as 2 and 2.0, as one vertex.
+            ignore_first_thru_node: Let paths pass through the zones of a TNTP network.
             expected_edge_count: Fail unless ``data`` has exactly this many data rows.
             allow_missing_newline: Accept text from a pipe without a final newline.
             allow_uncommitted_files: Accept Spark's parts without their ``_SUCCESS`` marker, and
@@ -121,6 +123,7 @@ class Client:
             "direction_values": [f"{key}={to}" for key, to in (direction_values or {}).items()]
             or None,
             "normalize_ids": normalize_ids or None,
+            "ignore_first_thru_node": ignore_first_thru_node or None,
             "expected_edge_count": expected_edge_count,
             "allow_missing_newline": allow_missing_newline or None,
             "allow_uncommitted_files": allow_uncommitted_files or None,

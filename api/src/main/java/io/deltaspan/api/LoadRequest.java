@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param directionValues entries VALUE=MEANING for the direction column; the meanings are forward,
  *     backward, both and none
  * @param normalizeIds whether to read the spellings of an id, such as 2 and 2.0, as one vertex
+ * @param ignoreFirstThruNode whether paths may pass through the zones of a TNTP network
  * @param expectedEdgeCount the load fails unless the files have this many data rows
  * @param allowMissingNewline whether piped text may lack its final newline
  * @param allowUncommittedFiles whether to import parts that their writer has not marked as whole
@@ -40,6 +41,7 @@ public record LoadRequest(
     @Nullable Boolean skipMissingWeights,
     @Nullable List<String> directionValues,
     @Nullable Boolean normalizeIds,
+    @Nullable Boolean ignoreFirstThruNode,
     @Nullable Long expectedEdgeCount,
     @Nullable Boolean allowMissingNewline,
     @Nullable Boolean allowUncommittedFiles,

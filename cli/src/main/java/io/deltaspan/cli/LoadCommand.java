@@ -49,7 +49,8 @@ final class LoadCommand extends BaseCommand implements Runnable {
       names = "--columns",
       split = ",",
       paramLabel = "COLUMN",
-      description = "The columns, by name or in order, such as edge_id,source,target,weight.")
+      description =
+          "The columns, in order (edge_id,source,target,weight) or as ROLE=NAME. Further roles are reverse_weight and direction; ROLE=- uses no column.")
   @Nullable List<String> columns;
 
   @Option(names = "--weight-type", paramLabel = "TYPE", description = "auto (default) or float64.")
@@ -94,6 +95,11 @@ final class LoadCommand extends BaseCommand implements Runnable {
       description =
           "Read the spellings of an id, such as 2 and 2.0, or NFC and NFD, as one vertex.")
   boolean normalizeIds;
+
+  @Option(
+      names = "--ignore-first-thru-node",
+      description = "Let paths pass through the zones of a TNTP network.")
+  boolean ignoreFirstThruNode;
 
   @Option(
       names = "--expected-edge-count",
@@ -145,6 +151,7 @@ final class LoadCommand extends BaseCommand implements Runnable {
             .withSkipMissingWeights(skipMissingWeights)
             .withDirectionValues(directionValues)
             .withNormalizeIds(normalizeIds)
+            .withIgnoreFirstThruNode(ignoreFirstThruNode)
             .withExpectedEdgeCount(expectedEdgeCount)
             .withAllowMissingNewline(allowMissingNewline)
             .withAllowUncommittedFiles(allowUncommittedFiles)

@@ -56,6 +56,10 @@ public record LoadOptions(LoadRequest request) {
     return withField("normalize_ids", enabled ? true : null);
   }
 
+  public LoadOptions withIgnoreFirstThruNode(boolean enabled) {
+    return withField("ignore_first_thru_node", enabled ? true : null);
+  }
+
   public LoadOptions withExpectedEdgeCount(@Nullable Long rowCount) {
     return withField("expected_edge_count", rowCount);
   }

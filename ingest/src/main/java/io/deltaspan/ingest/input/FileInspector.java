@@ -8,7 +8,6 @@ import io.deltaspan.common.Json;
 import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.LayoutDetector;
@@ -58,10 +57,10 @@ final class FileInspector implements AutoCloseable {
   private final Map<BlockId, ByteBuffer> partialBlocks = new HashMap<>();
   private LayoutDetector detector;
 
-  FileInspector(Worker worker, UploadStore store, ColumnResolver columns) {
+  FileInspector(Worker worker, UploadStore store, LayoutDetector detector) {
     this.worker = worker;
     this.store = store;
-    detector = new LayoutDetector(columns, false, null);
+    this.detector = detector;
     exchange = worker.getExchange();
   }
 

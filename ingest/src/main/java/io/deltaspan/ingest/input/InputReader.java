@@ -12,6 +12,7 @@ import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.edges.LayoutDetector;
 import io.deltaspan.tables.edges.ValueOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,11 +40,15 @@ public final class InputReader {
     Exchange exchange = worker.getExchange();
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
     InputScanner.requireFinalNewlines(exchange, request, context);
-    ParsedInput input = parseFiles(worker, request, options, context, memory);
+    ColumnResolver resolver =
+        new ColumnResolver(request.columns(), options.defaultWeight() != null);
+    ParsedInput input = parseFiles(worker, request, resolver, options, context, memory);
     input.validateRows(request.expectedEdgeCount());
+    InputColumns columns = input.getColumns();
+    columns.validateAgreement(resolver);
     memory.reserveCapacity(0, input.getRowCount());
     boolean directed = input.resolveDirected(request.directed());
-    if (input.resolveHasEdgeIds()) {
+    if (columns.hasEdgeIds()) {
       new EdgeIdValidator(exchange, input, input.getChunkCount()).validateUniqueness();
     }
     List<String> notes = input.listLayoutNotes(MAX_NOTED_FILE_COUNT);
@@ -59,12 +64,14 @@ public final class InputReader {
         new ArcCollector(exchange, input, request, directed)
             .collectEdges(format, memory.store(), notes);
     EdgeBalancer.balanceEdges(exchange, chunks, memory.store());
+    columns.describeColumns().ifPresent(notes::add);
     return new LoadedEdges(chunks, declaredVertices, format, directed, names, List.copyOf(notes));
   }
 
   private static ParsedInput parseFiles(
       Worker worker,
       LoadRequest request,
+      ColumnResolver resolver,
       ValueOptions options,
       NodeContext context,
       LoadMemory memory) {
@@ -76,7 +83,8 @@ public final class InputReader {
         new FileInspector(
             worker,
             context.uploadStore(),
-            new ColumnResolver(request.columns(), options.defaultWeight() != null))) {
+            new LayoutDetector(
+                resolver, Boolean.TRUE.equals(request.ignoreFirstThruNode()), null))) {
       InputPlan plan =
           new InputPlan(
               files, inspector.inspectFiles(files), context.nodeIdOfRank(), memory.budgetBytes());
@@ -97,8 +105,7 @@ public final class InputReader {
   }
 
   /** Lists imported files on one worker only, so that all agree on their names and sizes. */
-  private static List<SourceFile> listFiles(
-      Exchange exchange, LoadRequest request, NodeContext context) {
+  static List<SourceFile> listFiles(Exchange exchange, LoadRequest request, NodeContext context) {
     if (request.files().stream().allMatch(file -> file.chunks() != null)) {
       return SourceFile.listFiles(request, context.importDirectories());
     }

@@ -150,16 +150,15 @@ final class ParsedInput {
     }
   }
 
-  /** Returns whether the files have edge ids; throws if only some do. */
-  boolean resolveHasEdgeIds() {
-    Optional<String> withIds = findFile(FileLayout::hasEdgeIds);
-    Optional<String> withoutIds = findFile(layout -> !layout.hasEdgeIds());
-    if (withIds.isPresent() && withoutIds.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          withIds.get() + " has an edge_id column, but " + withoutIds.get() + " has none");
-    }
-    return withIds.isPresent();
+  InputColumns getColumns() {
+    return new InputColumns(
+        IntStream.range(0, plan.getFileCount())
+            .filter(fileIndex -> countRowsOfFile(fileIndex) > 0)
+            .mapToObj(
+                fileIndex ->
+                    new InputColumns.Part(
+                        plan.getFile(fileIndex).getName(), plan.getLayout(fileIndex)))
+            .toList());
   }
 
   /** Returns the {@code requested} direction, or else the files' own. */
@@ -205,7 +204,7 @@ final class ParsedInput {
     List<String> notes = new ArrayList<>();
     notesByFile.stream().limit(maxFileCount).forEach(notes::addAll);
     if (notesByFile.size() > maxFileCount) {
-      notes.add("further files have skipped titles or ignored columns");
+      notes.add("further files have notes on their titles or headers");
     }
     return notes;
   }

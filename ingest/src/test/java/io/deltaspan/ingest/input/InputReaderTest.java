@@ -125,7 +125,7 @@ class InputReaderTest extends LoadFixture {
     assertThat(load(upload("a", "id,u,v,w\n1,5,6,1\n2,5,6,1\n2,5,6,1\n", 25)).error())
         .contains("line 4: duplicate edge_id 2");
     assertThat(load(upload("a", text), upload("b", "1,2,3")).error())
-        .endsWith("a has an edge_id column, but b has none");
+        .contains("a has a column for the edge_id, but b has none");
   }
 
   @Test

@@ -62,7 +62,10 @@ abstract class LoadFixture {
     }
   }
 
-  /** What all workers agreed on, and their edges as {@code id:source>target:weight} by id. */
+  /**
+   * What all workers agreed on, and their edges as {@code id:source>target:weight} by id. The notes
+   * lack the one on columns.
+   */
   record Outcome(
       String error,
       List<String> edges,
@@ -170,7 +173,11 @@ abstract class LoadFixture {
                   }
                 }
                 return new Outcome(
-                    "", List.of(), loaded.weightFormat(), loaded.directed(), loaded.notes());
+                    "",
+                    List.of(),
+                    loaded.weightFormat(),
+                    loaded.directed(),
+                    loaded.notes().stream().filter(note -> !note.startsWith("columns: ")).toList());
               } catch (DeltaspanException e) {
                 return new Outcome(
                     e.getCode() + " " + e.getMessage(), List.of(), null, false, List.of());

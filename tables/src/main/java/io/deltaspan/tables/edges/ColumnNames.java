@@ -22,6 +22,9 @@ final class ColumnNames {
               + "|weights|w|wt|len|value|mileage)"
               + FORWARD);
 
+  /** The names of a weight that say neither what it measures nor in which unit. */
+  static final Pattern GENERIC_WEIGHT = Pattern.compile("(edge)?weights?|w|wt|value");
+
   /** No name matches two of these. */
   private static final Map<ColumnRole, Pattern> NAMES_BY_ROLE =
       Map.of(

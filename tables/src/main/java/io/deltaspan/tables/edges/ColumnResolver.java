@@ -50,12 +50,14 @@ public final class ColumnResolver {
     return weightOptional;
   }
 
-  /** Returns whether the option accepts {@code name} among several, as in weight=km|dist_km. */
-  public boolean isAlternativeName(String name) {
-    return option.listNames().stream()
-        .anyMatch(
-            entry ->
-                entry.contains("|") && !ColumnNames.findColumns(List.of(name), entry).isEmpty());
+  /** Returns whether two names are one weight: equal, both generic, or listed as in km|dist_km. */
+  public boolean isSameWeight(String name, String otherName) {
+    List<String> names = List.of(name, otherName);
+    return ColumnRole.normalizeName(name).equals(ColumnRole.normalizeName(otherName))
+        || names.stream()
+            .allMatch(each -> ColumnNames.matchesName(ColumnNames.GENERIC_WEIGHT, each))
+        || option.listNames().stream()
+            .anyMatch(entry -> ColumnNames.findColumns(names, entry).size() == names.size());
   }
 
   /** Returns whether the names in {@code fields} identify a source, a target and a weight. */

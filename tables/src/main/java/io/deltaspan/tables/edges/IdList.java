@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -145,7 +146,10 @@ public record IdList(List<String> ids, @Nullable String note) {
 
   private static String normalizeId(String id, BooleanSupplier hasTextIds) {
     OptionalLong integer = NumberParser.findIntegralId(id);
-    return integer.isPresent() && !hasTextIds.getAsBoolean()
+    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    return integer.isPresent()
+            && !IdSpellings.isRounded(bytes, 0, bytes.length)
+            && !hasTextIds.getAsBoolean()
         ? Long.toString(integer.getAsLong())
         : id;
   }

@@ -76,9 +76,9 @@ class IdListTest {
 
   @Test
   void readsIntegerIdsThatWerePrintedAsDoubles() throws IOException {
-    Path file = Files.writeString(directory.resolve("ids"), "depot\n7.0\n1.000\n");
-    assertThat(readIds(file, () -> false)).containsExactly("7", "1.000");
-    assertThat(readIds(file, () -> true)).containsExactly("7.0", "1.000");
+    Path file = Files.writeString(directory.resolve("ids"), "depot\n7.0\n1.000\n1.2E+11\n");
+    assertThat(readIds(file, () -> false)).containsExactly("7", "1.000", "1.2E+11");
+    assertThat(readIds(file, () -> true)).containsExactly("7.0", "1.000", "1.2E+11");
   }
 
   @Test

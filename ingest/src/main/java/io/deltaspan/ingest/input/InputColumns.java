@@ -1,0 +1,145 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.edges.ColumnResolver;
+import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.FileLayout;
+import io.deltaspan.tables.edges.FileLayout.Dialect;
+import io.deltaspan.tables.edges.InvalidRowException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The columns of the files of a load that have rows. Equal on all workers. */
+final class InputColumns {
+  /** Bounds the note, which is stored with the snapshot; PostgreSQL allows 1,600 columns. */
+  private static final int MAX_LISTED_NAME_COUNT = 2000;
+
+  record Part(String name, FileLayout layout) {
+    boolean hasOwnHeader() {
+      return !layout.header().isEmpty() && layout.dataOffset() > 0;
+    }
+  }
+
+  /** The first part of each distinct set of columns. */
+  private final List<Part> parts = new ArrayList<>();
+
+  InputColumns(List<Part> allParts) {
+    Set<List<Object>> shapes = new HashSet<>();
+    for (Part part : allParts) {
+      FileLayout layout = part.layout();
+      if (shapes.add(
+          List.of(
+              layout.dialect(),
+              layout.separator(),
+              layout.roles(),
+              layout.header(),
+              part.hasOwnHeader()))) {
+        parts.add(part);
+      }
+    }
+  }
+
+  boolean hasEdgeIds() {
+    return findPart(part -> part.layout().hasEdgeIds()).isPresent();
+  }
+
+  /** Throws unless the parts agree in their optional columns, their unit and their order. */
+  void validateAgreement(ColumnResolver resolver) {
+    for (ColumnRole role :
+        List.of(ColumnRole.EDGE_ID, ColumnRole.REVERSE_WEIGHT, ColumnRole.DIRECTION)) {
+      Optional<Part> with = findPart(part -> part.layout().hasColumn(role));
+      Optional<Part> without = findPart(part -> !part.layout().hasColumn(role));
+      if (with.isPresent() && without.isPresent()) {
+        throw createError(
+            "%s has a column for the %s, but %s has none; add it, or ignore it with --columns %2$s=-"
+                .formatted(with.get().name(), role.getName(), without.get().name()));
+      }
+    }
+    findPart(part -> !getWeightName(part).isEmpty())
+        .ifPresent(first -> parts.forEach(part -> validateWeightName(first, part, resolver)));
+    parts.stream()
+        .filter(part -> part.layout().dialect() == Dialect.EDGE_LIST && !part.hasOwnHeader())
+        .forEach(this::validateOrder);
+  }
+
+  private static void validateWeightName(Part first, Part part, ColumnResolver resolver) {
+    String name = getWeightName(part);
+    if (!name.isEmpty() && !resolver.isSameWeight(getWeightName(first), name)) {
+      throw createError(
+          "the weight of %s is the column '%s', but that of %s is '%s'; convert the files to one unit and one name or, if the unit is the same, pass --columns 'weight=%2$s|%4$s'"
+              .formatted(first.name(), getWeightName(first), part.name(), name));
+    }
+  }
+
+  /** A part without a header may continue any part of the same form that has one. */
+  private void validateOrder(Part headerless) {
+    FileLayout layout = headerless.layout();
+    findPart(
+            part ->
+                part.hasOwnHeader()
+                    && part.layout().separator() == layout.separator()
+                    && part.layout().roles().size() == layout.roles().size()
+                    && !part.layout().roles().equals(layout.roles()))
+        .ifPresent(
+            part -> {
+              throw createError(
+                  "%s has no header, and may or may not have the column order of %s; give it a header, or load it after that file alone, without a list of roles in --columns"
+                      .formatted(headerless.name(), part.name()));
+            });
+  }
+
+  /** Returns a note on the column of each role and on the ignored ones; none without a table. */
+  Optional<String> describeColumns() {
+    Map<ColumnRole, Set<String>> namesByRole = new EnumMap<>(ColumnRole.class);
+    for (Part part : parts) {
+      List<ColumnRole> roles = part.layout().roles();
+      List<String> header = part.layout().header();
+      // DIMACS and Matrix Market have no columns to choose from.
+      if (part.layout().isGraphFormat() && header.isEmpty()) {
+        continue;
+      }
+      for (int index = 0; index < roles.size(); index++) {
+        String name = header.isEmpty() ? "" : header.get(index);
+        namesByRole
+            .computeIfAbsent(roles.get(index), _ -> new LinkedHashSet<>())
+            .add(name.isEmpty() ? "column " + (index + 1) : InvalidRowException.quoteText(name));
+      }
+    }
+    Set<String> ignored = namesByRole.remove(ColumnRole.IGNORED);
+    String used =
+        namesByRole.entrySet().stream()
+            .map(entry -> entry.getKey().getName() + "=" + joinNames(entry.getValue(), " or "))
+            .collect(Collectors.joining(", "));
+    return used.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "columns: " + used + (ignored == null ? "" : "; ignored: " + joinNames(ignored, ", ")));
+  }
+
+  private static String joinNames(Set<String> names, String delimiter) {
+    int omittedCount = names.size() - MAX_LISTED_NAME_COUNT;
+    return names.stream().limit(MAX_LISTED_NAME_COUNT).collect(Collectors.joining(delimiter))
+        + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
+  }
+
+  private static String getWeightName(Part part) {
+    return part.layout().getColumnName(ColumnRole.WEIGHT);
+  }
+
+  private Optional<Part> findPart(Predicate<Part> condition) {
+    return parts.stream().filter(condition).findFirst();
+  }
+
+  private static DeltaspanException createError(String message) {
+    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+  }
+}
