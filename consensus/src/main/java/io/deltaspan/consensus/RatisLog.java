@@ -83,15 +83,6 @@ public final class RatisLog implements ReplicatedLog {
     return start(directory, endpoint, seedAddresses, state, listener, settings);
   }
 
-  public static ReplicatedLog start(
-      Path directory,
-      RpcEndpoint endpoint,
-      Supplier<List<String>> seedAddresses,
-      ReplicatedState state,
-      LeadershipListener listener) {
-    return start(directory, endpoint, seedAddresses, state, listener, _ -> {});
-  }
-
   static ReplicatedLog start(
       Path directory,
       RpcEndpoint endpoint,

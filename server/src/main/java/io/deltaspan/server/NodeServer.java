@@ -109,6 +109,9 @@ public final class NodeServer implements AutoCloseable {
             new ImportDirectories(config.importDirectories()),
             new UploadCleaner(stepDriver, controlPlane)::scheduleDeletion);
     resources.push(timer::shutdownNow);
+    CredentialsScrubber credentialsScrubber =
+        new CredentialsScrubber(config.credentialsFile(), credentials);
+    var _ = timer.scheduleWithFixedDelay(credentialsScrubber::scrubFile, 2, 2, TimeUnit.SECONDS);
     scheduleHourly(inputs.uploads().getStore()::deleteExpiredChunks);
     ControlNode.Settings settings =
         new ControlNode.Settings(
