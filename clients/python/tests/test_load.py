@@ -120,7 +120,7 @@ def test_loads_networkx_graph(client, snapshot_name, caplog, graph_class):
     graph = graph_class()
     graph.add_node("isolated")
     for index, (source, target, weight) in enumerate([*EDGES, (1, 2, 0), (36, 1, 10**6)]):
-        extras = {"source": "survey", "to": 7, "osmid": [1] if index else 1}
+        extras = {"source": "survey", "to": 7, "oneway": False, "osmid": [1] if index else 1}
         graph.add_edge(source, target, length=weight, **extras)
     result = client.run_sssp(client.load_snapshot(snapshot_name, graph), 8)
     distances = {row[1]: row[2] for row in list_rows(result.select_rows().to_arrow())}

@@ -42,7 +42,7 @@ def add_graph_options(items: Sequence[Any], body: Mapping[str, Any]) -> dict[str
         raise InvalidInputError("an undirected graph needs directed=False, or its to_directed()")
     columns = body["columns"] or []
     if all("=" in entry for entry in columns):
-        defaults = {"source": "source", "target": "target"}
+        defaults = {"source": "source", "target": "target", "direction": "-"}
         columns = format_columns(defaults | dict(entry.split("=", 1) for entry in columns))
     return {**body, "directed": directed, "columns": columns}
 

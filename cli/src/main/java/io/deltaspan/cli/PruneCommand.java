@@ -1,16 +1,13 @@
 package io.deltaspan.cli;
 
-import io.deltaspan.api.Job;
-import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.PrunePlan;
+import io.deltaspan.api.PruneRequest;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,9 +21,6 @@ import picocli.CommandLine.Option;
       "  deltaspan prune --older-than 30d --prefix roads- --snapshots"
     })
 final class PruneCommand extends BaseCommand implements Runnable {
-  /** What was deleted, or would be. */
-  record Report(List<String> jobs, List<String> snapshots) {}
-
   @Option(
       names = "--older-than",
       required = true,
@@ -58,49 +52,19 @@ final class PruneCommand extends BaseCommand implements Runnable {
   @Override
   public void run() {
     DeltaspanClient client = createClient();
-    String owner = user != null ? user : client.getIdentity().user();
-    List<String> deletedJobIds = new ArrayList<>();
-    Set<String> pinnedSnapshots = new HashSet<>();
-    for (Job job : client.listJobs()) {
-      if (job.hasFinished()
-          && job.user().equals(owner)
-          && isSelected(job.snapshot(), job.submittedAt())
-          && deleteUnlessPinned(() -> client.deleteJob(job.jobId()))) {
-        deletedJobIds.add(job.jobId());
-      } else if (pinsSnapshot(job)) {
-        pinnedSnapshots.add(job.snapshot());
-      }
-    }
-    List<String> deletedSnapshots = new ArrayList<>();
-    for (Snapshot snapshot : includesSnapshots ? client.listSnapshots() : List.<Snapshot>of()) {
-      String name = snapshot.snapshot();
-      if (snapshot.user().equals(owner)
-          && isSelected(name, snapshot.createdAt())
-          && !pinnedSnapshots.contains(name)
-          && deleteUnlessPinned(() -> client.deleteSnapshot(name))) {
-        deletedSnapshots.add(name);
-      }
-    }
+    String createdBefore = Instant.now().minus(minAge).toString();
+    PrunePlan plan =
+        client.planPrune(new PruneRequest(createdBefore, prefix, includesSnapshots, user));
+    List<String> jobs =
+        plan.jobs().stream().filter(id -> deleteUnlessPinned(() -> client.deleteJob(id))).toList();
+    List<String> snapshots =
+        plan.snapshots().stream()
+            .filter(name -> deleteUnlessPinned(() -> client.deleteSnapshot(name)))
+            .toList();
     getConsole()
         .printResult(
-            new Report(deletedJobIds, deletedSnapshots),
-            describeDeletion("jobs", deletedJobIds)
-                + "\n"
-                + describeDeletion("snapshots", deletedSnapshots));
-  }
-
-  private boolean isSelected(String snapshot, String creationTime) {
-    return snapshot.startsWith(prefix)
-        && Instant.parse(creationTime).plus(minAge).isBefore(Instant.now());
-  }
-
-  /** Predicts the cluster's refusal, which a dry run cannot ask for. */
-  private static boolean pinsSnapshot(Job job) {
-    return switch (job.kind()) {
-      case "sssp", "mst" -> !job.hasFinished() || job.state().equals("complete");
-      case "verify" -> !job.hasFinished();
-      default -> false;
-    };
+            new PrunePlan(jobs, snapshots),
+            describeDeletion("jobs", jobs) + "\n" + describeDeletion("snapshots", snapshots));
   }
 
   /** Returns false, with a note, if a concurrent command has pinned or deleted the object. */

@@ -143,6 +143,15 @@ class OpenApiTest {
             .split(" ", -1)) {
       getBody("/v1/" + path);
     }
+    String comparison =
+        "{'load': {'name': 'described', 'directed': false, 'files': []}, 'content_digest': '%s'}";
+    callOperation(409, "POST /v1/snapshots/described/compare", comparison.formatted("0"));
+    // The SHA-256 of 16 zero bytes and the upload, which is one block. Snapshots store it.
+    callOperation(
+        200,
+        "POST /v1/snapshots/described/compare",
+        comparison.formatted("b907e3d934aafe121c100e0090407a7b1a016f0d548114b356a8676c59c10dce"));
+    callOperation(200, "POST /v1/prune-plan", "{'created_before': '2026-01-31T00:00:00Z'}");
     getBody(search + "/trace");
     getBody(search + "/distance?source=0&vertex=2");
     getBody(search + "/distance?source=0&vertex=8");

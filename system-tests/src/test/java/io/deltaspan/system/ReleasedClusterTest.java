@@ -10,7 +10,9 @@ import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.ProgressListener;
+import io.deltaspan.client.SnapshotLoad;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
@@ -207,6 +209,18 @@ class ReleasedClusterTest {
   void readsWhatTheReleaseStored() throws Exception {
     assertThat(expected.results()).hasSize(27);
     assertStoredData();
+  }
+
+  @Test
+  @Order(1)
+  void acceptsSnapshotWithoutFingerprintOnlyOnRequest() {
+    LoadOptions options = new LoadOptions("roads", ada.getSnapshot("roads").directed());
+    List<Path> files = List.of(DIRECTORY.resolve("inputs/roads.csv"));
+    try (SnapshotLoad load = ada.prepareLoad(files, false, options, ProgressListener.NONE)) {
+      assertThatThrownBy(() -> load.createIfAbsent(false))
+          .hasMessageContaining("--allow-missing-fingerprint");
+      assertThat(load.createIfAbsent(true)).isFalse();
+    }
   }
 
   @Test

@@ -6,8 +6,11 @@ import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Identity;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.PrunePlan;
+import io.deltaspan.api.PruneRequest;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.api.ShortestPath;
@@ -231,14 +234,10 @@ public final class DeltaspanClient {
    */
   public ServerExport advanceServerExport(
       String jobId, ServerExportRequest request, Duration timeout) {
-    return transport.send(
-        new HttpCall<>(
-            "POST",
-            getJobPath(jobId) + "/server-export?wait_millis=" + timeout.toMillis(),
-            HttpCall.Body.encodeJson(request),
-            null,
-            HttpCall.DATA_TIMEOUT,
-            HttpCall.ResponseReader.decodeJson(ServerExport.class)));
+    return post(
+        getJobPath(jobId) + "/server-export?wait_millis=" + timeout.toMillis(),
+        request,
+        ServerExport.class);
   }
 
   private ExportDownloader createDownloader(String jobId) {
@@ -258,6 +257,19 @@ public final class DeltaspanClient {
 
   public Snapshot getSnapshot(String name) {
     return get("/v1/snapshots/" + encode(name), Snapshot.class);
+  }
+
+  /** Returns the snapshot of the load's name, or throws CONFLICT if another load made it. */
+  public Snapshot compareLoad(LoadComparison comparison) {
+    return post(
+        "/v1/snapshots/" + encode(comparison.load().name()) + "/compare",
+        comparison,
+        Snapshot.class);
+  }
+
+  /** Lists old jobs and snapshots, and deletes nothing. */
+  public PrunePlan planPrune(PruneRequest request) {
+    return post("/v1/prune-plan", request, PrunePlan.class);
   }
 
   public void deleteSnapshot(String name) {
@@ -286,6 +298,17 @@ public final class DeltaspanClient {
 
   private <T> T get(String path, Class<T> responseType) {
     return sendWithoutBody("GET", path, HttpCall.ResponseReader.decodeJson(responseType));
+  }
+
+  private <T> T post(String path, Object body, Class<T> responseType) {
+    return transport.send(
+        new HttpCall<>(
+            "POST",
+            path,
+            HttpCall.Body.encodeJson(body),
+            null,
+            HttpCall.DATA_TIMEOUT,
+            HttpCall.ResponseReader.decodeJson(responseType)));
   }
 
   private void sendWithoutResponse(String method, String path) {

@@ -2,11 +2,14 @@ package io.deltaspan.client;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.tables.PartFiles;
+import io.deltaspan.tables.edges.FileContent;
+import java.io.ByteArrayOutputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessMode;
 import java.nio.file.Files;
@@ -20,7 +23,7 @@ import java.util.Objects;
  * The bytes of one input file. Standard input and pipes are copied to a temporary file first, so
  * that every input can be read in parallel, and again after a node's loss.
  */
-final class InputSource implements AutoCloseable {
+final class InputSource implements FileContent, AutoCloseable {
   private final String name;
   private final Path path;
   private final boolean isTemporary;
@@ -90,16 +93,29 @@ final class InputSource implements AutoCloseable {
     return new FileInputStream(path.toFile());
   }
 
-  String getName() {
+  @Override
+  public String getName() {
     return name;
   }
 
-  long getSizeBytes() {
+  @Override
+  public long getSizeBytes() {
     return sizeBytes;
   }
 
   boolean isPiped() {
     return isPiped;
+  }
+
+  @Override
+  public void readFully(long offset, ByteBuffer target) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(target.remaining());
+    try {
+      copyRange(offset, offset + target.remaining(), bytes);
+    } catch (IOException failure) {
+      throw LocalFiles.describeFailure("cannot read " + name, failure);
+    }
+    target.put(bytes.toByteArray());
   }
 
   /** Copies a byte range; only a failure of {@code output} is an {@link IOException}. */

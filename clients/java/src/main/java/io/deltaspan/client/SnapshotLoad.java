@@ -2,9 +2,11 @@ package io.deltaspan.client;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.ContentDigest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +65,42 @@ public final class SnapshotLoad implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether it created the snapshot. One that exists, or is being loaded, must have the
+   * same user, options and content; otherwise this throws CONFLICT.
+   */
+  public boolean createIfAbsent(boolean allowMissingFingerprint) {
+    if (!awaitEarlierLoad()) {
+      try {
+        createSnapshot();
+        return true;
+      } catch (DeltaspanException failure) {
+        // A concurrent load may have bound the name.
+        if (failure.getCode() != ErrorCode.CONFLICT || !awaitEarlierLoad()) {
+          throw failure;
+        }
+      }
+    }
+    client.compareLoad(
+        new LoadComparison(
+            isServerSide ? options.createRequest(listImports()) : options.request(),
+            isServerSide ? null : ContentDigest.digestFiles(openInputs()),
+            allowMissingFingerprint));
+    return false;
+  }
+
+  /** Returns whether the snapshot then exists. */
+  private boolean awaitEarlierLoad() {
+    for (Job job : client.listJobs()) {
+      if (job.kind().equals("load")
+          && job.snapshot().equals(options.name())
+          && !job.hasFinished()) {
+        client.awaitJob(job.jobId(), listener);
+      }
+    }
+    return client.hasSnapshot(options.name());
   }
 
   private Job runJob(List<LoadRequest.InputFile> files) {

@@ -4,14 +4,66 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.ContentDigest;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.TextDecoder;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Collective calls on the bytes of a load's files, before they are parsed. */
 public final class InputScanner {
   private InputScanner() {}
+
+  /** Hashes each block of the files on a worker whose node stores it, where there is one. */
+  public static LoadFingerprint computeFingerprint(
+      Exchange exchange, LoadRequest request, InputReader.NodeContext context) {
+    Map<Integer, List<Integer>> ranksByNode =
+        IntStream.range(0, exchange.getWorkerCount())
+            .boxed()
+            .collect(Collectors.groupingBy(rank -> context.nodeIdOfRank()[rank]));
+    List<long[]> digests = new ArrayList<>();
+    Agreement agreement = new Agreement(exchange);
+    agreement.runDeferringFailure(
+        0,
+        () -> {
+          List<SourceFile> files = SourceFile.listFiles(request, context.importDirectories());
+          long counter = 0;
+          for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
+            FileContent file = files.get(fileIndex).openContent(context);
+            for (long block = 0; block < ContentDigest.countBlocks(file); block++, counter++) {
+              List<Integer> ranks = findLocalRanks(file, block, ranksByNode);
+              long rank =
+                  ranks.isEmpty()
+                      ? counter % exchange.getWorkerCount()
+                      : ranks.get((int) (counter % ranks.size()));
+              if (rank == exchange.getRank()) {
+                exchange.checkAborted();
+                digests.add(ContentDigest.digestBlock(file, fileIndex, block));
+              }
+            }
+          }
+        });
+    agreement.throwFirstFailure();
+    long[] words =
+        digests.stream().reduce(new long[ContentDigest.WORD_COUNT], ContentDigest::addWords);
+    return LoadFingerprint.create(
+        ContentDigest.formatWords(exchange.allReduce(words, Exchange.Reducer.SUM)), request);
+  }
+
+  private static List<Integer> findLocalRanks(
+      FileContent file, long blockIndex, Map<Integer, List<Integer>> ranksByNode) {
+    if (!(file instanceof UploadedFile upload)) {
+      return List.of();
+    }
+    long offset = blockIndex * ContentDigest.BLOCK_BYTES;
+    return upload.getChunksByOffset().floorEntry(offset).getValue().nodeIds().stream()
+        .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
+        .toList();
+  }
 
   /** A pipe does not report that its writer has failed, but the last row then rarely ends. */
   static void requireFinalNewlines(

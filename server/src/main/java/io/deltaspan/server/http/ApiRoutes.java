@@ -9,8 +9,11 @@ import static io.deltaspan.server.http.Route.declare;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.PrunePlan;
+import io.deltaspan.api.PruneRequest;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.UploadedChunk;
@@ -24,6 +27,8 @@ import io.deltaspan.server.job.Caller;
 import io.deltaspan.server.job.CatalogViews;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
+import io.deltaspan.server.job.LoadComparator;
+import io.deltaspan.server.job.PrunePlanner;
 import io.deltaspan.server.upload.UploadService;
 import java.util.List;
 import java.util.Locale;
@@ -127,6 +132,25 @@ public record ApiRoutes(
                     request -> describeSnapshot(control.getSnapshot(request.getPathParameter()))),
             declare(
                     ANALYST,
+                    "POST /v1/snapshots/{name}/compare",
+                    "compareLoad",
+                    "The snapshot, or CONFLICT unless the caller loaded it from the same content and options.")
+                .withResponse(Snapshot.class)
+                .serveJson(LoadComparison.class, BodyLimit.FILES, this::compareLoad),
+            declare(
+                    READER,
+                    "POST /v1/prune-plan",
+                    "planPrune",
+                    "A user's old jobs and snapshots. It deletes nothing.")
+                .withResponse(PrunePlan.class)
+                .withConcurrencyLimit(MAX_LISTING_COUNT)
+                .serveJson(
+                    PruneRequest.class,
+                    BodyLimit.SMALL,
+                    (request, body) ->
+                        PrunePlanner.planPrune(control, request.getIdentity().user(), body)),
+            declare(
+                    ANALYST,
                     "DELETE /v1/snapshots/{name}",
                     "deleteSnapshot",
                     "Deletes a snapshot that no result pins. For its owner or an administrator.")
@@ -141,6 +165,13 @@ public record ApiRoutes(
         "job " + jobId,
         () -> node.getControlPlane().getJob(jobId).request().user());
     return jobId;
+  }
+
+  private Snapshot compareLoad(ApiRequest request, LoadComparison comparison) {
+    SnapshotRecord snapshot = node.getControlPlane().getSnapshot(request.getPathParameter());
+    LoadComparator.requireSameLoad(
+        snapshot, request.getIdentity().user(), comparison, submitter.imports());
+    return describeSnapshot(snapshot);
   }
 
   private void deleteSnapshot(ApiRequest request) {

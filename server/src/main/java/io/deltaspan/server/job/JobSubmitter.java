@@ -295,7 +295,7 @@ public record JobSubmitter(
     return submission.createRequest(result.snapshot(), request.jobId(), false, footprint, spec);
   }
 
-  private static <T> T requireField(String name, @Nullable T value) {
+  static <T> T requireField(String name, @Nullable T value) {
     if (value == null) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, "the request has no '" + name + "'");
     }

@@ -7,6 +7,8 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.ingest.input.InputGenerator;
 import io.deltaspan.ingest.input.InputReader;
+import io.deltaspan.ingest.input.InputScanner;
+import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.input.LoadedEdges;
 import io.deltaspan.ingest.input.NameDictionary;
 import io.deltaspan.ingest.partition.LoadMemory;
@@ -66,6 +68,11 @@ final class LoadProgram implements StepProgram {
 
   private Outcome loadSnapshot(Worker worker, LoadMemory memory) {
     LoadRequest files = spec.files();
+    // Taken first: a file that is corrected during the load must not match the snapshot later.
+    LoadFingerprint fingerprint =
+        files == null
+            ? null
+            : InputScanner.computeFingerprint(worker.getExchange(), files, nodeContext);
     LoadedEdges edges =
         files != null
             ? InputReader.readEdges(worker, files, nodeContext, memory)
@@ -89,7 +96,7 @@ final class LoadProgram implements StepProgram {
             ? null
             : names.writeNames(worker, layout.countCells() + layout.directoryShardCount());
     return new Outcome(
-        new LoadDetail(layout, textIds, edges.notes()),
+        new LoadDetail(layout, textIds, edges.notes(), fingerprint),
         WorkCounters.collectTraffic(worker.getExchange()),
         true);
   }

@@ -1,0 +1,87 @@
+package io.deltaspan.ingest.input;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.Json;
+import io.deltaspan.tables.ContentDigest;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * What a snapshot was loaded from.
+ *
+ * @param contentDigest see {@link ContentDigest}
+ * @param options the fields of the {@link LoadRequest} that differ from their defaults
+ */
+public record LoadFingerprint(String contentDigest, Map<String, String> options) {
+  /** These cannot change the graph that a given content yields. Any new field counts. */
+  private static final Set<String> NEUTRAL_FIELDS =
+      Set.of("name", "files", "allow_missing_newline", "allow_uncommitted_files", "all_partitions");
+
+  private static final int MAX_VALUE_LENGTH = 200;
+
+  static LoadFingerprint create(String contentDigest, LoadRequest request) {
+    return new LoadFingerprint(contentDigest, normalizeOptions(request));
+  }
+
+  /** Reads the files of a {@code request} that imports all of them. */
+  public static String digestImports(LoadRequest request, ImportDirectories directories) {
+    return ContentDigest.digestFiles(
+        SourceFile.listFiles(request, directories).stream()
+            .map(file -> new ImportedFile(file, directories))
+            .toList());
+  }
+
+  /** Describes each option in which {@code request} differs from this load of so many edges. */
+  public List<String> listOptionDifferences(LoadRequest request, long edgeCount) {
+    Map<String, String> requested = normalizeOptions(request);
+    boolean hasExpectedCount =
+        Objects.requireNonNullElse(request.expectedEdgeCount(), edgeCount) == edgeCount;
+    return Stream.concat(options.keySet().stream(), requested.keySet().stream())
+        .distinct()
+        .filter(name -> !Objects.equals(options.get(name), requested.get(name)))
+        .filter(name -> !(hasExpectedCount && name.equals("expected_edge_count")))
+        .map(
+            name ->
+                "%s was %s and is now %s"
+                    .formatted(
+                        name,
+                        options.getOrDefault(name, "the default"),
+                        requested.getOrDefault(name, "the default")))
+        .toList();
+  }
+
+  private static Map<String, String> normalizeOptions(LoadRequest request) {
+    Map<String, String> options = new TreeMap<>();
+    for (Map.Entry<String, JsonNode> field : Json.toTree(request).properties()) {
+      String name = field.getKey();
+      String value = NEUTRAL_FIELDS.contains(name) ? "" : formatValue(field.getValue());
+      if (!value.isEmpty()
+          && !value.equals("auto")
+          && (!value.equals("false") || name.equals("directed"))) {
+        options.put(
+            name,
+            value.length() <= MAX_VALUE_LENGTH
+                ? value
+                : UUID.nameUUIDFromBytes(value.getBytes(StandardCharsets.UTF_8)).toString());
+      }
+    }
+    return options;
+  }
+
+  /** The order of {@code ROLE=NAME} entries has no meaning. */
+  private static String formatValue(JsonNode value) {
+    if (!value.isArray()) {
+      return value.isValueNode() ? value.asText() : value.toString();
+    }
+    List<String> entries = value.valueStream().map(JsonNode::asText).toList();
+    boolean isNamed = entries.stream().allMatch(entry -> entry.contains("="));
+    return String.join(",", isNamed ? entries.stream().sorted().toList() : entries);
+  }
+}

@@ -1,0 +1,80 @@
+package io.deltaspan.server.job;
+
+import io.deltaspan.api.PrunePlan;
+import io.deltaspan.api.PruneRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.JobFilter;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.SnapshotRecord;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Selects what a prune deletes. The client then deletes each item with its own rights. */
+public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
+  public static PrunePlan planPrune(ControlPlane control, String user, PruneRequest request) {
+    PrunePlanner planner =
+        new PrunePlanner(
+            Objects.requireNonNullElse(request.user(), user),
+            Objects.requireNonNullElse(request.prefix(), ""),
+            parseTime(JobSubmitter.requireField("created_before", request.createdBefore())));
+    List<String> jobIds = new ArrayList<>();
+    Set<String> pinnedSnapshots = new HashSet<>();
+    control
+        .streamJobs(JobFilter.ALL)
+        .forEachOrdered(
+            job -> {
+              if (job.state().isTerminal()
+                  && planner.isSelected(job.user(), job.snapshotName(), job.submittedAtMillis())) {
+                jobIds.add(job.jobId());
+              } else if (pinsSnapshot(job)) {
+                pinnedSnapshots.add(job.snapshotName());
+              }
+            });
+    List<SnapshotRecord> snapshots =
+        Boolean.TRUE.equals(request.snapshots()) ? control.listSnapshots() : List.of();
+    return new PrunePlan(
+        jobIds,
+        snapshots.stream()
+            .filter(
+                snapshot ->
+                    planner.isSelected(
+                        snapshot.user(), snapshot.name(), snapshot.createdAtMillis()))
+            .map(SnapshotRecord::name)
+            .filter(name -> !pinnedSnapshots.contains(name))
+            .toList());
+  }
+
+  private boolean isSelected(String user, String snapshotName, long createdAtMillis) {
+    return user.equals(owner)
+        && snapshotName.startsWith(prefix)
+        && Instant.ofEpochMilli(createdAtMillis).isBefore(createdBefore);
+  }
+
+  /** Predicts the catalog's refusal to delete the snapshot. */
+  private static boolean pinsSnapshot(JobStatus job) {
+    return switch (job.kind()) {
+      case SSSP, MST -> !job.state().isTerminal() || job.state() == JobState.COMPLETE;
+      case VERIFY -> !job.state().isTerminal();
+      default -> false;
+    };
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      return Instant.parse(text);
+    } catch (DateTimeParseException failure) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "created_before must be a time such as 2026-01-31T00:00:00Z, not '" + text + "'",
+          failure);
+    }
+  }
+}
