@@ -149,6 +149,11 @@ public final class ControlNode implements AutoCloseable {
     return controlPlane;
   }
 
+  /** The last resort when too few voters remain to elect a leader; see docs/voter-recovery.md. */
+  public ReplicatedLog.Rebuild rebuildCatalog(boolean dryRun) {
+    return log.rebuildLog(dryRun);
+  }
+
   /** Returns this node's id; fails with {@code UNAVAILABLE} until the node is registered. */
   public int getNodeId() {
     return agent.getNodeId();

@@ -243,6 +243,11 @@ final class JobTable {
     idempotency.removeKeys(from);
   }
 
+  /** Skips the numbers that entries lost in a rebuild may have given to other jobs. */
+  void skipLostNumbers() {
+    lastJobNumber += 1_000_000;
+  }
+
   Image saveImage() {
     return new Image(lastJobNumber, jobs.streamJobs().toList());
   }

@@ -34,7 +34,9 @@ final class NodeTable {
               .formatted(registration.dataDirectory(), command.clusterId(), settings.clusterId()));
     }
     if (nodes.isEmpty()) {
-      settings = new ClusterSettings(registration.incarnation(), command.faultTolerance(), false);
+      settings =
+          new ClusterSettings(
+              registration.incarnation(), command.faultTolerance(), false, settings.suspended());
     }
     int id = nodes.size() + 1;
     Lifecycle lifecycle = Lifecycle.ACTIVE;
@@ -51,7 +53,15 @@ final class NodeTable {
   }
 
   void markFormed() {
-    settings = new ClusterSettings(settings.clusterId(), settings.faultTolerance(), true);
+    settings =
+        new ClusterSettings(
+            settings.clusterId(), settings.faultTolerance(), true, settings.suspended());
+  }
+
+  void setSuspended(boolean suspended) {
+    settings =
+        new ClusterSettings(
+            settings.clusterId(), settings.faultTolerance(), settings.formed(), suspended);
   }
 
   void startDrain(int nodeId) {

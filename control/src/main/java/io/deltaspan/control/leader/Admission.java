@@ -49,6 +49,10 @@ final class Admission {
 
   /** Returns why every submission is refused now, if it is. */
   static Optional<String> findWriteRefusal(ClusterSettings settings, Collection<Member> members) {
+    if (settings.suspended()) {
+      return Optional.of(
+          "jobs and garbage collection are suspended, because the catalog was rebuilt from too few voters and may lack recent commits; check it, then run 'deltaspan cluster resume'");
+    }
     int registeredCount = Member.countMachines(members);
     int liveCount = Member.countMachines(members.stream().filter(Member::isUp).toList());
     if (!settings.formed() && registeredCount < settings.countVoters()) {
@@ -77,7 +81,8 @@ final class Admission {
       List<JobEntry> unfinishedJobs) {
     Optional<String> refusal = findWriteRefusal(settings, members);
     if (refusal.isPresent()) {
-      throw new DeltaspanException(ErrorCode.UNAVAILABLE, refusal.get());
+      throw new DeltaspanException(
+          settings.suspended() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE, refusal.get());
     }
     List<Member> active = members.stream().filter(member -> member.entry().isActive()).toList();
     List<Member> up = active.stream().filter(Member::live).toList();

@@ -15,7 +15,6 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,11 +75,13 @@ final class Leader implements AutoCloseable {
               context.changes().waitUntil(membership::isDecided, REPORT_TIMEOUT);
               ready = true;
               context.changes().notifyChange();
-              scheduler.start();
-              detailMover.start();
-              new IndexRetrier(context, this::submitJob).start();
               new VoterManager(context, membership).start();
               reconciler.start(scheduler::isParticipant);
+              if (awaitResumption()) {
+                scheduler.start();
+                detailMover.start();
+                new IndexRetrier(context, this::submitJob).start();
+              }
             });
   }
 
@@ -155,8 +156,7 @@ final class Leader implements AutoCloseable {
     inventories.awaitValid(REPORT_TIMEOUT);
     Map<Integer, Member> members = membership.getMembers();
     ClusterSettings settings = catalog.getSettings();
-    List<String> voterAddresses = new ArrayList<>(context.log().getVoterAddresses());
-    voterAddresses.removeAll(context.log().getRejoiningAddresses());
+    List<String> voterAddresses = VoterManager.listReportedVoters(context, members.values());
     return readCatalog(
         () ->
             new ClusterView(
@@ -208,6 +208,17 @@ final class Leader implements AutoCloseable {
               }
             })
         .orElse(null);
+  }
+
+  /**
+   * Returns false if the term ends first. A new attempt deletes the previous one's artifact, whose
+   * commit a rebuild may have lost.
+   */
+  private boolean awaitResumption() {
+    while (catalog.getSettings().suspended() && !context.tasks().isClosed()) {
+      context.changes().awaitChange(context.changes().getVersion(), REPORT_TIMEOUT);
+    }
+    return !context.tasks().isClosed();
   }
 
   private void awaitReady() {

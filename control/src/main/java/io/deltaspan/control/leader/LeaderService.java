@@ -98,7 +98,10 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
         fromId ->
             getLeader()
                 .readCatalog(
-                    () -> catalog.listTombstones(fromId, LeaderProtocol.TOMBSTONE_PAGE_SIZE)));
+                    () ->
+                        catalog.getSettings().suspended()
+                            ? new long[0][]
+                            : catalog.listTombstones(fromId, LeaderProtocol.TOMBSTONE_PAGE_SIZE)));
     updateLeader();
   }
 

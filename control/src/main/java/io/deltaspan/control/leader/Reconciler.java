@@ -279,7 +279,10 @@ final class Reconciler {
 
   private void deleteSurplus() {
     outdatedAttemptIds.retainAll(fences.getFence().artifactIds());
-    if (!deletionDue || !changedIds.isEmpty() || !outdatedAttemptIds.isEmpty()) {
+    if (context.catalog().getSettings().suspended()
+        || !deletionDue
+        || !changedIds.isEmpty()
+        || !outdatedAttemptIds.isEmpty()) {
       return;
     }
     deletionDue = false;

@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private static final ClusterSettings SETTINGS = new ClusterSettings("cluster", 2, true);
+  private static final ClusterSettings SETTINGS = new ClusterSettings("cluster", 2, true, false);
 
   @Test
   void refusesToDrainALiveNodeWhileTooManyOthersAreDown() {

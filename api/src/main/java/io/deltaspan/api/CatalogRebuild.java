@@ -1,0 +1,13 @@
+package io.deltaspan.api;
+
+import java.util.List;
+
+/**
+ * A rebuild of the catalog from the surviving voters, or the plan of one.
+ *
+ * @param sourceAddress the node with the best log
+ * @param logAddresses all nodes that were found with a log
+ * @param suspended whether those are too few to have every commit, so that jobs and garbage
+ *     collection wait for an administrator
+ */
+public record CatalogRebuild(String sourceAddress, List<String> logAddresses, boolean suspended) {}
