@@ -19,7 +19,7 @@ from deltaspan.errors import (
     VerificationError,
     WaitTimeoutError,
 )
-from deltaspan.models import ClusterStatus, Job, ServerExport, Snapshot
+from deltaspan.models import ClusterStatus, Job, PrunePlan, ServerExport, Snapshot
 from deltaspan.results import MstResult, ShortestPath, SsspResult
 from deltaspan.rows import Rows
 
@@ -40,6 +40,7 @@ __all__ = [
     "JobCancelledError",
     "MstResult",
     "NotFoundError",
+    "PrunePlan",
     "Rows",
     "ServerExport",
     "ShortestPath",

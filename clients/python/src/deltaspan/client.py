@@ -5,21 +5,22 @@ from __future__ import annotations
 import json
 import os
 import tempfile
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, Literal, Self
 
 from deltaspan.config import ClientConfig
 from deltaspan.connector import Request
-from deltaspan.errors import InvalidInputError
+from deltaspan.errors import ConflictError, InvalidInputError, NotFoundError
 from deltaspan.inputs import Input, list_inputs
 from deltaspan.loading import Load, add_graph_options, format_columns
 from deltaspan.messages import translate_options
-from deltaspan.models import ClusterStatus, Job, Snapshot
+from deltaspan.models import ClusterStatus, Job, PrunePlan, Snapshot
 from deltaspan.results import MstResult, SsspResult
 from deltaspan.session import Session
-from deltaspan.transport import Transport, format_path, logger
-from deltaspan.values import VertexIds, Weight, format_ids, format_weight
+from deltaspan.transport import Transport, create_post, format_path, logger
+from deltaspan.values import VertexIds, Weight, format_ids, format_weight, parse_duration
 
 
 class Client:
@@ -80,6 +81,8 @@ class Client:
         allow_uncommitted_files: bool = False,
         all_partitions: bool = False,
         server_side: bool = False,
+        if_absent: bool = False,
+        allow_missing_fingerprint: bool = False,
         wait_for_index: bool = False,
     ) -> Snapshot:
         """Store a graph as the snapshot ``name``, and return once it is durable.
@@ -108,6 +111,10 @@ class Client:
                 named files of a table format.
             all_partitions: Load the union of a directory's dated partitions.
             server_side: Read the paths in ``data`` from the nodes' import directories.
+            if_absent: Return the snapshot if it exists or is being loaded. Raises
+                ``ConflictError`` unless this user loaded it from the same content and options.
+            allow_missing_fingerprint: With ``if_absent``, accept a snapshot whose input was not
+                recorded.
             wait_for_index: Also wait for the index that accelerates shortest paths.
         """
         body = {
@@ -132,7 +139,11 @@ class Client:
         items = list_inputs(data)
         body = add_graph_options(items, body)
         with tempfile.TemporaryDirectory(prefix="deltaspan-") as directory:
-            Load(self, self._session, items, body, server_side, Path(directory)).create_snapshot()
+            load = Load(self, self._session, items, body, server_side, Path(directory))
+            if if_absent:
+                load.create_if_absent(allow_missing_fingerprint)
+            else:
+                load.create_snapshot()
         snapshot = self.wait_for_index(name) if wait_for_index else self.get_snapshot(name)
         for note in snapshot.notes:
             logger.warning("snapshot '%s': %s", name, translate_options(note))
@@ -224,6 +235,40 @@ class Client:
         """Delete a finished job and its result."""
         self._transport.send_request(Request("DELETE", format_path("jobs", _get_job_id(job))))
 
+    def prune(
+        self,
+        older_than: timedelta | str,
+        *,
+        prefix: str = "",
+        snapshots: bool = False,
+        user: str | None = None,
+        dry_run: bool = False,
+    ) -> PrunePlan:
+        """Delete this user's old finished jobs with their results, and return what was deleted.
+
+        Args:
+            older_than: The minimum age, as a ``timedelta`` or a string such as ``"30d"``.
+            prefix: Consider only the snapshots whose name starts with it, and their jobs.
+            snapshots: Also delete old snapshots that no remaining job pins.
+            user: Another user's data instead; for administrators.
+            dry_run: Only return what would be deleted.
+        """
+        created_before = datetime.now(UTC) - parse_duration("older_than", older_than)
+        body = {
+            "created_before": created_before.isoformat(),
+            "prefix": prefix,
+            "snapshots": snapshots,
+            "user": user,
+        }
+        response = self._transport.send_request(create_post("/v1/prune-plan", body))
+        plan = PrunePlan.model_validate_json(response)
+        if dry_run:
+            return plan
+        return PrunePlan(
+            jobs=_delete_unless_pinned(self.delete_job, plan.jobs),
+            snapshots=_delete_unless_pinned(self.delete_snapshot, plan.snapshots),
+        )
+
     def _fetch_list(self, path: str) -> list[Any]:
         return list(json.loads(self._transport.fetch_path(path)))
 
@@ -237,6 +282,18 @@ class Client:
         if job.kind != kind:
             raise InvalidInputError(f"{job.job_id} is of kind {job.kind}, not {kind}")
         return job, self.get_snapshot(job.snapshot)
+
+
+def _delete_unless_pinned(delete: Callable[[str], None], names: Iterable[str]) -> list[str]:
+    """A concurrent request may have pinned or deleted an item."""
+    deleted = []
+    for name in names:
+        try:
+            delete(name)
+            deleted.append(name)
+        except (ConflictError, NotFoundError) as error:
+            logger.warning("%s", error)
+    return deleted
 
 
 def _get_name(snapshot: Snapshot | str) -> str:

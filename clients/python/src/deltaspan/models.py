@@ -90,6 +90,13 @@ class Job(Model):
         return self.state not in ("queued", "running")
 
 
+class PrunePlan(Model):
+    """The ids of jobs and the names of snapshots."""
+
+    jobs: list[str]
+    snapshots: list[str]
+
+
 class Node(Model):
     id: int
     machine: str

@@ -5,7 +5,9 @@ pyarrow and pandas are imported on first use: they take most of a short script's
 
 from __future__ import annotations
 
+import re
 from collections.abc import Iterable, Sequence
+from datetime import timedelta
 from decimal import Decimal
 from numbers import Integral
 from typing import TYPE_CHECKING, TypeAlias
@@ -23,6 +25,7 @@ VertexIds: TypeAlias = VertexId | Iterable[VertexId]
 Weight: TypeAlias = int | Decimal | float
 
 _MAX_DECIMAL_PRECISION = 38
+_SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
 
 def format_id(parameter: str, vertex_id: object) -> str:
@@ -48,6 +51,17 @@ def format_ids(parameter: str, vertex_ids: VertexIds) -> list[str]:
 def format_weight(weight: Weight | str | None) -> str | None:
     """A float means its shortest decimal form, so 0.3 includes an exact distance of 0.3."""
     return None if weight is None else str(weight)
+
+
+def parse_duration(parameter: str, duration: timedelta | str) -> timedelta:
+    if isinstance(duration, str) and re.fullmatch(r"\d{1,5}[smhd]", duration):
+        return timedelta(seconds=int(duration[:-1]) * _SECONDS_BY_UNIT[duration[-1]])
+    if not isinstance(duration, timedelta) or duration < timedelta(0):
+        raise InvalidInputError(
+            f"{parameter} must be a non-negative timedelta or a string such as '90s', '10m', '12h'"
+            f" or '30d', not {duration!r}"
+        )
+    return duration
 
 
 def parse_id(text: str, id_type: IdType) -> VertexId:

@@ -1,6 +1,5 @@
 package io.deltaspan.cli;
 
-import io.deltaspan.api.Job;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.SnapshotLoad;
@@ -133,8 +132,14 @@ final class LoadCommand extends BaseCommand implements Runnable {
 
   @Option(
       names = "--if-absent",
-      description = "If NAME exists or is being loaded, show that snapshot and do not read FILE.")
+      description =
+          "If NAME exists or is being loaded, show that snapshot; fail unless you loaded it from the same content and options.")
   boolean ifAbsent;
+
+  @Option(
+      names = "--allow-missing-fingerprint",
+      description = "With --if-absent, accept a snapshot whose input was not recorded.")
+  boolean allowMissingFingerprint;
 
   @Override
   public void run() {
@@ -157,25 +162,15 @@ final class LoadCommand extends BaseCommand implements Runnable {
             .withAllowUncommittedFiles(allowUncommittedFiles)
             .withAllPartitions(allPartitions);
     DeltaspanClient client = createClient();
-    if (ifAbsent && awaitEarlierLoad(client)) {
-      getConsole().printNote("note: snapshot '" + name + "' already exists; nothing was loaded");
-    } else {
-      try (SnapshotLoad load =
-          client.prepareLoad(
-              files, serverSide, options, getConsole().createProgressListener("load"))) {
+    try (SnapshotLoad load =
+        client.prepareLoad(
+            files, serverSide, options, getConsole().createProgressListener("load"))) {
+      if (!ifAbsent) {
         load.createSnapshot();
+      } else if (!load.createIfAbsent(allowMissingFingerprint)) {
+        getConsole().printNote("note: snapshot '" + name + "' already exists; nothing was loaded");
       }
     }
     reportSnapshot(client, name, waitForIndex);
-  }
-
-  /** Waits for an unfinished load of {@code name}, and returns whether the snapshot exists. */
-  private boolean awaitEarlierLoad(DeltaspanClient client) {
-    for (Job job : client.listJobs()) {
-      if (job.kind().equals("load") && job.snapshot().equals(name) && !job.hasFinished()) {
-        client.awaitJob(job.jobId(), getConsole().createProgressListener(job.jobId()));
-      }
-    }
-    return client.hasSnapshot(name);
   }
 }

@@ -157,7 +157,7 @@ class CommandLineTest {
     String name = cluster.loadText("0,1,2\n", "--undirected", "--if-absent");
     CommandResult reload =
         cluster.run(
-            "load", cluster.writeFile("0,1,9\n"), "--name", name, "--directed", "--if-absent");
+            "load", cluster.writeFile("0,1,2\n"), "--name", name, "--undirected", "--if-absent");
     assertThat(reload.requireSuccess().error()).contains("already exists");
     Job first = cluster.runJob("sssp", name, "--source=0", "--idempotency-key=Nacht für Köln");
     assertThat(first.summary().sources().getFirst().maxDistance()).isEqualTo("2");
@@ -175,6 +175,25 @@ class CommandLineTest {
         .contains("load")
         .doesNotContain("sssp");
     cluster.run("job", "list", "--state=done").requireFailure(2, "complete");
+  }
+
+  @Test
+  void recomputesNightlyRunAfterItsFileIsCorrected() {
+    String name = cluster.loadText("0,1,2\n", "--directed", "--if-absent");
+    Object[] search = {"sssp", name, "--source=0", "--idempotency-key=night", "--json"};
+    cluster.run(search).requireSuccess();
+    Object[] load = {
+      "load", cluster.writeFile("0,1,9\n"), "--name", name, "--directed", "--if-absent"
+    };
+    cluster.run(load).requireFailure(2, "other content");
+    cluster
+        .run("job", "delete", cluster.run(search).decodeJson(Job.class).jobId())
+        .requireSuccess();
+    cluster.run("snapshot", "delete", name).requireSuccess();
+    cluster.run(load).requireSuccess();
+    assertThat(
+            cluster.run(search).decodeJson(Job.class).summary().sources().getFirst().maxDistance())
+        .isEqualTo("9");
   }
 
   @Test

@@ -21,6 +21,7 @@ public final class InputScanner {
   /** Hashes each block of the files on a worker whose node stores it, where there is one. */
   public static LoadFingerprint computeFingerprint(
       Exchange exchange, LoadRequest request, InputReader.NodeContext context) {
+    List<SourceFile> files = InputReader.listFiles(exchange, request, context);
     Map<Integer, List<Integer>> ranksByNode =
         IntStream.range(0, exchange.getWorkerCount())
             .boxed()
@@ -30,7 +31,6 @@ public final class InputScanner {
     agreement.runDeferringFailure(
         0,
         () -> {
-          List<SourceFile> files = SourceFile.listFiles(request, context.importDirectories());
           long counter = 0;
           for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
             FileContent file = files.get(fileIndex).openContent(context);

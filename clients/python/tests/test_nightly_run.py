@@ -1,0 +1,93 @@
+"""A repeated load accepts only the same input, and old data can be pruned."""
+
+import io
+import json
+import random
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+
+import pandas as pd
+import pytest
+
+import deltaspan
+
+COLUMNS = {"weight": "km", "source": "u"}
+
+
+def test_compares_content_across_interfaces(cluster, client, snapshot_name):
+    """The first file has several digest blocks."""
+    directory = cluster.import_directory / snapshot_name
+    directory.mkdir()
+    padding = random.Random(1).randbytes(500).hex()
+    rows = "".join(f"{index},{index + 1},5,{padding}\n" for index in range(3500))
+    (directory / "a.csv").write_text("u,v,km,note\n" + rows)
+    (directory / "b.csv").write_text("u,v,km,note\n1,3,7,\n")
+    command = ["load", directory, "--name", snapshot_name, "--directed", "--if-absent", "--json"]
+    command.append("--columns=source=u,weight=km")
+    first = deltaspan.Snapshot.model_validate_json(cluster.run_command(*command))
+
+    def load_again(**options):
+        return client.load_snapshot(
+            snapshot_name, directory, directed=True, columns=COLUMNS, if_absent=True, **options
+        )
+
+    (directory / "b.csv").rename(directory / "c.csv")
+    assert json.loads(cluster.run_command(*command))["edge_count"] == 3501
+    assert load_again(expected_edge_count=3501).created_at == first.created_at
+    assert load_again(server_side=True).created_at == first.created_at
+    (directory / "a.csv").write_text("u,v,km,note\n" + rows.replace("2001,5,", "2001,6,"))
+    for server_side in (False, True):
+        with pytest.raises(deltaspan.ConflictError, match="other content"):
+            load_again(server_side=server_side, allow_missing_fingerprint=True)
+
+
+def test_compares_options_and_user(cluster, client, snapshot_name, tmp_path):
+    frame = pd.DataFrame({"u": [1], "v": [2], "km": [0.25]})
+    for _ in range(2):
+        client.load_snapshot(snapshot_name, frame, directed=False, if_absent=True)
+    for options in [{"directed": True}, {"weight_decimals": 0}, {"expected_edge_count": 2}]:
+        with pytest.raises(deltaspan.ConflictError, match=f"{next(iter(options))} was"):
+            client.load_snapshot(
+                snapshot_name, frame, if_absent=True, **{"directed": False, **options}
+            )
+    cluster.run_command("token", "create", snapshot_name, "--output", tmp_path / "client.json")
+    with pytest.raises(deltaspan.ConflictError, match="belongs to the user"):
+        deltaspan.Client(tmp_path).load_snapshot(
+            snapshot_name, frame, directed=False, if_absent=True
+        )
+
+
+def test_names_option_for_missing_fingerprint(client, snapshot_name):
+    client.generate_snapshot(snapshot_name, "transport", scale=12)
+
+    def load_again(**options):
+        return client.load_snapshot(snapshot_name, io.BytesIO(), if_absent=True, **options)
+
+    with pytest.raises(deltaspan.ConflictError, match="allow_missing_fingerprint=True"):
+        load_again()
+    with pytest.raises(deltaspan.ConflictError, match="is undirected"):
+        load_again(allow_missing_fingerprint=True, directed=True)
+    assert load_again(allow_missing_fingerprint=True).snapshot == snapshot_name
+
+
+def test_concurrent_loads_share_one_snapshot(client, snapshot_name):
+    def load(_):
+        data = io.BytesIO(b"1,2,3\n")
+        return client.load_snapshot(snapshot_name, data, directed=True, if_absent=True)
+
+    with ThreadPoolExecutor(4) as executor:
+        assert len({snapshot.created_at for snapshot in executor.map(load, range(4))}) == 1
+
+
+def test_prunes_old_data(client, snapshot_name):
+    snapshot = client.load_snapshot(snapshot_name, io.BytesIO(b"1,2,3\n"), directed=True)
+    job_id = client.run_mst(client.wait_for_index(snapshot)).job_id
+    options = {"prefix": snapshot_name, "snapshots": True}
+    assert client.prune("1h", **options) == deltaspan.PrunePlan(jobs=[], snapshots=[])
+    plan = client.prune(timedelta(0), dry_run=True, **options)
+    assert (job_id in plan.jobs, plan.snapshots) == (True, [snapshot_name])
+    assert client.prune(timedelta(0), **options) == plan
+    with pytest.raises(deltaspan.NotFoundError):
+        client.get_snapshot(snapshot_name)
+    with pytest.raises(deltaspan.InvalidInputError, match="older_than"):
+        client.prune(30)
