@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param export the request for every piece; {@code vertexIndexes} replace its targets
  * @param cells the cells that the export needs, in order
  * @param pieceSizeBytes an estimate of the largest piece
+ * @param notes warnings about text ids that CSV or its readers change
  */
-public record ExportPlan(ExportRequest export, List<CellPieces> cells, long pieceSizeBytes) {
+public record ExportPlan(
+    ExportRequest export, List<CellPieces> cells, long pieceSizeBytes, List<String> notes) {
   /**
    * The pieces of one cell. Any node serves them; those at {@code httpAddresses} do so from local
    * disk.

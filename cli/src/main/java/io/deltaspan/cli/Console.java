@@ -10,7 +10,9 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -59,17 +61,28 @@ record Console(OutputStream output, PrintStream error, boolean json) {
   ProgressListener createProgressListener(String label) {
     long startNanos = System.nanoTime();
     AtomicLong printedNanos = new AtomicLong(startNanos);
-    return (phase, fraction) -> {
-      long nowNanos = System.nanoTime();
-      if (nowNanos - printedNanos.get() >= PROGRESS_INTERVAL_NANOS) {
-        printedNanos.set(nowNanos);
-        error.printf(
-            Locale.ROOT,
-            "%s: %s, %.0f%% (%.0f s)%n",
-            label,
-            phase,
-            100 * fraction,
-            (nowNanos - startNanos) / 1e9);
+    Set<String> printedNotes = new HashSet<>();
+    return new ProgressListener() {
+      @Override
+      public void reportNote(String note) {
+        if (printedNotes.add(note)) {
+          printNote("note: " + note);
+        }
+      }
+
+      @Override
+      public void reportProgress(String phase, double fraction) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - printedNanos.get() >= PROGRESS_INTERVAL_NANOS) {
+          printedNanos.set(nowNanos);
+          error.printf(
+              Locale.ROOT,
+              "%s: %s, %.0f%% (%.0f s)%n",
+              label,
+              phase,
+              100 * fraction,
+              (nowNanos - startNanos) / 1e9);
+        }
       }
     };
   }

@@ -1,7 +1,11 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.ShortestPath;
+import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.CsvText;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -25,6 +29,15 @@ final class PathCommand extends BaseCommand implements Runnable {
     ShortestPath path = createClient().getPath(query.jobId, query.source, query.vertex);
     if (path.distance() == null) {
       getConsole().printNote("note: " + query.vertex + " is unreachable from " + query.source);
+    }
+    Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
+    for (var edge : path.edges()) {
+      CsvIdNote.recordExample(idNotes, edge.source(), verbatimIds);
+      CsvIdNote.recordExample(idNotes, edge.target(), verbatimIds);
+    }
+    if (!getConsole().json()) {
+      idNotes.keySet().retainAll(Set.of(CsvIdNote.ESCAPED));
+      CsvIdNote.describeExamples(idNotes).forEach(note -> getConsole().printNote("note: " + note));
     }
     Stream<String> rows =
         path.edges().stream()

@@ -55,7 +55,12 @@ public final class CsvRowWriter implements RowWriter {
   }
 
   @Override
-  public void addText(byte[] bytes, int offset, int length) {
+  public void addVertexId(int key, long id) {
+    addId(id);
+  }
+
+  @Override
+  public void addVertexName(int key, byte[] bytes, int offset, int length) {
     addEmpty();
     if (length < MAX_FIELD_SIZE_BYTES && CsvText.isPlain(bytes, offset, length)) {
       System.arraycopy(bytes, offset, buffer, position, length);
@@ -70,7 +75,11 @@ public final class CsvRowWriter implements RowWriter {
   @Override
   public void addId(long id) {
     addEmpty();
-    appendInteger(id);
+    if (id < 0) {
+      appendString(Long.toString(id));
+    } else {
+      appendInteger(id);
+    }
   }
 
   /** Adds an encoded weight or distance, printed as {@link WeightFormat#format} prints it. */

@@ -4,9 +4,14 @@ import java.util.regex.Pattern;
 
 /** Turns a user's text id into a CSV field. */
 public final class CsvText {
-  /** Ids such as {@code -5} and {@code -12#0} are common, and can call nothing. */
+  /**
+   * Text that starts with a sign can call nothing without operators or parentheses, so {@code
+   * -12#0} and {@code -33.9,+18.4} are left alone. Leading apostrophes are skipped, or an id would
+   * print like the escaped form of another.
+   */
   private static final Pattern FORMULA =
-      Pattern.compile("\\s*+([=@]|[-+][\\p{L}\\p{N}_.#:-]*+.).*", Pattern.DOTALL);
+      Pattern.compile(
+          "['\\s]*+([=@]|[-+](?:[\\p{L}\\p{M}\\p{N}_.#:/°-]|[,; ]\\+?)*+.).*", Pattern.DOTALL);
 
   private static final String QUOTED_CHARACTERS = ",\";\t\r\n";
   private static final boolean[] IS_QUOTED = new boolean[256];
@@ -25,8 +30,12 @@ public final class CsvText {
     }
     return !special
         && (bytes[offset] & 0xff) > ' '
-        && "=@+-".indexOf(bytes[offset]) < 0
+        && "=@+-'".indexOf(bytes[offset]) < 0
         && bytes[offset + length - 1] != ' ';
+  }
+
+  static boolean needsApostrophe(String text) {
+    return FORMULA.matcher(text).matches();
   }
 
   /**
@@ -34,7 +43,7 @@ public final class CsvText {
    * run as a formula gets a leading apostrophe.
    */
   public static String encodeField(String text, boolean verbatim) {
-    String field = !verbatim && FORMULA.matcher(text).matches() ? "'" + text : text;
+    String field = !verbatim && needsApostrophe(text) ? "'" + text : text;
     boolean quoted =
         field.isEmpty()
             || field.startsWith(" ")

@@ -2,11 +2,18 @@ package io.deltaspan.tables;
 
 /** Writes a table row by row, each row's fields in column order. Not thread-safe. */
 public interface RowWriter {
-  /** Adds a non-negative vertex id or edge id. */
+  /** Adds an id that is not expected to recur, such as an edge's. */
   void addId(long id);
 
-  /** Adds the UTF-8 text id in {@code bytes[offset, offset + length)}. */
-  void addText(byte[] bytes, int offset, int length);
+  /**
+   * Adds an id that may recur.
+   *
+   * @param key a small non-negative number that stands for this id throughout its column
+   */
+  void addVertexId(int key, long id);
+
+  /** Like {@link #addVertexId}, for the UTF-8 text in {@code bytes[offset, offset + length)}. */
+  void addVertexName(int key, byte[] bytes, int offset, int length);
 
   /** Adds an encoded weight or distance. */
   void addWeight(long value);

@@ -222,6 +222,7 @@ public final class DeltaspanClient {
     while (true) {
       ServerExport export =
           advanceServerExport(jobId, new ServerExportRequest(name, request), POLL_DURATION);
+      export.notes().forEach(listener::reportNote);
       if (export.state().equals("complete")) {
         return export;
       }

@@ -45,6 +45,7 @@ final class ExportDownloader {
         transport.send(
             createCall(
                 "/export-plan", request, HttpCall.ResponseReader.decodeJson(ExportPlan.class)));
+    plan.notes().forEach(listener::reportNote);
     Map<Integer, List<String>> addressesOfCell = new HashMap<>();
     plan.cells().forEach(cell -> addressesOfCell.put(cell.cell(), cell.httpAddresses()));
     largestPieceBytes.set(plan.pieceSizeBytes());

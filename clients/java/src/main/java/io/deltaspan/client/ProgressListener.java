@@ -6,4 +6,7 @@ public interface ProgressListener {
 
   /** Reports that {@code fraction}, from 0 to 1, of the operation is done. */
   void reportProgress(String phase, double fraction);
+
+  /** Reports something that the user should know about the result. */
+  default void reportNote(String note) {}
 }

@@ -50,7 +50,7 @@ class ExportDownloaderTest {
           IntStream.range(0, CELL_COUNT)
               .mapToObj(cell -> new ExportPlan.CellPieces(cell, 2, null, List.of()))
               .toList();
-      StubNode.sendJson(exchange, 200, new ExportPlan(ALL_ROWS, cells, 1 << 20));
+      StubNode.sendJson(exchange, 200, new ExportPlan(ALL_ROWS, cells, 1 << 20, List.of()));
       return;
     }
     ExportPiece piece = Json.decode(body, ExportPiece.class);

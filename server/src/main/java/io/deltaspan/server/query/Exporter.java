@@ -9,6 +9,7 @@ import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
 import io.deltaspan.transport.rpc.RpcMethod;
@@ -17,7 +18,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,7 @@ public final class Exporter {
   private record PieceCall(String jobId, ExportPiece piece) {}
 
   /** The pieces of one cell, and the largest one's size as CSV. */
-  private record CellSize(int pieceCount, long maxPieceBytes) {}
+  private record CellSize(int pieceCount, long maxPieceBytes, Map<CsvIdNote, String> idNotes) {}
 
   private static final RpcMethod<PieceCall, byte[]> ENCODE =
       new RpcMethod<>(
@@ -90,7 +93,13 @@ public final class Exporter {
       cells.add(describeCell(result, 0, 1, request.targets() == null ? null : new int[0]));
     }
     long maxPieceBytes = sizes.stream().mapToLong(CellSize::maxPieceBytes).max().orElse(0);
-    return new ExportPlan(export, cells, selection.estimatePieceBytes(maxPieceBytes));
+    Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
+    sizes.forEach(size -> size.idNotes().forEach(idNotes::putIfAbsent));
+    return new ExportPlan(
+        export,
+        cells,
+        selection.estimatePieceBytes(maxPieceBytes),
+        CsvIdNote.describeExamples(idNotes));
   }
 
   /** Returns the first piece of each cell that has targets. */
@@ -126,17 +135,25 @@ public final class Exporter {
             && selection.sourceIndexes().length <= PieceCuts.MAX_PIECE_SOURCE_COUNT
             && (piece.vertexIndexes() != null || piece.export().maxDistance() == null);
     return isOnePiece
-        ? CompletableFuture.completedFuture(new CellSize(1, boundBytes))
+        ? CompletableFuture.completedFuture(new CellSize(1, boundBytes, Map.of()))
         : caller.callHolder(
             result.getBlobId(piece.cell()), MEASURE, new PieceCall(result.job().jobId(), piece));
   }
 
   private CellSize measureCell(PieceCall call) {
-    PieceCuts cuts =
-        results.readResult(
-            call.jobId(),
-            result -> limiter.runQuery(new PieceEncoder(result, artifacts, call.piece())::cutRows));
-    return new CellSize(cuts.countPieces(), cuts.getMaxPieceBytes());
+    return results.readResult(
+        call.jobId(),
+        result -> {
+          PieceEncoder encoder = new PieceEncoder(result, artifacts, call.piece());
+          return limiter.runQuery(
+              () -> {
+                PieceCuts cuts = encoder.cutRows();
+                return new CellSize(
+                    cuts.countPieces(),
+                    cuts.getMaxPieceBytes(),
+                    cuts.countPieces() == 0 ? Map.of() : encoder.findIdNotes());
+              });
+        });
   }
 
   /** Every call of an export repeats its list of sources. */

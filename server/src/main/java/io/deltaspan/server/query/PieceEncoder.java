@@ -12,6 +12,7 @@ import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.CsvRowWriter;
 import io.deltaspan.tables.RowWriter;
 import io.deltaspan.tables.TableFormat;
@@ -21,7 +22,9 @@ import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -82,6 +85,29 @@ final class PieceEncoder {
         selection::getSourceBytes,
         vertex -> idBytes.applyAsInt(vertex) + distanceBytes,
         selection.nearest());
+  }
+
+  /** Returns an example of each kind of id, among the cell's selected ones, that CSV changes. */
+  Map<CsvIdNote, String> findIdNotes() {
+    Map<CsvIdNote, String> examples = new EnumMap<>(CsvIdNote.class);
+    if (result.names() == null || selection.format() != TableFormat.CSV) {
+      return examples;
+    }
+    VertexNames names = result.names().getNames(piece.cell());
+    for (int vertex : listVertices()) {
+      String name =
+          new String(
+              names.bytes(),
+              names.offsets()[vertex],
+              names.getLength(vertex),
+              StandardCharsets.UTF_8);
+      CsvIdNote.recordExample(examples, name, selection.verbatimIds());
+    }
+    for (int source : selection.sourceIndexes()) {
+      String name = result.requireDistances().getSpec().sourceNames().get(source);
+      CsvIdNote.recordExample(examples, name, selection.verbatimIds());
+    }
+    return examples;
   }
 
   private IntUnaryOperator measureVertexIds() {
@@ -239,7 +265,7 @@ final class PieceEncoder {
     }
     VertexNames names = source.getNames(piece.cell());
     return (rows, index) ->
-        rows.addText(names.bytes(), names.offsets()[index], names.getLength(index));
+        rows.addVertexName(index, names.bytes(), names.offsets()[index], names.getLength(index));
   }
 
   private IdWriter createSourceWriter(SsspSpec spec, int[] sources) {
@@ -250,11 +276,11 @@ final class PieceEncoder {
     for (int source : sources) {
       names[source] = spec.sourceNames().get(source).getBytes(StandardCharsets.UTF_8);
     }
-    return (rows, index) -> rows.addText(names[index], 0, names[index].length);
+    return (rows, index) -> rows.addVertexName(index, names[index], 0, names[index].length);
   }
 
   private static IdWriter createIntegerWriter(long[] ids) {
-    return (rows, index) -> rows.addId(ids[index]);
+    return (rows, index) -> rows.addVertexId(index, ids[index]);
   }
 
   private int[] listVertices() {

@@ -59,7 +59,10 @@ public final class ServerExporter {
       int endIndex) {}
 
   private record Run(
-      List<PartCall> calls, List<ExportDirectory.Part> parts, CompletableFuture<Void> completion) {}
+      List<PartCall> calls,
+      List<ExportDirectory.Part> parts,
+      List<String> notes,
+      CompletableFuture<Void> completion) {}
 
   private static final RpcMethod<PartCall, ExportDirectory.Part> WRITE_PART =
       RpcMethod.forJson("export.write-part", PartCall.class, ExportDirectory.Part.class);
@@ -107,15 +110,18 @@ public final class ServerExporter {
         openDirectory(request.name(), UUID.nameUUIDFromBytes(Json.encode(identity)).toString());
     try {
       Optional<ExportDirectory.Manifest> manifest = directory.findManifest();
+      List<String> notes = List.of();
       if (manifest.isEmpty()) {
         Run run = runs.computeIfAbsent(directory, _ -> startRun(result, export, directory));
+        notes = run.notes();
         if (!awaitRun(directory, run, timeout)) {
-          return describeExport("running", directory, run.calls().size(), List.copyOf(run.parts()));
+          return describeExport(
+              "running", directory, run.calls().size(), List.copyOf(run.parts()), notes);
         }
         manifest = directory.findManifest();
       }
       List<ExportDirectory.Part> parts = manifest.orElseThrow().parts();
-      return describeExport("complete", directory, parts.size(), parts);
+      return describeExport("complete", directory, parts.size(), parts, notes);
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
     }
@@ -158,7 +164,11 @@ public final class ServerExporter {
       }
     }
     Run run =
-        new Run(calls, Collections.synchronizedList(new ArrayList<>()), new CompletableFuture<>());
+        new Run(
+            calls,
+            Collections.synchronizedList(new ArrayList<>()),
+            plan.notes(),
+            new CompletableFuture<>());
     Thread.ofPlatform()
         .name("export-" + directory.name())
         .daemon()
@@ -230,10 +240,14 @@ public final class ServerExporter {
   }
 
   private static ServerExport describeExport(
-      String state, ExportDirectory directory, int partCount, List<ExportDirectory.Part> parts) {
+      String state,
+      ExportDirectory directory,
+      int partCount,
+      List<ExportDirectory.Part> parts,
+      List<String> notes) {
     long sizeBytes = parts.stream().mapToLong(ExportDirectory.Part::sizeBytes).sum();
     return new ServerExport(
-        state, directory.getPath().toString(), partCount, parts.size(), sizeBytes);
+        state, directory.getPath().toString(), partCount, parts.size(), sizeBytes, notes);
   }
 
   private static DeltaspanException describeFailure(

@@ -35,7 +35,9 @@ public final class UserValues {
     }
     BigDecimal number = new BigDecimal(text);
     if (format.float64()) {
-      return Double.doubleToLongBits(Math.min(number.doubleValue(), Double.MAX_VALUE));
+      double nearest = Math.min(number.doubleValue(), Double.MAX_VALUE);
+      boolean printsLarger = BigDecimal.valueOf(nearest).compareTo(number) > 0;
+      return Double.doubleToLongBits(printsLarger ? Math.nextDown(nearest) : nearest);
     }
     return number
         .movePointRight(format.decimalCount())

@@ -2,10 +2,11 @@ package io.deltaspan.tables.parquet;
 
 import static io.deltaspan.tables.parquet.ParquetFields.CHUNK_FILE_OFFSET;
 import static io.deltaspan.tables.parquet.ParquetFields.CHUNK_METADATA;
-import static io.deltaspan.tables.parquet.ParquetFields.CODEC_UNCOMPRESSED;
+import static io.deltaspan.tables.parquet.ParquetFields.CODEC_ZSTD;
 import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_CODEC;
 import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_COMPRESSED_SIZE;
 import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_DATA_OFFSET;
+import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_DICTIONARY_OFFSET;
 import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_ENCODINGS;
 import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_PATH;
 import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_STATISTICS;
@@ -16,12 +17,18 @@ import static io.deltaspan.tables.parquet.ParquetFields.DATA_DEFINITION_ENCODING
 import static io.deltaspan.tables.parquet.ParquetFields.DATA_ENCODING;
 import static io.deltaspan.tables.parquet.ParquetFields.DATA_REPETITION_ENCODING;
 import static io.deltaspan.tables.parquet.ParquetFields.DATA_VALUE_COUNT;
+import static io.deltaspan.tables.parquet.ParquetFields.DICTIONARY_ENCODING;
+import static io.deltaspan.tables.parquet.ParquetFields.DICTIONARY_VALUE_COUNT;
+import static io.deltaspan.tables.parquet.ParquetFields.ENCODING_PLAIN;
 import static io.deltaspan.tables.parquet.ParquetFields.ENCODING_RLE;
+import static io.deltaspan.tables.parquet.ParquetFields.ENCODING_RLE_DICTIONARY;
 import static io.deltaspan.tables.parquet.ParquetFields.PAGE_COMPRESSED_SIZE;
 import static io.deltaspan.tables.parquet.ParquetFields.PAGE_CRC;
 import static io.deltaspan.tables.parquet.ParquetFields.PAGE_DATA_HEADER;
+import static io.deltaspan.tables.parquet.ParquetFields.PAGE_DICTIONARY_HEADER;
 import static io.deltaspan.tables.parquet.ParquetFields.PAGE_TYPE;
 import static io.deltaspan.tables.parquet.ParquetFields.PAGE_TYPE_DATA;
+import static io.deltaspan.tables.parquet.ParquetFields.PAGE_TYPE_DICTIONARY;
 import static io.deltaspan.tables.parquet.ParquetFields.PAGE_UNCOMPRESSED_SIZE;
 import static io.deltaspan.tables.parquet.ParquetFields.STATISTICS_MAXIMUM;
 import static io.deltaspan.tables.parquet.ParquetFields.STATISTICS_MINIMUM;
@@ -29,92 +36,137 @@ import static io.deltaspan.tables.parquet.ParquetFields.STATISTICS_NULL_COUNT;
 import static io.deltaspan.tables.parquet.ParquetFields.TYPE_DOUBLE;
 import static io.deltaspan.tables.parquet.ParquetFields.TYPE_INT64;
 
+import com.github.luben.zstd.Zstd;
 import io.deltaspan.common.ByteWriter;
-import java.util.Arrays;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import java.util.zip.CRC32;
 
-/** Encodes one column of a row group as uncompressed version 1 data pages with checksums. */
+/**
+ * Encodes one column of a row group as compressed version 1 pages with checksums. Vertex ids get a
+ * dictionary and other values are plain, since some readers silently misread the delta encodings.
+ */
 final class ColumnChunkWriter {
   private static final int PAGE_ROW_COUNT = 1 << 14;
 
+  /** Level 1 saves 7% of the bytes for half again the time (journal/export-encodings.md). */
+  private static final int COMPRESSION_LEVEL = -1;
+
   private final ParquetColumn column;
-  private final DeltaEncoder encoder = new DeltaEncoder();
-  private final ByteWriter chunk = new ByteWriter();
-  private final ByteWriter page = new ByteWriter();
+  private final ByteWriter dataPages = new ByteWriter();
 
-  /** The page's numbers; for text, the length of the prefix shared with the previous value. */
-  private final long[] values = new long[PAGE_ROW_COUNT];
+  /** The plain values of the dictionary if there is one, and else of the current page. */
+  private final ByteWriter plainValues = new ByteWriter();
 
-  private final long[] suffixLengths;
-  private final ByteWriter suffixes = new ByteWriter();
-  private final ByteWriter previousText = new ByteWriter();
-  private final BitSet pageNulls = new BitSet();
+  private final int[] pageLevels = new int[PAGE_ROW_COUNT];
+  private final int[] pageIndexes = new int[PAGE_ROW_COUNT];
+
+  /** For each key, 1 plus its index in the dictionary, or 0. */
+  private int[] entryOfKey = new int[0];
+
+  private int dictionarySize;
   private int pageRowCount;
   private int pageValueCount;
   private long rowCount;
   private long nullCount;
+  private long uncompressedBytes;
   private long minimum = Long.MAX_VALUE;
-  private long maximum;
+  private long maximum = Long.MIN_VALUE;
 
   ColumnChunkWriter(ParquetColumn column) {
     this.column = column;
-    suffixLengths = new long[column.type() == ParquetColumn.Type.TEXT ? PAGE_ROW_COUNT : 0];
   }
 
-  /** Adds a non-negative integer, unscaled decimal, or the bits of a non-negative double. */
+  /** Adds an integer, a non-negative unscaled decimal, or the bits of a non-negative double. */
   void addNumber(long value) {
-    values[pageValueCount++] = value;
-    endValue();
+    putNumber(value);
+    endRow(1);
   }
 
-  void addText(byte[] bytes, int offset, int length) {
-    int mismatch =
-        Arrays.mismatch(
-            previousText.getArray(), 0, previousText.getSize(), bytes, offset, offset + length);
-    int prefixLength = mismatch < 0 ? length : mismatch;
-    if (mismatch >= 0) {
-      suffixes.putBytes(bytes, offset + prefixLength, length - prefixLength);
-      previousText.clear();
-      previousText.putBytes(bytes, offset, length);
+  /** Adds a value through the dictionary. A column takes all of its values in this way, or none. */
+  void addKeyedNumber(int key, long value) {
+    if (selectEntry(key)) {
+      putNumber(value);
     }
-    suffixLengths[pageValueCount] = (long) length - prefixLength;
-    addNumber(prefixLength);
+    endRow(1);
+  }
+
+  void addKeyedText(int key, byte[] bytes, int offset, int length) {
+    if (selectEntry(key)) {
+      plainValues.putInt(length).putBytes(bytes, offset, length);
+    }
+    endRow(1);
   }
 
   void addNull() {
     if (!column.nullable()) {
       throw new IllegalStateException("column " + column.name() + " is not nullable");
     }
-    pageNulls.set(pageRowCount);
-    endValue();
-  }
-
-  private void endValue() {
-    if (++pageRowCount == PAGE_ROW_COUNT) {
-      writePage();
-    }
+    endRow(0);
   }
 
   /** Appends the chunk to {@code file}, and returns its ColumnChunk struct. */
   ThriftStruct finishChunk(ByteWriter file) {
     if (pageRowCount > 0) {
-      writePage();
+      writeDataPage();
     }
-    ThriftStruct metadata =
-        new ThriftStruct()
-            .putField(COLUMN_TYPE, column.type().physicalType)
-            .putField(COLUMN_ENCODINGS, List.of(ENCODING_RLE, column.type().encoding))
-            .putField(COLUMN_PATH, List.of(column.name()))
-            .putField(COLUMN_CODEC, CODEC_UNCOMPRESSED)
-            .putField(COLUMN_VALUE_COUNT, rowCount)
-            .putField(COLUMN_UNCOMPRESSED_SIZE, (long) chunk.getSize())
-            .putField(COLUMN_COMPRESSED_SIZE, (long) chunk.getSize())
-            .putField(COLUMN_DATA_OFFSET, (long) file.getSize())
-            .putField(COLUMN_STATISTICS, describeStatistics());
-    file.putBytes(chunk.getArray(), 0, chunk.getSize());
+    long start = file.getSize();
+    ThriftStruct metadata = new ThriftStruct();
+    List<Integer> encodings = List.of(ENCODING_PLAIN, ENCODING_RLE);
+    if (dictionarySize > 0) {
+      encodings = List.of(ENCODING_PLAIN, ENCODING_RLE, ENCODING_RLE_DICTIONARY);
+      metadata.putField(COLUMN_DICTIONARY_OFFSET, start);
+      ThriftStruct description =
+          new ThriftStruct()
+              .putField(DICTIONARY_VALUE_COUNT, dictionarySize)
+              .putField(DICTIONARY_ENCODING, ENCODING_PLAIN);
+      writePage(file, PAGE_TYPE_DICTIONARY, PAGE_DICTIONARY_HEADER, description, plainValues);
+    }
+    metadata.putField(COLUMN_DATA_OFFSET, (long) file.getSize());
+    file.putBytes(dataPages.getArray(), 0, dataPages.getSize());
+    metadata
+        .putField(COLUMN_TYPE, column.type().physicalType)
+        .putField(COLUMN_ENCODINGS, encodings)
+        .putField(COLUMN_PATH, List.of(column.name()))
+        .putField(COLUMN_CODEC, CODEC_ZSTD)
+        .putField(COLUMN_VALUE_COUNT, rowCount)
+        .putField(COLUMN_UNCOMPRESSED_SIZE, uncompressedBytes)
+        .putField(COLUMN_COMPRESSED_SIZE, file.getSize() - start)
+        .putField(COLUMN_STATISTICS, describeStatistics());
     return new ThriftStruct().putField(CHUNK_FILE_OFFSET, 0L).putField(CHUNK_METADATA, metadata);
+  }
+
+  long getUncompressedBytes() {
+    return uncompressedBytes;
+  }
+
+  private void putNumber(long value) {
+    minimum = Math.min(minimum, value);
+    maximum = Math.max(maximum, value);
+    if (column.type() == ParquetColumn.Type.WIDE_DECIMAL) {
+      plainValues.putByte(0).putLong(Long.reverseBytes(value));
+    } else {
+      plainValues.putLong(value);
+    }
+  }
+
+  /** Sets the row's dictionary index, and returns whether its entry is new. */
+  private boolean selectEntry(int key) {
+    entryOfKey = IntArrays.grow(entryOfKey, key + 1);
+    boolean added = entryOfKey[key] == 0;
+    if (added) {
+      entryOfKey[key] = ++dictionarySize;
+    }
+    pageIndexes[pageValueCount] = entryOfKey[key] - 1;
+    return added;
+  }
+
+  private void endRow(int definitionLevel) {
+    pageValueCount += definitionLevel;
+    pageLevels[pageRowCount++] = definitionLevel;
+    if (pageRowCount == PAGE_ROW_COUNT) {
+      writeDataPage();
+    }
   }
 
   private ThriftStruct describeStatistics() {
@@ -130,65 +182,47 @@ final class ColumnChunkWriter {
     return statistics;
   }
 
-  private void writePage() {
+  private void writeDataPage() {
+    ByteWriter page = new ByteWriter();
     if (column.nullable()) {
-      writeDefinitionLevels();
+      ByteWriter levels = new ByteWriter();
+      HybridEncoder.writeValues(levels, pageLevels, pageRowCount, 1);
+      page.putInt(levels.getSize()).putBytes(levels.getArray(), 0, levels.getSize());
     }
-    writeValues();
-    CRC32 checksum = new CRC32();
-    checksum.update(page.getArray(), 0, page.getSize());
-    new ThriftStruct()
-        .putField(PAGE_TYPE, PAGE_TYPE_DATA)
-        .putField(PAGE_UNCOMPRESSED_SIZE, page.getSize())
-        .putField(PAGE_COMPRESSED_SIZE, page.getSize())
-        .putField(PAGE_CRC, (int) checksum.getValue())
-        .putField(
-            PAGE_DATA_HEADER,
-            new ThriftStruct()
-                .putField(DATA_VALUE_COUNT, pageRowCount)
-                .putField(DATA_ENCODING, column.type().encoding)
-                .putField(DATA_DEFINITION_ENCODING, ENCODING_RLE)
-                .putField(DATA_REPETITION_ENCODING, ENCODING_RLE))
-        .write(chunk);
-    chunk.putBytes(page.getArray(), 0, page.getSize());
-    for (int index = 0; index < pageValueCount; index++) {
-      minimum = Math.min(minimum, values[index]);
-      maximum = Math.max(maximum, values[index]);
+    if (dictionarySize > 0) {
+      int bitWidth = Integer.SIZE - Integer.numberOfLeadingZeros(dictionarySize);
+      HybridEncoder.writeValues(page.putByte(bitWidth), pageIndexes, pageValueCount, bitWidth);
+    } else {
+      page.putBytes(plainValues.getArray(), 0, plainValues.getSize());
+      plainValues.clear();
     }
+    ThriftStruct description =
+        new ThriftStruct()
+            .putField(DATA_VALUE_COUNT, pageRowCount)
+            .putField(DATA_ENCODING, dictionarySize > 0 ? ENCODING_RLE_DICTIONARY : ENCODING_PLAIN)
+            .putField(DATA_DEFINITION_ENCODING, ENCODING_RLE)
+            .putField(DATA_REPETITION_ENCODING, ENCODING_RLE);
+    writePage(dataPages, PAGE_TYPE_DATA, PAGE_DATA_HEADER, description, page);
     rowCount += pageRowCount;
     nullCount += pageRowCount - pageValueCount;
     pageRowCount = 0;
     pageValueCount = 0;
-    pageNulls.clear();
-    List.of(page, suffixes, previousText).forEach(ByteWriter::clear);
   }
 
-  /** Writes one run: of a repeated 1 if the page has no null, and bit-packed otherwise. */
-  private void writeDefinitionLevels() {
-    ByteWriter run = new ByteWriter();
-    if (pageNulls.isEmpty()) {
-      run.putVarLong((long) pageRowCount << 1).putByte(1);
-    } else {
-      int byteCount = Math.ceilDiv(pageRowCount, Byte.SIZE);
-      pageNulls.flip(0, pageRowCount);
-      run.putVarLong((long) byteCount << 1 | 1);
-      run.putBytes(Arrays.copyOf(pageNulls.toByteArray(), byteCount), 0, byteCount);
-    }
-    page.putInt(run.getSize()).putBytes(run.getArray(), 0, run.getSize());
-  }
-
-  private void writeValues() {
-    switch (column.type()) {
-      case INTEGER, DECIMAL -> encoder.writeValues(page, values, pageValueCount);
-      case DOUBLE -> Arrays.stream(values, 0, pageValueCount).forEach(page::putLong);
-      case WIDE_DECIMAL ->
-          Arrays.stream(values, 0, pageValueCount)
-              .forEach(value -> page.putByte(0).putLong(Long.reverseBytes(value)));
-      case TEXT -> {
-        encoder.writeValues(page, values, pageValueCount);
-        encoder.writeValues(page, suffixLengths, pageValueCount);
-        page.putBytes(suffixes.getArray(), 0, suffixes.getSize());
-      }
-    }
+  private void writePage(
+      ByteWriter output, int type, int headerField, ThriftStruct description, ByteWriter content) {
+    byte[] compressed = Zstd.compress(content.toByteArray(), COMPRESSION_LEVEL);
+    CRC32 checksum = new CRC32();
+    checksum.update(compressed);
+    int start = output.getSize();
+    new ThriftStruct()
+        .putField(PAGE_TYPE, type)
+        .putField(PAGE_UNCOMPRESSED_SIZE, content.getSize())
+        .putField(PAGE_COMPRESSED_SIZE, compressed.length)
+        .putField(PAGE_CRC, (int) checksum.getValue())
+        .putField(headerField, description)
+        .write(output);
+    uncompressedBytes += output.getSize() - start + content.getSize();
+    output.putBytes(compressed, 0, compressed.length);
   }
 }

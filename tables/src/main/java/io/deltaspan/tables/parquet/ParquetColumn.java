@@ -4,9 +4,6 @@ import static io.deltaspan.tables.parquet.ParquetFields.CONVERTED_DECIMAL;
 import static io.deltaspan.tables.parquet.ParquetFields.CONVERTED_UTF8;
 import static io.deltaspan.tables.parquet.ParquetFields.DECIMAL_PRECISION;
 import static io.deltaspan.tables.parquet.ParquetFields.DECIMAL_SCALE;
-import static io.deltaspan.tables.parquet.ParquetFields.ENCODING_DELTA_BINARY_PACKED;
-import static io.deltaspan.tables.parquet.ParquetFields.ENCODING_DELTA_BYTE_ARRAY;
-import static io.deltaspan.tables.parquet.ParquetFields.ENCODING_PLAIN;
 import static io.deltaspan.tables.parquet.ParquetFields.LOGICAL_DECIMAL;
 import static io.deltaspan.tables.parquet.ParquetFields.LOGICAL_STRING;
 import static io.deltaspan.tables.parquet.ParquetFields.REPETITION_OPTIONAL;
@@ -34,20 +31,18 @@ public record ParquetColumn(String name, Type type, int scale, boolean nullable)
   private static final int MAX_INT64_PRECISION = 18;
   private static final long MAX_INT64_DECIMAL = 999_999_999_999_999_999L;
 
-  /** The logical types, each with its physical type and encoding. */
+  /** The logical types, each with its physical type. */
   public enum Type {
-    INTEGER(TYPE_INT64, ENCODING_DELTA_BINARY_PACKED),
-    DECIMAL(TYPE_INT64, ENCODING_DELTA_BINARY_PACKED),
-    WIDE_DECIMAL(TYPE_FIXED_LENGTH_BYTE_ARRAY, ENCODING_PLAIN),
-    DOUBLE(TYPE_DOUBLE, ENCODING_PLAIN),
-    TEXT(TYPE_BYTE_ARRAY, ENCODING_DELTA_BYTE_ARRAY);
+    INTEGER(TYPE_INT64),
+    DECIMAL(TYPE_INT64),
+    WIDE_DECIMAL(TYPE_FIXED_LENGTH_BYTE_ARRAY),
+    DOUBLE(TYPE_DOUBLE),
+    TEXT(TYPE_BYTE_ARRAY);
 
     final int physicalType;
-    final int encoding;
 
-    Type(int physicalType, int encoding) {
+    Type(int physicalType) {
       this.physicalType = physicalType;
-      this.encoding = encoding;
     }
   }
 

@@ -43,6 +43,7 @@ final class ParquetFields {
   static final int COLUMN_UNCOMPRESSED_SIZE = 6;
   static final int COLUMN_COMPRESSED_SIZE = 7;
   static final int COLUMN_DATA_OFFSET = 9;
+  static final int COLUMN_DICTIONARY_OFFSET = 11;
   static final int COLUMN_STATISTICS = 12;
   static final int STATISTICS_NULL_COUNT = 3;
   static final int STATISTICS_MAXIMUM = 5;
@@ -53,6 +54,9 @@ final class ParquetFields {
   static final int PAGE_COMPRESSED_SIZE = 3;
   static final int PAGE_CRC = 4;
   static final int PAGE_DATA_HEADER = 5;
+  static final int PAGE_DICTIONARY_HEADER = 7;
+  static final int DICTIONARY_VALUE_COUNT = 1;
+  static final int DICTIONARY_ENCODING = 2;
   static final int DATA_VALUE_COUNT = 1;
   static final int DATA_ENCODING = 2;
   static final int DATA_DEFINITION_ENCODING = 3;
@@ -68,10 +72,10 @@ final class ParquetFields {
   static final int REPETITION_OPTIONAL = 1;
   static final int ENCODING_PLAIN = 0;
   static final int ENCODING_RLE = 3;
-  static final int ENCODING_DELTA_BINARY_PACKED = 5;
-  static final int ENCODING_DELTA_BYTE_ARRAY = 7;
-  static final int CODEC_UNCOMPRESSED = 0;
+  static final int ENCODING_RLE_DICTIONARY = 8;
+  static final int CODEC_ZSTD = 6;
   static final int PAGE_TYPE_DATA = 0;
+  static final int PAGE_TYPE_DICTIONARY = 2;
 
   private ParquetFields() {}
 

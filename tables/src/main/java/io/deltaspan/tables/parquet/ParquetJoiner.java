@@ -2,6 +2,7 @@ package io.deltaspan.tables.parquet;
 
 import static io.deltaspan.tables.parquet.ParquetFields.CHUNK_METADATA;
 import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_DATA_OFFSET;
+import static io.deltaspan.tables.parquet.ParquetFields.COLUMN_DICTIONARY_OFFSET;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_ROW_COUNT;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_ROW_GROUPS;
 import static io.deltaspan.tables.parquet.ParquetFields.GROUP_COLUMNS;
@@ -44,8 +45,11 @@ public final class ParquetJoiner implements TableJoiner {
     for (ThriftStruct group : fileMetadata.<List<ThriftStruct>>getField(FILE_ROW_GROUPS)) {
       for (ThriftStruct chunk : group.<List<ThriftStruct>>getField(GROUP_COLUMNS)) {
         ThriftStruct column = chunk.getField(CHUNK_METADATA);
-        long offset = column.getField(COLUMN_DATA_OFFSET);
-        column.putField(COLUMN_DATA_OFFSET, sizeBytes + offset - start);
+        for (int field : List.of(COLUMN_DATA_OFFSET, COLUMN_DICTIONARY_OFFSET)) {
+          if (column.hasField(field)) {
+            column.putField(field, sizeBytes + column.<Long>getField(field) - start);
+          }
+        }
       }
       rowGroups.add(group.encode());
     }

@@ -44,8 +44,13 @@ public final class ParquetRowWriter implements RowWriter {
   }
 
   @Override
-  public void addText(byte[] bytes, int offset, int length) {
-    chunks[columnIndex++].addText(bytes, offset, length);
+  public void addVertexId(int key, long id) {
+    chunks[columnIndex++].addKeyedNumber(key, id);
+  }
+
+  @Override
+  public void addVertexName(int key, byte[] bytes, int offset, int length) {
+    chunks[columnIndex++].addKeyedText(key, bytes, offset, length);
   }
 
   @Override
@@ -74,7 +79,9 @@ public final class ParquetRowWriter implements RowWriter {
       rowGroups.add(
           new ThriftStruct()
               .putField(GROUP_COLUMNS, chunkMetadata)
-              .putField(GROUP_SIZE, (long) file.getSize() - Integer.BYTES)
+              .putField(
+                  GROUP_SIZE,
+                  Stream.of(chunks).mapToLong(ColumnChunkWriter::getUncompressedBytes).sum())
               .putField(GROUP_ROW_COUNT, rowCount));
     }
     List<ThriftStruct> schema = new ArrayList<>();

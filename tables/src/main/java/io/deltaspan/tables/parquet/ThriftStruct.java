@@ -33,6 +33,10 @@ final class ThriftStruct {
     return this;
   }
 
+  boolean hasField(int fieldId) {
+    return fields.containsKey(fieldId);
+  }
+
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
   <T> T getField(int fieldId) {
     return (T) Objects.requireNonNull(fields.get(fieldId), () -> "no Thrift field " + fieldId);
@@ -64,7 +68,7 @@ final class ThriftStruct {
     return struct;
   }
 
-  static long encodeZigZag(long value) {
+  private static long encodeZigZag(long value) {
     return value << 1 ^ value >> 63;
   }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 
 /** Reads the written files with an independent library. */
 class ParquetRowWriterTest {
-  /** Around the lengths of miniblocks, blocks and pages, and empty tables between others. */
+  /** Around the length of a page, and empty tables between others. */
   private static final int[] ROW_COUNTS = {
     0, 1, 2, 32, 33, 34, 0, 128, 129, 130, 16_384, 16_385, 3, 4, 5, 6, 7, 40_000
   };
@@ -53,17 +53,18 @@ class ParquetRowWriterTest {
       double nullShare = rowCount % 3 / 2.0;
       for (int row = 0; row < rowCount; row++) {
         // The bit width changes every 100 rows, from 64 bits to none.
-        long id = random.nextLong() >>> 1 >>> (row / 100 % 64);
+        long id = random.nextLong() >> (row / 100 % 64);
         rows.addId(id);
         if (random.nextDouble() < nullShare) {
           rows.addEmpty();
           rows.addEmpty();
           expected.add(Arrays.asList(id, null, null));
         } else {
-          String name =
-              "Zürich,\"".substring(0, 1 + random.nextInt(8)) + "1".repeat(random.nextInt(3));
+          // Runs of one name alternate with names that fill a large dictionary.
+          int key = row / 600 % 2 == 0 ? row / 50 : random.nextInt(30_000);
+          String name = "Zürich,\"" + key;
           byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-          rows.addText(bytes, 0, bytes.length);
+          rows.addVertexName(key, bytes, 0, bytes.length);
           long weight = row == 0 ? maxWeight : random.nextLong(maxWeight) >>> random.nextInt(64);
           rows.addWeight(weight);
           expected.add(List.of(id, name, decodeWeight(format, weight)));
