@@ -128,6 +128,7 @@ class ExportPlan(Model):
     export: dict[str, Any]
     cells: list[CellPieces]
     piece_size_bytes: int
+    notes: list[str]
 
 
 class ServerExport(Model):
@@ -138,3 +139,4 @@ class ServerExport(Model):
     part_count: int
     finished_part_count: int
     size_bytes: int
+    notes: list[str]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import os
 from collections.abc import Callable, Generator, Mapping
 from contextlib import closing
@@ -9,12 +10,13 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, TypeVar
 
 from deltaspan.connector import MAX_CONNECTION_COUNT
+from deltaspan.messages import translate_options
 from deltaspan.models import CellPieces, ExportPlan, ServerExport
 from deltaspan.outputs import FileFormat, infer_format, open_output
 from deltaspan.parallel import map_in_order
 from deltaspan.parts import parse_path
 from deltaspan.session import POLL_MILLIS, Session
-from deltaspan.transport import create_post, format_path
+from deltaspan.transport import create_post, format_path, logger
 from deltaspan.values import convert_to_pandas
 
 if TYPE_CHECKING:
@@ -24,6 +26,11 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _WINDOW_BYTES = 512 << 20
+
+
+def _log_notes(notes: list[str]) -> None:
+    for note in notes:
+        logger.warning("%s", translate_options(note))
 
 
 class Rows:
@@ -87,13 +94,16 @@ class Rows:
             {"name": name, "export": self._create_export(file_format, verbatim_ids)},
         )
         with self._session.create_bar("export", None, unit="part") as bar:
-            while True:
+            for poll_count in itertools.count():
                 body = self._session.transport.send_request(request)
                 export = ServerExport.model_validate_json(body)
+                if poll_count == 0:
+                    _log_notes(export.notes)
                 bar.total = export.part_count
                 bar.update(export.finished_part_count - bar.n)
                 if export.state == "complete":
-                    return export
+                    break
+        return export
 
     def _fetch_pieces(
         self, export: Mapping[str, Any], decode_piece: Callable[[bytes], T]
@@ -102,6 +112,7 @@ class Rows:
         transport = self._session.transport
         request = create_post(f"{self._job_path}/export-plan", export)
         plan = ExportPlan.model_validate_json(transport.send_request(request))
+        _log_notes(plan.notes)
 
         def fetch_piece(piece: tuple[CellPieces, int]) -> T:
             cell, index = piece
