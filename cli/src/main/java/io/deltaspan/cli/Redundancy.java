@@ -21,6 +21,9 @@ public final class Redundancy {
 
   /** Returns what is missing, if anything. */
   public static Optional<String> findDeficit(ClusterStatus status) {
+    if (status.lostCount() > 0) {
+      return Optional.of("parts have no copy left on a machine that is up");
+    }
     int expectedVoterCount = 2 * status.replicaCount() - 1;
     long voterCount =
         status.nodes().stream().filter(node -> node.voter() && node.state().equals("up")).count();
@@ -29,6 +32,9 @@ public final class Redundancy {
     }
     if (status.underReplicatedCount() > 0) {
       return Optional.of("parts are under-replicated");
+    }
+    if (status.misplacedCount() > 0) {
+      return Optional.of("parts have two copies in one zone");
     }
     return status.nodes().stream()
         .filter(node -> node.state().equals("draining"))

@@ -6,6 +6,8 @@ import static io.deltaspan.control.TestCluster.waitUntil;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
@@ -94,11 +96,7 @@ class GroupMoveTest {
   void reportsLostPartsAndAdoptsThemFromAnOldDisk() throws IOException {
     startCluster(4);
     int[] holderIds = getSnapshotArtifact().findHolderIds(0);
-    int oldHolder =
-        IntStream.range(0, 4)
-            .filter(index -> getNodeId(index) == holderIds[0])
-            .findFirst()
-            .orElseThrow();
+    int oldHolder = findIndex(holderIds[0]);
     cluster.killNode(oldHolder);
     waitUntilSettled(listArtifactIds(snapshot));
 
@@ -160,6 +158,27 @@ class GroupMoveTest {
         .containsExactly(expected, expected);
   }
 
+  @Test
+  void writesTheManifestElsewhereWhenItsHolderFails() {
+    startCluster(4);
+    int failingId = getSnapshotArtifact().findHolderIds(FakeStepDriver.PART_COUNT)[0];
+    String failingAddress = TestCluster.getAddress(findIndex(failingId));
+    long partCount = getSnapshotArtifact().table().listParts(failingId).length - 1L;
+    AtomicInteger writeCount = new AtomicInteger();
+    cluster.network.setDeliveryHook(
+        (destination, method) -> {
+          if (destination.equals(failingAddress)
+              && method.equals("blob.write")
+              && writeCount.incrementAndGet() == partCount + 1) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "injected");
+          }
+        });
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
+    assertThat(writeCount).hasValueGreaterThan((int) partCount);
+    assertThat(job.attemptCount()).isEqualTo(1);
+    waitUntilSettled(listArtifactIds(snapshot, job));
+  }
+
   private void startCluster(int nodeCount) {
     cluster = TestCluster.start(directory, nodeCount, 1, TIMINGS);
     snapshot = cluster.loadSnapshot("roads");
@@ -169,7 +188,7 @@ class GroupMoveTest {
   private void holdCopies() {
     cluster.network.setDeliveryHook(
         (_, method) -> {
-          if (method.equals(NodeProtocol.MAKE_COPY.name())) {
+          if (method.equals(NodeProtocol.MAKE_COPIES.name())) {
             heldCount.incrementAndGet();
             release.join();
           }
@@ -193,6 +212,13 @@ class GroupMoveTest {
 
   private ArtifactRecord getSnapshotArtifact() {
     return cluster.getControlPlane().getArtifacts(listArtifactIds(snapshot)).getFirst();
+  }
+
+  private int findIndex(int nodeId) {
+    return IntStream.iterate(0, index -> index + 1)
+        .filter(index -> getNodeId(index) == nodeId)
+        .findFirst()
+        .orElseThrow();
   }
 
   private int getNodeId(int index) {

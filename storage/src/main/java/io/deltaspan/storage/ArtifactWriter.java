@@ -43,7 +43,7 @@ public final class ArtifactWriter {
     int charge = Math.clamp(content.length, windowBytes / 32, windowBytes);
     acquireWindow(charge);
     List<CompletableFuture<byte[]>> copies =
-        client.writeCopies(new BlobId(artifactId, partIndex), content, nodes);
+        client.writeCopies(new BlobId(artifactId, partIndex), content, nodes, BlobClient.TIMEOUT);
     int[] nodeIds = nodes.stream().mapToInt(StorageNode::id).toArray();
     placements.add(
         new PartPlacement(partIndex, content.length, Manifest.computeDigest(content), nodeIds));

@@ -34,7 +34,7 @@ public final class BlobClient {
       new RpcMethod<>(
           "blob.read", RpcMethod.Codec.forJson(ReadRequest.class), RpcMethod.Codec.BYTES);
   private static final RpcMethod<byte[], byte[]> WRITE = RpcMethod.forBytes("blob.write");
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final RpcEndpoint endpoint;
   private final BlobStore store;
@@ -54,10 +54,11 @@ public final class BlobClient {
   }
 
   /** Starts a write on each node; each future completes when that node's copy is durable. */
-  List<CompletableFuture<byte[]>> writeCopies(BlobId id, byte[] content, List<StorageNode> nodes) {
+  public List<CompletableFuture<byte[]>> writeCopies(
+      BlobId id, byte[] content, List<StorageNode> nodes, Duration timeout) {
     byte[] request = new WriteRequest(id, content).encode();
     return nodes.stream()
-        .map(node -> endpoint.call(node.address(), WRITE, request, TIMEOUT))
+        .map(node -> endpoint.call(node.address(), WRITE, request, timeout))
         .toList();
   }
 

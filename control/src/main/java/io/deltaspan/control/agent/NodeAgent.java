@@ -27,6 +27,9 @@ public final class NodeAgent {
   /** Without a probe for this many probe timeouts, the leader has given up the node's steps. */
   private static final int ISOLATION_TIMEOUT_FACTOR = 4;
 
+  /** The pause after a garbage collection, as a multiple of the time that it took. */
+  private static final int COLLECTION_PAUSE_FACTOR = 4;
+
   private final RpcEndpoint endpoint;
   private final NodeIdentity identity;
   private final NodeEntry.Registration registration;
@@ -46,6 +49,7 @@ public final class NodeAgent {
   private NodeProtocol.Epoch knownNodesVersion = NodeProtocol.Epoch.ZERO;
   private List<NodeRecord> knownNodes = List.of();
   private long collectedTombstoneCount;
+  private long collectionNanos;
   private long collectedAtNanos = System.nanoTime();
   private boolean collectionRepeated;
 
@@ -79,7 +83,7 @@ public final class NodeAgent {
           return true;
         });
     endpoint.register(NodeProtocol.LIST_COPIES, blobs::listCopies);
-    endpoint.register(NodeProtocol.MAKE_COPY, blobs::makeCopy);
+    endpoint.register(NodeProtocol.MAKE_COPIES, blobs::makeCopies);
     endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
     tasks.startLoop("agent", new Signal(), MAINTENANCE_INTERVAL, this::maintainRegistration);
     tasks.startLoop("collector", collectionRequests, MAINTENANCE_INTERVAL, this::collectGarbage);
@@ -208,8 +212,15 @@ public final class NodeAgent {
     boolean changed = latestCount != collectedTombstoneCount;
     Duration interval =
         collectionRepeated ? getTimings().inventoryInterval() : getTimings().probeTimeout();
-    if (nodeId != 0 && (changed || System.nanoTime() - collectedAtNanos > interval.toNanos())) {
+    long pauseNanos =
+        changed
+            ? Math.min(
+                COLLECTION_PAUSE_FACTOR * collectionNanos, getTimings().probeTimeout().toNanos())
+            : interval.toNanos();
+    long startNanos = System.nanoTime();
+    if (nodeId != 0 && startNanos - collectedAtNanos > pauseNanos) {
       blobs.collectGarbage(leader);
+      collectionNanos = System.nanoTime() - startNanos;
       collectedTombstoneCount = latestCount;
       collectedAtNanos = System.nanoTime();
       collectionRepeated = !changed;

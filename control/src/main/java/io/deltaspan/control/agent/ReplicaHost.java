@@ -48,7 +48,7 @@ public final class ReplicaHost {
         store.streamArtifacts(request.firstArtifactId()).iterator());
   }
 
-  BlobId[] makeCopy(NodeProtocol.CopyRequest request) {
+  BlobId[] makeCopies(NodeProtocol.CopyRequest request) {
     advanceEpoch(request.fence());
     Map<Integer, StorageNode> sources =
         request.sources().stream().collect(Collectors.toMap(StorageNode::id, node -> node));

@@ -2,11 +2,11 @@ package io.deltaspan.control.leader;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.control.catalog.ArtifactCommit;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StepAssignment;
-import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.Manifest;
@@ -15,11 +15,15 @@ import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes the blobs that the leader itself produces, and commits the artifacts of steps. */
 record ArtifactPublisher(
@@ -28,14 +32,7 @@ record ArtifactPublisher(
     InventoryCollector inventories,
     Reconciler reconciler) {
 
-  /** A one-part artifact that is being written. */
-  record StandaloneWrite(long tableId, ArtifactWriter writer) {
-    /** Names the holders explicitly, so that the commit does not depend on the table's version. */
-    ArtifactCommit awaitCommit() {
-      return ArtifactCommit.describeBlobs(
-          PlacementTable.createEmpty(tableId), writer.awaitDurable(), false);
-    }
-  }
+  private static final Logger LOG = LoggerFactory.getLogger(ArtifactPublisher.class);
 
   /** Artifacts without a snapshot share this many tables of one group, with negative ids. */
   private static final int SHARED_TABLE_COUNT = 64;
@@ -43,16 +40,21 @@ record ArtifactPublisher(
   private static final int MAX_COMMIT_TRIES = 5;
 
   /** Starts to write an artifact that has one part and no snapshot, on some of {@code nodes}. */
-  StandaloneWrite writeStandalone(long artifactId, byte[] content, List<StorageNode> nodes) {
+  Future<ArtifactCommit> writeStandalone(long artifactId, byte[] content, List<StorageNode> nodes) {
     long tableId = -1L - Math.floorMod(artifactId, SHARED_TABLE_COUNT);
     int[] preferredIds =
         reconciler
             .getMovingGroups(tableId)
             .getOrDefault(0, context.catalog().getTable(tableId).findHolderIds(0));
-    int replicaCount = context.catalog().getSettings().countReplicas();
-    List<StorageNode> holders =
-        ReplicaSelector.selectNodes(nodes, preferredIds, tableId, replicaCount);
-    return new StandaloneWrite(tableId, writeBlob(new BlobId(artifactId, 0), content, holders));
+    return CompletableFuture.supplyAsync(
+        () -> {
+          PartPlacement blob =
+              writeBlob(new BlobId(artifactId, 0), content, nodes, preferredIds, tableId);
+          // With explicit holders, the commit does not depend on the table's version.
+          return ArtifactCommit.describeBlobs(
+              PlacementTable.createEmpty(tableId), List.of(blob), false);
+        },
+        Thread::startVirtualThread);
   }
 
   /**
@@ -69,12 +71,15 @@ record ArtifactPublisher(
     long artifactId = assignment.artifactId();
     List<PartPlacement> written = new ArrayList<>(parts);
     if (!parts.isEmpty()) {
-      written.addAll(
+      int[] preferredIds =
+          listIds(assignment.selectHolders(parts.size(), participants.getFirst().getId()));
+      written.add(
           writeBlob(
-                  new BlobId(artifactId, parts.size()),
-                  Manifest.describeParts(artifactId, parts).encode(),
-                  assignment.selectHolders(parts.size(), participants.getFirst().getId()))
-              .awaitDurable());
+              new BlobId(artifactId, parts.size()),
+              Manifest.describeParts(artifactId, parts).encode(),
+              assignment.participants().stream().map(NodeRecord::node).toList(),
+              preferredIds,
+              artifactId));
     }
     Supplier<JsonNode> commit =
         () -> {
@@ -99,13 +104,41 @@ record ArtifactPublisher(
     }
   }
 
-  private ArtifactWriter writeBlob(BlobId id, byte[] content, List<StorageNode> holders) {
-    ArtifactWriter writer = new ArtifactWriter(blobs, id.artifactId(), _ -> holders, 1);
-    writer.writePart(id.partIndex(), content);
-    CompletableFuture.delayedExecutor(
-            context.timings().callTimeout().toMillis(), TimeUnit.MILLISECONDS)
-        .execute(
-            () -> writer.abort(new DeltaspanException(ErrorCode.UNAVAILABLE, "a write timed out")));
-    return writer;
+  /**
+   * Returns once the blob is durable on enough of {@code nodes}. A node whose write fails is
+   * replaced by another: no other write may have shown that its disk is failing.
+   */
+  private PartPlacement writeBlob(
+      BlobId id, byte[] content, List<StorageNode> nodes, int[] preferredIds, long key) {
+    int replicaCount = context.catalog().getSettings().countReplicas();
+    List<StorageNode> candidates = new ArrayList<>(nodes);
+    Set<StorageNode> writtenNodes = new HashSet<>();
+    while (true) {
+      context.checkLeading();
+      List<StorageNode> holders =
+          ReplicaSelector.selectNodes(candidates, preferredIds, key, replicaCount);
+      List<StorageNode> targets =
+          holders.stream().filter(node -> !writtenNodes.contains(node)).toList();
+      if (targets.isEmpty()) {
+        return new PartPlacement(
+            id.partIndex(), content.length, Manifest.computeDigest(content), listIds(holders));
+      }
+      List<CompletableFuture<byte[]>> copies =
+          blobs.writeCopies(id, content, targets, context.timings().callTimeout());
+      for (int index = 0; index < targets.size(); index++) {
+        StorageNode target = targets.get(index);
+        try {
+          Futures.awaitResult(copies.get(index));
+          writtenNodes.add(target);
+        } catch (DeltaspanException failure) {
+          LOG.warn("cannot write {} to node {}: {}", id, target.id(), failure.getMessage());
+          candidates.remove(target);
+        }
+      }
+    }
+  }
+
+  private static int[] listIds(List<StorageNode> nodes) {
+    return nodes.stream().mapToInt(StorageNode::id).toArray();
   }
 }

@@ -1,6 +1,7 @@
 package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.catalog.ArtifactCommit;
@@ -12,6 +13,7 @@ import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 
 /**
  * Moves the details of complete jobs from the catalog into blobs, one artifact per job. Like a
@@ -57,7 +59,7 @@ record DetailMover(
     long[] artifactIds =
         Json.fromTree(context.commitCommand(new Command.OpenDetails(jobIds)), long[].class);
     List<StorageNode> nodes = holders.stream().map(each -> each.entry().toStorageNode()).toList();
-    List<ArtifactPublisher.StandaloneWrite> writes = new ArrayList<>();
+    List<Future<ArtifactCommit>> writes = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
       writes.add(
           publisher.writeStandalone(
@@ -66,7 +68,7 @@ record DetailMover(
     List<Command.DetailsBlob> written = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
       try {
-        ArtifactCommit artifact = writes.get(index).awaitCommit();
+        ArtifactCommit artifact = Futures.awaitResult(writes.get(index));
         written.add(
             new Command.DetailsBlob(
                 jobIds.get(index), artifactIds[index], summaries.get(index), artifact));

@@ -157,7 +157,7 @@ final class MoveExecution {
             move.minFreeBytes() + target.freeBytes() - target.getUsableBytes());
     return context
         .endpoint()
-        .call(node.address(), NodeProtocol.MAKE_COPY, request, PAGE_TIMEOUT)
+        .call(node.address(), NodeProtocol.MAKE_COPIES, request, PAGE_TIMEOUT)
         .handle(
             (lostIds, failure) -> {
               if (failure != null) {

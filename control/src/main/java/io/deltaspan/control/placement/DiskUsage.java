@@ -75,6 +75,14 @@ final class DiskUsage {
     return (long) (fillLimit * getCapacity(node)) - storedBytes[node.getId()];
   }
 
+  /**
+   * Returns how many bytes one plan may add to the node in order to separate zones. The replaced
+   * copies are deleted only after the plan, and a tenth of the capacity stays free for results.
+   */
+  long getZoneMoveLimit(NodeStatus node) {
+    return Math.min(node.usableBytes() / 2, node.usableBytes() - getCapacity(node) / 10);
+  }
+
   void recordMove(Move.Group group, int oldHolderId, int targetId) {
     plannedBytes[targetId] += getGroupBytes(group);
     if (oldHolderId < leavingBytes.length) {

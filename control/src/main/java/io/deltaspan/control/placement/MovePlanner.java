@@ -215,8 +215,7 @@ public final class MovePlanner {
     int bestRank = Integer.MAX_VALUE;
     double bestLoad = 0;
     for (NodeStatus node : view.getNodes()) {
-      // Replaced copies are deleted after the plan, so only a lost copy may take all free space.
-      long limitBytes = node.usableBytes() / (isZoneMove ? 2 : 1);
+      long limitBytes = isZoneMove ? usage.getZoneMoveLimit(node) : node.usableBytes();
       if (!node.isWritable()
           || node.getId() == holderIds[slot]
           || !usage.fitsWithin(node, groupBytes, limitBytes)

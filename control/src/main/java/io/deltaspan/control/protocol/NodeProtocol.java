@@ -178,7 +178,7 @@ public final class NodeProtocol {
       RpcMethod.forJson("control.list_copies", ListRequest.class, Listing.class);
 
   /** Returns the blobs of which no source has an intact copy. */
-  public static final RpcMethod<CopyRequest, BlobId[]> MAKE_COPY =
+  public static final RpcMethod<CopyRequest, BlobId[]> MAKE_COPIES =
       RpcMethod.forJson("control.make_copies", CopyRequest.class, BlobId[].class);
 
   public static final RpcMethod<DeleteRequest, Boolean> DELETE_COPIES =

@@ -36,7 +36,7 @@ class FencingTest {
         new ReplicaHost(
             store, new BlobClient(new MemoryNetwork().openEndpoint("node"), store), "process");
     store.writeBlob(BLOB, new byte[1]);
-    replicas.makeCopy(
+    replicas.makeCopies(
         new NodeProtocol.CopyRequest(
             new RepairFence("process", new Epoch(2, 1)),
             List.of(new NodeProtocol.BlobSources(BLOB, new int[0])),
