@@ -1,4 +1,21 @@
 package io.deltaspan.api;
 
-/** Creates a token for the user {@code name}. An {@code admin} may do all that root may. */
-public record TokenRequest(String name, boolean admin) {}
+import io.deltaspan.common.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates a token for the user {@code name}.
+ *
+ * @param role {@code analyst} if absent
+ * @param admin stands for the role {@code admin}
+ * @param inherit whether the token owns the jobs and snapshots of revoked tokens of this name
+ */
+public record TokenRequest(String name, @Nullable Role role, boolean admin, boolean inherit) {
+  public TokenRequest(String name, boolean admin) {
+    this(name, null, admin, false);
+  }
+
+  public TokenRequest(String name, Role role) {
+    this(name, role, false, false);
+  }
+}

@@ -4,6 +4,7 @@ import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.common.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,15 +26,23 @@ final class TokenCommand extends BaseCommand {
       footer = {
         "%nExample:",
         "  deltaspan token create ada --output ada.json",
-        "  deltaspan job list --config ada.json"
+        "  deltaspan job list --config ada.json",
+        "  deltaspan token create prometheus --role monitor"
       })
   void createToken(
       @Parameters(paramLabel = "NAME", description = "The user who will own the token's jobs.")
           String name,
       @Option(
-              names = "--admin",
-              description = "Allow managing tokens, draining nodes and deleting others' data.")
-          boolean admin,
+              names = "--role",
+              paramLabel = "ROLE",
+              description =
+                  "monitor: metrics and status. reader: also jobs and data. analyst (default): also submits, and deletes their own. admin: everything.")
+          @Nullable Role role,
+      @Option(names = "--admin", description = "The same as --role admin.") boolean admin,
+      @Option(
+              names = "--inherit",
+              description = "Own the jobs and snapshots of revoked tokens of this name.")
+          boolean inherit,
       @Option(
               names = "--output",
               paramLabel = "FILE",
@@ -47,27 +56,25 @@ final class TokenCommand extends BaseCommand {
     }
     DeltaspanClient client = getMain().createClient(config);
     ClientConfig current = ClusterCommand.refreshAddresses(config, client);
-    Token token = client.createToken(new TokenRequest(name, admin));
+    Token token = client.createToken(new TokenRequest(name, role, admin, inherit));
     String secret = Objects.requireNonNull(token.token());
     if (outputFile == null) {
       getConsole().printResult(token, secret);
       return;
     }
     new ClientConfig(current.addresses(), secret, config.certificate()).write(outputFile);
-    getConsole()
-        .printResult(
-            new Token(name, token.admin(), token.createdAt(), null),
-            "wrote " + outputFile + " for " + name);
+    getConsole().printResult(token.withoutSecret(), "wrote " + outputFile + " for " + name);
   }
 
   @Command(
       name = "list",
-      description = "List the tokens' names.",
+      description = "List the tokens' names and roles.",
       footer = {"%nExample:", "  deltaspan token list --json"})
   void listTokens() {
     List<Token> tokens = createClient().listTokens();
-    TextTable table = new TextTable().addRow("name", "admin", "created_at");
-    tokens.forEach(token -> table.addRow(token.name(), token.admin(), token.createdAt()));
+    TextTable table = new TextTable().addRow("name", "admin", "created_at", "role");
+    tokens.forEach(
+        token -> table.addRow(token.name(), token.admin(), token.createdAt(), token.role()));
     getConsole().printResult(tokens, table.toString());
   }
 

@@ -1,5 +1,6 @@
 package io.deltaspan.control;
 
+import io.deltaspan.common.Role;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
@@ -72,7 +73,7 @@ public interface ControlPlane {
   void drainNode(int nodeId);
 
   /** Stores a token's hash; {@code CONFLICT} if the name has another token. */
-  TokenRecord createToken(String name, String hash, boolean admin);
+  TokenRecord createToken(String name, String hash, Role role, boolean inherit);
 
   Optional<TokenRecord> findToken(String hash);
 

@@ -1,6 +1,8 @@
 package io.deltaspan.client;
 
 import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.DashboardToken;
+import io.deltaspan.api.DashboardTokenRequest;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.GenerateRequest;
@@ -36,8 +38,9 @@ import java.util.function.Consumer;
  * The Java client of the HTTP API. It is thread-safe and holds nothing that needs closing.
  *
  * <p>Every call fails over between nodes, and is retried while the cluster is {@code UNAVAILABLE},
- * up to the retry timeout. Retries are safe: a submission keeps one idempotency key. Any other
- * error, {@code BUSY} included, is thrown at once as a {@link DeltaspanException}.
+ * up to the retry timeout. Retries are safe: a submission keeps one idempotency key. A read is also
+ * retried while nodes are {@code BUSY}. Any other error is thrown at once as a {@link
+ * DeltaspanException}.
  */
 public final class DeltaspanClient {
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(60);
@@ -287,6 +290,18 @@ public final class DeltaspanClient {
             createIdempotencyKey(),
             HttpCall.CONTROL_TIMEOUT,
             HttpCall.ResponseReader.decodeJson(Token.class)));
+  }
+
+  /** Creates a short-lived, read-only token of this client's user. */
+  public DashboardToken createDashboardToken(DashboardTokenRequest request) {
+    return transport.send(
+        new HttpCall<>(
+            "POST",
+            "/v1/dashboard-tokens",
+            HttpCall.Body.encodeJson(request),
+            null,
+            HttpCall.CONTROL_TIMEOUT,
+            HttpCall.ResponseReader.decodeJson(DashboardToken.class)));
   }
 
   public List<Token> listTokens() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Paging;
+import io.deltaspan.common.Role;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.model.ArtifactRecord;
@@ -152,9 +153,9 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public TokenRecord createToken(String name, String hash, boolean admin) {
+  public TokenRecord createToken(String name, String hash, Role role, boolean inherit) {
     return Json.fromTree(
-        commitCommand(new Command.CreateToken(name, hash, admin)), TokenRecord.class);
+        commitCommand(new Command.IssueToken(name, hash, role, inherit)), TokenRecord.class);
   }
 
   @Override

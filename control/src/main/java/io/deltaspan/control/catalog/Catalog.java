@@ -360,6 +360,8 @@ public final class Catalog implements ReplicatedState {
           idempotency.deleteOnce(
               delete.requestId(), nowMillis, () -> jobs.deleteSnapshot(delete.name(), nowMillis));
       case Command.CreateToken create -> value = tokens.createToken(create, nowMillis);
+      case Command.IssueToken issue ->
+          value = tokens.issueToken(issue, nowMillis, jobs::renameUser);
       case Command.RevokeToken revoke ->
           idempotency.deleteOnce(
               revoke.requestId(), nowMillis, () -> tokens.revokeToken(revoke.name()));

@@ -2,6 +2,7 @@ package io.deltaspan.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.deltaspan.common.Role;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.MoveParts.class, name = "move_parts"),
   @JsonSubTypes.Type(value = Command.MoveGroups.class, name = "move_groups"),
   @JsonSubTypes.Type(value = Command.CreateToken.class, name = "create_token"),
+  @JsonSubTypes.Type(value = Command.IssueToken.class, name = "issue_token"),
   @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token")
 })
 public sealed interface Command {
@@ -94,8 +96,15 @@ public sealed interface Command {
   /** A repeated {@code requestId} gets the first response and changes nothing. */
   record DeleteSnapshot(String requestId, String name) implements Command {}
 
-  /** Responds with the token; a repetition with the same {@code hash} changes nothing. */
+  /** Only in logs from before roles; the token owns all data of its name. */
   record CreateToken(String name, String hash, boolean admin) implements Command {}
+
+  /**
+   * Responds with the token; a repetition with the same {@code hash} changes nothing.
+   *
+   * @param inherit whether the token owns the data of revoked tokens of its name
+   */
+  record IssueToken(String name, String hash, Role role, boolean inherit) implements Command {}
 
   /** A repeated {@code requestId} gets the first response and changes nothing. */
   record RevokeToken(String requestId, String name) implements Command {}

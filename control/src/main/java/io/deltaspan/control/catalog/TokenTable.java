@@ -2,41 +2,81 @@ package io.deltaspan.control.catalog;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Role;
 import io.deltaspan.control.model.TokenRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The users' tokens, by name. */
 final class TokenTable {
   /** The serialized table. */
-  record Image(List<TokenRecord> tokens, List<String> revokedHashes) {}
+  record Image(
+      List<TokenRecord> tokens,
+      List<String> revokedHashes,
+      @Nullable Map<String, String> revokedNames) {}
 
   static final int MAX_TOKEN_COUNT = 10_000;
+
+  /** Marks the owner of a revoked user's data. No token's name has the character. */
+  private static final String REVOKED_SUFFIX = "~revoked";
 
   private final Map<String, TokenRecord> tokens = new TreeMap<>();
 
   /** Keeps a delayed retry of a creation from restoring a revoked token. */
   private final Set<String> revokedHashes = new TreeSet<>();
 
-  /** Returns the new token, or the one that an earlier try of {@code command} created. */
+  /** The names of {@code revokedHashes}, except those of tokens from before roles. */
+  private final Map<String, String> revokedNames = new TreeMap<>();
+
   TokenRecord createToken(Command.CreateToken command, long nowMillis) {
-    TokenRecord existing = tokens.get(command.name());
-    if (existing != null && existing.hash().equals(command.hash())) {
+    return addToken(
+        new TokenRecord(command.name(), command.hash(), command.admin(), nowMillis, null));
+  }
+
+  /** Adds a token, and has {@code userRenamer} take from or give to it what its name has owned. */
+  TokenRecord issueToken(
+      Command.IssueToken command, long nowMillis, BiConsumer<String, String> userRenamer) {
+    String name = command.name();
+    boolean isRepeated = tokens.containsKey(name);
+    TokenRecord token =
+        addToken(
+            new TokenRecord(
+                name, command.hash(), command.role() == Role.ADMIN, nowMillis, command.role()));
+    if (isRepeated) {
+      if (token.resolveRole() != command.role()) {
+        throw createConflict(
+            "this idempotency key created token " + name + " with the role " + token.resolveRole());
+      }
+    } else if (command.inherit()) {
+      userRenamer.accept(name + REVOKED_SUFFIX, name);
+    } else if (revokedNames.containsValue(name) || revokedNames.size() < revokedHashes.size()) {
+      // A revoked token whose name is unknown may have had this one.
+      userRenamer.accept(name, name + REVOKED_SUFFIX);
+    }
+    return token;
+  }
+
+  /** Returns {@code token}, or the one that an earlier try of its command created. */
+  private TokenRecord addToken(TokenRecord token) {
+    TokenRecord existing = tokens.get(token.name());
+    if (existing != null && existing.hash().equals(token.hash())) {
       return existing;
     }
     if (existing != null) {
-      throw createConflict("token " + command.name() + " already exists; revoke it first");
+      throw createConflict("token " + token.name() + " already exists; revoke it first");
     }
-    if (revokedHashes.contains(command.hash())) {
+    if (revokedHashes.contains(token.hash())) {
       throw createConflict("this idempotency key created a token that has been revoked");
     }
     if (tokens.size() >= MAX_TOKEN_COUNT) {
       throw createConflict("the cluster has " + MAX_TOKEN_COUNT + " tokens, which is the limit");
     }
-    TokenRecord token = new TokenRecord(command.name(), command.hash(), command.admin(), nowMillis);
     tokens.put(token.name(), token);
     return token;
   }
@@ -47,6 +87,9 @@ final class TokenTable {
       throw new DeltaspanException(ErrorCode.NOT_FOUND, "token " + name + " does not exist");
     }
     revokedHashes.add(token.hash());
+    if (token.role() != null) {
+      revokedNames.put(token.hash(), name);
+    }
   }
 
   List<TokenRecord> listTokens() {
@@ -54,12 +97,16 @@ final class TokenTable {
   }
 
   Image saveImage() {
-    return new Image(listTokens(), List.copyOf(revokedHashes));
+    return new Image(
+        listTokens(),
+        List.copyOf(revokedHashes),
+        revokedNames.isEmpty() ? null : new TreeMap<>(revokedNames));
   }
 
   void restoreImage(Image image) {
     image.tokens().forEach(token -> tokens.put(token.name(), token));
     revokedHashes.addAll(image.revokedHashes());
+    revokedNames.putAll(Objects.requireNonNullElse(image.revokedNames(), Map.of()));
   }
 
   private static DeltaspanException createConflict(String message) {

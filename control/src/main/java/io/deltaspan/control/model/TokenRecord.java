@@ -1,8 +1,18 @@
 package io.deltaspan.control.model;
 
+import io.deltaspan.common.Role;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A user's access token in the catalog.
  *
  * @param hash the SHA-256 of the token, in hexadecimal; the token itself is stored nowhere
+ * @param role null in a token from before roles
  */
-public record TokenRecord(String name, String hash, boolean admin, long createdAtMillis) {}
+public record TokenRecord(
+    String name, String hash, boolean admin, long createdAtMillis, @Nullable Role role) {
+  public Role resolveRole() {
+    return Objects.requireNonNullElse(role, admin ? Role.ADMIN : Role.ANALYST);
+  }
+}

@@ -1,10 +1,13 @@
 package io.deltaspan.server.auth;
 
+import io.deltaspan.api.DashboardToken;
+import io.deltaspan.api.DashboardTokenRequest;
 import io.deltaspan.api.Identity;
 import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.TokenRecord;
@@ -14,9 +17,11 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -32,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A named token is a secret followed by its signature under the cluster's secret, so a node
  * refuses a wrong token without calling the leader. The secret is derived from the name and the
  * request's idempotency key, so a retried creation returns the same token although the catalog
- * stores only its hash.
+ * stores only its hash. A dashboard token is signed too, and is stored nowhere.
  */
 public final class Authenticator {
   /** How long a node may accept a token after its revocation. */
@@ -43,10 +48,18 @@ public final class Authenticator {
   private static final String TOKEN_PREFIX = "dsp_";
   private static final Pattern NAMED_TOKEN =
       Pattern.compile(TOKEN_PREFIX + "([0-9a-f]{32})([0-9a-f]{32})");
+  private static final String GRANT_PREFIX = "dsd_";
+  private static final Pattern DASHBOARD_TOKEN =
+      Pattern.compile(GRANT_PREFIX + "([\\w-]+)\\.([0-9a-f]{32})");
+  private static final Duration DEFAULT_GRANT_LIFETIME = Duration.ofHours(1);
+  private static final Duration MAX_GRANT_LIFETIME = Duration.ofDays(1);
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}._@-]{0,63}");
 
   /** The catalog's answer for one token; {@code identity} is null if it was revoked. */
   private record Lookup(@Nullable Identity identity, long startNanos) {}
+
+  /** The signed content of a dashboard token; {@code creatorHash} is null for the root token. */
+  private record Grant(String user, @Nullable String creatorHash, long expiresAtMillis) {}
 
   private final ControlPlane control;
   private final ClusterCredentials credentials;
@@ -64,30 +77,76 @@ public final class Authenticator {
     if (isEqual(token, credentials.clientToken())) {
       return new Identity(claimedUser.get(), Role.ADMIN);
     }
-    Matcher parts = NAMED_TOKEN.matcher(token);
-    if (!parts.matches() || !isEqual(parts.group(2), signText("signature", parts.group(1)))) {
-      throw new DeltaspanException(
-          ErrorCode.UNAUTHORIZED, "the request lacks a token of this cluster");
+    Matcher named = NAMED_TOKEN.matcher(token);
+    if (named.matches() && isEqual(named.group(2), signText("signature", named.group(1)))) {
+      return requireUnrevoked(hashToken(token));
     }
-    Identity identity = lookUpHash(hashToken(token));
-    if (identity == null) {
-      throw new DeltaspanException(ErrorCode.UNAUTHORIZED, "the token has been revoked");
+    Matcher dashboard = DASHBOARD_TOKEN.matcher(token);
+    if (dashboard.matches() && isEqual(dashboard.group(2), signGrant(dashboard.group(1)))) {
+      return authenticateGrant(
+          Json.decode(Base64.getUrlDecoder().decode(dashboard.group(1)), Grant.class));
     }
-    return identity;
+    throw new DeltaspanException(
+        ErrorCode.UNAUTHORIZED, "the request lacks a token of this cluster");
   }
 
-  private @Nullable Identity lookUpHash(String hash) {
+  private Identity authenticateGrant(Grant grant) {
+    if (System.currentTimeMillis() >= grant.expiresAtMillis()) {
+      throw new DeltaspanException(
+          ErrorCode.UNAUTHORIZED,
+          "the dashboard's token has expired; run 'deltaspan dashboard' for a new one");
+    }
+    if (grant.creatorHash() != null) {
+      var _ = requireUnrevoked(grant.creatorHash());
+    }
+    return new Identity(grant.user(), Role.READER);
+  }
+
+  /** Returns a read-only token of {@code user}, who has authenticated with {@code creatorToken}. */
+  public DashboardToken createDashboardToken(
+      DashboardTokenRequest request, String user, String creatorToken) {
+    if (DASHBOARD_TOKEN.matcher(creatorToken).matches()) {
+      throw new DeltaspanException(
+          ErrorCode.FORBIDDEN, "a dashboard token cannot create another one");
+    }
+    long seconds =
+        Objects.requireNonNullElse(request.lifetimeSeconds(), DEFAULT_GRANT_LIFETIME.toSeconds());
+    if (seconds < 1 || seconds > MAX_GRANT_LIFETIME.toSeconds()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "a dashboard token's lifetime must be 1 to %d seconds, not %d"
+              .formatted(MAX_GRANT_LIFETIME.toSeconds(), seconds));
+    }
+    Grant grant =
+        new Grant(
+            user,
+            isEqual(creatorToken, credentials.clientToken()) ? null : hashToken(creatorToken),
+            System.currentTimeMillis() + 1000 * seconds);
+    String content = Base64.getUrlEncoder().withoutPadding().encodeToString(Json.encode(grant));
+    return new DashboardToken(
+        GRANT_PREFIX + content + "." + signGrant(content),
+        Instant.ofEpochMilli(grant.expiresAtMillis()).toString());
+  }
+
+  /** The signature covers the root token, so that replacing that one ends its dashboard tokens. */
+  private String signGrant(String content) {
+    return signText("dashboard", content + "\n" + credentials.clientToken());
+  }
+
+  private Identity requireUnrevoked(String hash) {
     long nowNanos = System.nanoTime();
     Lookup lookup = lookupsByHash.get(hash);
     if (lookup == null || nowNanos - lookup.startNanos() > CACHE_LIFETIME.toNanos()) {
       Optional<Identity> identity =
-          control
-              .findToken(hash)
-              .map(token -> new Identity(token.name(), token.admin() ? Role.ADMIN : Role.ANALYST));
+          control.findToken(hash).map(token -> new Identity(token.name(), token.resolveRole()));
       lookup = new Lookup(identity.orElse(null), nowNanos);
       lookupsByHash.put(hash, lookup);
     }
-    return lookup.identity();
+    Identity identity = lookup.identity();
+    if (identity == null) {
+      throw new DeltaspanException(ErrorCode.UNAUTHORIZED, "the token has been revoked");
+    }
+    return identity;
   }
 
   public Token createToken(TokenRequest request, String idempotencyKey) {
@@ -97,10 +156,17 @@ public final class Authenticator {
           "token name '%s' must be 1 to 64 letters, digits, '_', '.', '@' or '-', starting with a letter, a digit or '_'"
               .formatted(request.name()));
     }
+    Role role =
+        Objects.requireNonNullElse(request.role(), request.admin() ? Role.ADMIN : Role.ANALYST);
+    if (request.admin() && role != Role.ADMIN) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "admin contradicts the role " + role + "; give only one of them");
+    }
     String secret = signText("secret", request.name() + "\n" + idempotencyKey);
     String token = TOKEN_PREFIX + secret + signText("signature", secret);
     return describeToken(
-        control.createToken(request.name(), hashToken(token), request.admin()), token);
+        control.createToken(request.name(), hashToken(token), role, request.inherit()), token);
   }
 
   public List<Token> listTokens() {
@@ -143,7 +209,7 @@ public final class Authenticator {
 
   private static Token describeToken(TokenRecord record, @Nullable String token) {
     String createdAt = Instant.ofEpochMilli(record.createdAtMillis()).toString();
-    return new Token(record.name(), record.admin(), createdAt, token);
+    return new Token(record.name(), record.resolveRole(), record.admin(), createdAt, token);
   }
 
   private String signText(String purpose, String text) {

@@ -1,5 +1,6 @@
 package io.deltaspan.server.http;
 
+import com.fasterxml.jackson.databind.JsonMappingException;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,9 +152,16 @@ public final class ApiServer {
       exchange.sendNoContent();
     } else {
       exchange.sendContent(
-          "application/json",
-          HttpExchange.UNKNOWN_SIZE,
-          output -> Json.MAPPER.writeValue(output, response));
+          "application/json", HttpExchange.UNKNOWN_SIZE, output -> writeJson(output, response));
+    }
+  }
+
+  private static void writeJson(OutputStream output, Object value) throws IOException {
+    try {
+      Json.MAPPER.writeValue(output, value);
+    } catch (JsonMappingException failure) {
+      // A lazily produced list has failed, not the connection.
+      throw DeltaspanException.from(Objects.requireNonNullElse(failure.getCause(), failure));
     }
   }
 }

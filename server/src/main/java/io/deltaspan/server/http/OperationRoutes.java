@@ -6,6 +6,8 @@ import static io.deltaspan.common.Role.READER;
 import static io.deltaspan.server.http.Route.declare;
 import static io.deltaspan.server.http.Route.declarePublic;
 
+import io.deltaspan.api.DashboardToken;
+import io.deltaspan.api.DashboardTokenRequest;
 import io.deltaspan.api.Health;
 import io.deltaspan.api.Identity;
 import io.deltaspan.api.JobTrace;
@@ -71,6 +73,18 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                 BodyLimit.SMALL,
                 (request, token) ->
                     authenticator.createToken(token, request.getCaller().idempotencyKey())),
+        declare(
+                READER,
+                "POST /v1/dashboard-tokens",
+                "createDashboardToken",
+                "Creates a short-lived, read-only token of the request's user.")
+            .withResponse(DashboardToken.class)
+            .serveJson(
+                DashboardTokenRequest.class,
+                BodyLimit.SMALL,
+                (request, body) ->
+                    authenticator.createDashboardToken(
+                        body, request.getIdentity().user(), request.getToken())),
         declare(ADMIN, "GET /v1/tokens", "listTokens", "All tokens, without their secrets.")
             .withResponse(Token[].class)
             .serve(_ -> authenticator.listTokens()),

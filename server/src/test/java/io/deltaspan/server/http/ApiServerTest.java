@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,8 @@ class ApiServerTest {
                 .serveJson(ExportRequest.class, BodyLimit.TARGETS, (_, _) -> holdRequest()),
             declareRoute("POST /count")
                 .serveBytes(BodyLimit.SMALL, request -> request.getBody().readAllBytes().length),
+            declareRoute("GET /list")
+                .serve(request -> streamNumbers(request.getCount("count", 0)).iterator()),
             declareRoute("POST /endless")
                 .serve(_ -> new Route.StreamedContent("text/csv", endlessBody)),
             declareRoute("POST /failing")
@@ -93,6 +96,18 @@ class ApiServerTest {
 
   private static Route.Builder declareRoute(String request) {
     return Route.declarePublic(request, "", "");
+  }
+
+  /** Fails after {@code count} numbers. */
+  private static Stream<Integer> streamNumbers(int count) {
+    return Stream.iterate(
+        0,
+        number -> {
+          if (number == count) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "no leader");
+          }
+          return number + 1;
+        });
   }
 
   private String holdRequest() {
@@ -189,6 +204,10 @@ class ApiServerTest {
     assertThat(fetchResponse("POST /failing HTTP/1.1", ""))
         .containsIgnoringCase("Transfer-Encoding: chunked")
         .doesNotEndWith("\r\n0\r\n\r\n");
+    assertThat(fetchResponse("GET /list?count=9 HTTP/1.1", "")).startsWith("HTTP/1.1 503");
+    assertThat(fetchResponse("GET /list?count=99999 HTTP/1.1", ""))
+        .startsWith("HTTP/1.1 200")
+        .doesNotContain("]", "\r\n0\r\n\r\n");
     assertThat(fetchResponse("POST /failing HTTP/1.0", ""))
         .startsWith("HTTP/1.1 400")
         .contains("needs HTTP/1.1");

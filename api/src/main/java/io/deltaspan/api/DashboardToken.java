@@ -1,0 +1,4 @@
+package io.deltaspan.api;
+
+/** A token of the role {@code reader}, valid until it expires or its creator's token is revoked. */
+public record DashboardToken(String token, String expiresAt) {}
