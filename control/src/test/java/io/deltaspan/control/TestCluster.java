@@ -141,7 +141,7 @@ final class TestCluster implements AutoCloseable {
     nodes.put(
         index,
         new Node(
-            new ControlNode(settings, endpoint, store, blobClient, driver, timings),
+            new ControlNode(settings, endpoint, store, blobClient, driver, _ -> {}, timings),
             endpoint,
             store));
   }

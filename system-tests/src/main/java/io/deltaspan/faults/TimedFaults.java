@@ -99,6 +99,7 @@ record TimedFaults(FaultyCluster cluster, History history, SplittableRandom rand
         "the first copy on node-" + target.getIndex(),
         () -> Optional.of(target).filter(DiskFaults::hasBlobs));
     Threads.sleepMillis(random.nextInt(300));
+    history.recordMarker(Operation.FAULT_DETAIL, "source", cluster.awaitJoin(source).state());
     Threads.runInParallel(faults);
   }
 
