@@ -56,18 +56,7 @@ public final class ControlNode implements AutoCloseable {
   private final ReplicatedLog log;
   private final ControlPlane controlPlane;
 
-  /** For tests, which have no disk reserve. */
   ControlNode(
-      Settings settings,
-      RpcEndpoint endpoint,
-      BlobStore store,
-      BlobClient blobClient,
-      StepDriver driver,
-      ControlTimings timings) {
-    this(settings, endpoint, store, blobClient, driver, _ -> {}, timings);
-  }
-
-  private ControlNode(
       Settings settings,
       RpcEndpoint endpoint,
       BlobStore store,

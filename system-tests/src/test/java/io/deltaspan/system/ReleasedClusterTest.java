@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
+import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
@@ -18,6 +19,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.faults.GraphOracle;
 import io.deltaspan.testing.TestGraph;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +31,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -90,8 +94,32 @@ class ReleasedClusterTest {
     assertThat(tar.waitFor()).as(output).isZero();
     expected = Json.decode(Files.readAllBytes(DIRECTORY.resolve("expected.json")), Expected.class);
     cluster = new TestCluster(DIRECTORY);
+    assertRefusalWhileReleaseRuns();
     cluster.startNodes();
     ada = createClient("ada");
+  }
+
+  private void assertRefusalWhileReleaseRuns() throws IOException {
+    LocalCluster launcher = cluster.getLauncher();
+    LocalNode node = launcher.getNodes().getFirst();
+    Map<Path, Object> files = readAttributes(node.getDataDirectory(), "unix:mode,ctime");
+    try (var _ =
+        new ReleasedNodeMock(9404, ClusterCredentials.read(launcher.getCredentialsFile()))) {
+      launcher.startNode(node);
+      TestCluster.waitUntil("the node exits", () -> !node.isRunning());
+    }
+    assertThat(node.getLogFile()).content().contains("127.0.0.1:9404", "full stop");
+    assertThat(readAttributes(node.getDataDirectory(), "unix:mode,ctime")).isEqualTo(files);
+  }
+
+  private static Map<Path, Object> readAttributes(Path directory, String names) throws IOException {
+    Map<Path, Object> attributes = new TreeMap<>();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.toList()) {
+        attributes.put(file, Files.readAttributes(file, names));
+      }
+    }
+    return attributes;
   }
 
   @AfterAll
@@ -216,7 +244,9 @@ class ReleasedClusterTest {
   void acceptsSnapshotWithoutFingerprintOnlyOnRequest() {
     LoadOptions options = new LoadOptions("roads", ada.getSnapshot("roads").directed());
     List<Path> files = List.of(DIRECTORY.resolve("inputs/roads.csv"));
-    try (SnapshotLoad load = ada.prepareLoad(files, false, options, ProgressListener.NONE)) {
+    try (SnapshotLoad load =
+        new DeltaspanClient(cluster.getClientConfig(), Duration.ofMinutes(1), "root")
+            .prepareLoad(files, false, options, ProgressListener.NONE)) {
       assertThatThrownBy(() -> load.createIfAbsent(false))
           .hasMessageContaining("--allow-missing-fingerprint");
       assertThat(load.createIfAbsent(true)).isFalse();
@@ -297,13 +327,26 @@ class ReleasedClusterTest {
     List<LocalNode> nodes = cluster.getLauncher().getNodes();
     nodes.getFirst().kill();
     TemporaryCluster.deleteRecursively(nodes.getFirst().getDataDirectory());
-    cluster.run("cluster", "wait", "--timeout=3m").requireSuccess();
+    cluster.run("cluster", "wait", "--timeout=3m", "--machine=machine-1").requireSuccess();
+    cluster
+        .run("cluster", "wait", "--timeout=1s", "--machine=machine-0")
+        .requireFailure(1, "'machine-0' is down");
     assertThat(cluster.getStatus().nodes())
         .filteredOn(node -> node.state().equals("up"))
         .extracting(ClusterStatus.Node::machine)
         .hasSize(5);
 
     cluster.getLauncher().stop();
+    for (LocalNode node : nodes.subList(1, nodes.size())) {
+      assertThat(readAttributes(node.getDataDirectory(), "posix:permissions"))
+          .allSatisfy(
+              (file, mode) ->
+                  assertThat(mode).as("%s", file).asString().doesNotContain("GROUP", "OTHERS"));
+      assertThat(node.getDataDirectory().resolve("node.json"))
+          .content()
+          .as("68553c8 stops at a later version")
+          .doesNotContain("\"version\":1,");
+    }
     nodes
         .subList(1, 3)
         .forEach(node -> TemporaryCluster.deleteRecursively(node.getDataDirectory()));
