@@ -82,3 +82,5 @@ A client committed continuously. Times run from the fault, or from the start of 
 Growth was dominated by class loading on each new voter: over 1 s to start Ratis, in parallel, and about 0.3 s for its
 first snapshot, in sequence. A single voter now adds the other four in one change. That took 2.4, 3.4 and 3.4 s, but at
 twice the host load, so its gain is unmeasured. A node that is not a voter loaded no Ratis class.
+
+[Voters that count](voter-redundancy.md) continues this with damage under running voters, large catalogs and the last resort.
