@@ -170,6 +170,7 @@ class OpenApiTest {
     callOperation(204, "DELETE /v1/snapshots/described-generated", "");
     callOperation(404, "POST /v1/nodes/999/drain", "");
     callOperation(200, "POST /v1/tokens", "{'name': 'described'}");
+    callOperation(200, "POST /v1/dashboard-tokens", "{}");
     getBody("/v1/tokens");
     callOperation(204, "DELETE /v1/tokens/described", "");
 

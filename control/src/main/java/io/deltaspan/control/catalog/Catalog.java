@@ -161,6 +161,12 @@ public final class Catalog implements ReplicatedState {
     tokens.restoreImage(image.tokens());
   }
 
+  @Override
+  public synchronized void recordPossibleLoss() {
+    nodes.setSuspended(true);
+    jobs.skipLostNumbers();
+  }
+
   public synchronized ClusterSettings getSettings() {
     return nodes.getSettings();
   }
@@ -337,6 +343,7 @@ public final class Catalog implements ReplicatedState {
     switch (entry.command()) {
       case Command.RegisterNode register -> value = nodes.registerNode(register);
       case Command.MarkFormed _ -> nodes.markFormed();
+      case Command.Resume _ -> nodes.setSuspended(false);
       case Command.StartDrain drain -> nodes.startDrain(drain.nodeId());
       case Command.FinishDrain drain ->
           nodes.finishDrain(drain.nodeId(), artifacts.getPlacements());
