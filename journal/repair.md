@@ -1,5 +1,8 @@
 # Inventories and repair
 
+[Placement groups](placement-groups.md) later replaced the planning per part. The rules for inventories and deletions
+below still hold.
+
 ## Problem
 The catalog says where copies should be. Old, empty and damaged disks make that untrue, and
 `under_replicated_count` must not hide it, also right after a fail-over.

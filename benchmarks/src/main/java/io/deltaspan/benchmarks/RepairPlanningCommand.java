@@ -21,13 +21,10 @@ import io.deltaspan.storage.StoredParts;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -107,7 +104,7 @@ final class RepairPlanningCommand implements Callable<Integer> {
     for (int lostCount = 1; lostCount <= 2; lostCount++) {
       // The machines share a group, which then has a single copy.
       int[][] holderIds =
-          catalog.getPlacements().tables().firstEntry().getValue().groups().holderIds();
+          catalog.getPlacements().tables().firstEntry().getValue().getGroups().holderIds();
       Arrays.stream(holderIds[random.nextInt(holderIds.length)])
           .limit(lostCount)
           .forEach(lostIds::add);
@@ -197,15 +194,10 @@ final class RepairPlanningCommand implements Callable<Integer> {
   }
 
   private Iterator<StoredParts> listCopies(Placements placements, int nodeId) {
-    Map<Long, int[]> partsByTable = new HashMap<>();
-    placements
-        .tables()
-        .forEach((id, table) -> partsByTable.put(id, table.groups().listParts(nodeId)));
     return placements.artifacts().stream()
         .map(
             each ->
-                new StoredParts(
-                    each.id(), Objects.requireNonNull(partsByTable.get(each.tableId()))))
+                new StoredParts(each.id(), placements.getTable(each.tableId()).listParts(nodeId)))
         .iterator();
   }
 

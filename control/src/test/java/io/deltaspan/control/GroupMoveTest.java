@@ -65,7 +65,7 @@ class GroupMoveTest {
 
     release.complete(null);
     waitUntilSettled(listArtifactIds(snapshot, earlyJob, lateJob));
-    assertThat(getSnapshotArtifact().table().listParts(getNodeId(3))).isNotEmpty();
+    assertThat(getSnapshotArtifact().table().listPartsByNode()).containsKey(getNodeId(3));
   }
 
   @Test
@@ -163,7 +163,7 @@ class GroupMoveTest {
     startCluster(4);
     int failingId = getSnapshotArtifact().findHolderIds(FakeStepDriver.PART_COUNT)[0];
     String failingAddress = TestCluster.getAddress(findIndex(failingId));
-    long partCount = getSnapshotArtifact().table().listParts(failingId).length - 1L;
+    long partCount = getSnapshotArtifact().table().listPartsByNode().get(failingId).length - 1L;
     AtomicInteger writeCount = new AtomicInteger();
     cluster.network.setDeliveryHook(
         (destination, method) -> {

@@ -1,12 +1,14 @@
 package io.deltaspan.storage;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Maps ranges of part indexes, the placement groups, to the nodes that hold them. A snapshot, its
@@ -58,15 +60,22 @@ public record PlacementTable(long id, long version, int[] partEnds, int[][] hold
     return exception != null ? exception : findHolderIds(partIndex);
   }
 
-  /** Returns the parts of the groups that the node holds, in ascending order. */
-  public int[] listParts(int nodeId) {
-    IntArrayList parts = new IntArrayList();
+  /** Returns for each holder the parts of its groups, in ascending order. */
+  public Map<Integer, int[]> listPartsByNode() {
+    Int2ObjectMap<IntArrayList> lists = new Int2ObjectOpenHashMap<>();
     for (int group = 0; group < countGroups(); group++) {
-      if (containsNode(holderIds[group], nodeId)) {
-        IntStream.range(findFirstPart(group), partEnds[group]).forEach(parts::add);
+      for (int nodeId : holderIds[group]) {
+        IntArrayList parts = lists.computeIfAbsent(nodeId, (int _) -> new IntArrayList());
+        // A placement of version 1 can name a node twice.
+        int firstPart = Math.max(findFirstPart(group), parts.isEmpty() ? 0 : parts.topInt() + 1);
+        for (int part = firstPart; part < partEnds[group]; part++) {
+          parts.add(part);
+        }
       }
     }
-    return parts.toIntArray();
+    Map<Integer, int[]> partsByNode = new HashMap<>();
+    lists.forEach((nodeId, parts) -> partsByNode.put(nodeId, parts.toIntArray()));
+    return partsByNode;
   }
 
   /** Returns the next version, in which the given groups have the given holders. */

@@ -88,7 +88,7 @@ final class ArtifactTable {
       List<ArtifactEntry> stored =
           artifacts.values().stream().filter(artifact -> artifact.blobCount() > 0).toList();
       for (ArtifactEntry artifact : stored) {
-        Objects.requireNonNull(byId.get(artifact.tableId())).artifacts().add(artifact);
+        Objects.requireNonNull(byId.get(artifact.tableId())).getArtifacts().add(artifact);
       }
       placements = new Placements(lastSequence, stored, byId);
     }

@@ -3,10 +3,12 @@ package io.deltaspan.control.catalog;
 import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where all committed blobs belong, at one position of the log. Immutable.
@@ -18,7 +20,32 @@ import java.util.stream.Stream;
 public record Placements(
     long sequence, List<ArtifactEntry> artifacts, SortedMap<Long, Table> tables) {
   /** A placement table and its artifacts, by ascending id. */
-  public record Table(PlacementTable groups, List<ArtifactEntry> artifacts) {
+  public static final class Table {
+    private final PlacementTable groups;
+    private final List<ArtifactEntry> artifacts;
+    private @Nullable Map<Integer, int[]> partsByNode;
+
+    Table(PlacementTable groups, List<ArtifactEntry> artifacts) {
+      this.groups = groups;
+      this.artifacts = artifacts;
+    }
+
+    public PlacementTable getGroups() {
+      return groups;
+    }
+
+    public List<ArtifactEntry> getArtifacts() {
+      return artifacts;
+    }
+
+    /** Returns the parts of the groups that the node holds, in ascending order. */
+    public synchronized int[] listParts(int nodeId) {
+      if (partsByNode == null) {
+        partsByNode = groups.listPartsByNode();
+      }
+      return partsByNode.getOrDefault(nodeId, new int[0]);
+    }
+
     /** Returns for each group the sum, over all its blobs, of {@code valuePerBlob}. */
     public long[] sumByGroup(ToLongFunction<ArtifactEntry> valuePerBlob) {
       long[] sumsByBlobCount = new long[groups.countParts() + 1];
@@ -46,7 +73,11 @@ public record Placements(
   }
 
   public PlacementTable getGroups(long tableId) {
-    return Objects.requireNonNull(tables.get(tableId)).groups();
+    return getTable(tableId).getGroups();
+  }
+
+  public Table getTable(long tableId) {
+    return Objects.requireNonNull(tables.get(tableId));
   }
 
   public boolean hasCopyOn(int nodeId) {

@@ -27,9 +27,9 @@ final class DiskUsage {
     for (Placements.Table table : placements.tables().values()) {
       long[] groupBytes =
           table.sumByGroup(artifact -> Math.ceilDiv(artifact.sizeBytes(), artifact.blobCount()));
-      groupBytesByTable.put(table.groups().id(), groupBytes);
+      groupBytesByTable.put(table.getGroups().id(), groupBytes);
       for (int group = 0; group < groupBytes.length; group++) {
-        for (int nodeId : table.groups().holderIds()[group]) {
+        for (int nodeId : table.getGroups().holderIds()[group]) {
           if (nodeId < storedBytes.length) {
             storedBytes[nodeId] += groupBytes[group];
           }

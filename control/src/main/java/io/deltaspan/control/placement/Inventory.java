@@ -34,7 +34,7 @@ public record Inventory(BlobSet missing, BlobSet surplus) {
       }
       int[] tableParts =
           partsByTable.computeIfAbsent(
-              artifact.tableId(), id -> placements.getGroups(id).listParts(nodeId));
+              artifact.tableId(), id -> placements.getTable(id).listParts(nodeId));
       inventory.compareArtifact(
           artifact,
           listExpectedParts(artifact, tableParts, nodeId),

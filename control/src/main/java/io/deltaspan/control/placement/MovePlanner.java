@@ -110,9 +110,12 @@ public final class MovePlanner {
   }
 
   private static void findDefects(Placements.Table table, ReplicaView view, List<Defect> defects) {
-    PlacementTable groups = table.groups();
+    PlacementTable groups = table.getGroups();
     Map<Integer, Defect> defectsByGroup = new TreeMap<>();
     for (int index = 0; index < groups.countGroups(); index++) {
+      if (view.isSound(groups.holderIds()[index])) {
+        continue;
+      }
       int group = index;
       int[] soundIds =
           view.selectNodes(
@@ -124,7 +127,7 @@ public final class MovePlanner {
         defectsByGroup.put(group, new Defect(groups, group, view));
       }
     }
-    for (ArtifactEntry artifact : table.artifacts()) {
+    for (ArtifactEntry artifact : table.getArtifacts()) {
       artifact
           .exceptions()
           .forEach(

@@ -32,12 +32,14 @@ public final class ReplicaCounter {
   }
 
   private void addTable(Placements.Table table) {
-    PlacementTable groups = table.groups();
+    PlacementTable groups = table.getGroups();
     long[] blobCounts = table.sumByGroup(_ -> 1);
     for (int group = 0; group < groups.countGroups(); group++) {
-      addParts(view.selectLive(groups.holderIds()[group]), blobCounts[group]);
+      if (!view.isSound(groups.holderIds()[group])) {
+        addParts(view.selectLive(groups.holderIds()[group]), blobCounts[group]);
+      }
     }
-    for (ArtifactEntry artifact : table.artifacts()) {
+    for (ArtifactEntry artifact : table.getArtifacts()) {
       if (!artifact.exceptions().isEmpty() || !damagedNodes.isEmpty()) {
         correctCounts(groups, artifact);
       }

@@ -20,6 +20,7 @@ public final class ReplicaView {
 
   // Indexed by node id. A status request and a plan look up each holder of each group.
   private final @Nullable NodeStatus[] nodesById;
+  private final boolean[] soundNodes;
   private final int[] machineIndexes;
   private final int[] zoneIndexes;
 
@@ -33,6 +34,11 @@ public final class ReplicaView {
             replicaCount);
     nodesById = new NodeStatus[1 + nodes.stream().mapToInt(NodeStatus::getId).max().orElse(0)];
     nodes.forEach(node -> nodesById[node.getId()] = node);
+    soundNodes = new boolean[nodesById.length];
+    nodes.forEach(
+        node ->
+            soundNodes[node.getId()] =
+                node.active() && node.inventory() != null && node.inventory().missing().isEmpty());
     machineIndexes = indexLabels(StorageNode::machine);
     zoneIndexes = indexLabels(StorageNode::zone);
   }
@@ -64,6 +70,16 @@ public final class ReplicaView {
   public boolean isMissing(int nodeId, long artifactId, int partIndex) {
     NodeStatus node = findNode(nodeId);
     return node != null && node.isMissing(artifactId, partIndex);
+  }
+
+  /** Returns whether a group on {@code holderIds} is certainly in order. It is the common case. */
+  boolean isSound(int[] holderIds) {
+    for (int nodeId : holderIds) {
+      if (nodeId >= soundNodes.length || !soundNodes[nodeId]) {
+        return false;
+      }
+    }
+    return holderIds.length == replicaCount && !sharesMachine(holderIds) && !sharesZone(holderIds);
   }
 
   /** Returns the live ones of {@code holderIds}. */

@@ -32,9 +32,9 @@ final class ShareBalancer {
     List<NodeStatus> nodes = view.getNodes().stream().filter(NodeStatus::isWritable).toList();
     List<Move> moves = new ArrayList<>();
     for (Placements.Table table : placements.tables().reversed().values()) {
-      Shares shares = new Shares(table.groups(), nodes, view, usage);
+      Shares shares = new Shares(table.getGroups(), nodes, view, usage);
       for (NodeStatus node : nodes) {
-        Recipient recipient = new Recipient(table.groups().id(), node.getId());
+        Recipient recipient = new Recipient(table.getGroups().id(), node.getId());
         if (shares.equalShare >= MIN_SHARE && shares.partCounts[node.getId()] == 0) {
           recipients.add(recipient);
         }

@@ -33,17 +33,17 @@ public final class Transfer {
   public Transfer(Move move, Placements placements, ReplicaView view) {
     this.move = move;
     this.view = view;
-    table = Objects.requireNonNull(placements.tables().get(move.group().tableId()));
+    table = placements.getTable(move.group().tableId());
     sequence = placements.sequence();
     surplusNodes =
         view.getNodes().stream()
-            .filter(node -> node.hasSurplusCopy(table.groups(), move.group().index()))
+            .filter(node -> node.hasSurplusCopy(table.getGroups(), move.group().index()))
             .toList();
   }
 
   /** Returns the group's holders before the move. */
   public int[] getOldHolderIds() {
-    return table.groups().holderIds()[move.group().index()];
+    return table.getGroups().holderIds()[move.group().index()];
   }
 
   /** Streams the nodes that the group or its exceptions name before the move. */
@@ -76,11 +76,11 @@ public final class Transfer {
   /** Streams the copies lazily, by artifact. */
   public Stream<Copy> streamCopies() {
     boolean completes = findResult().isPresent();
-    return table.artifacts().stream()
+    return table.getArtifacts().stream()
         .mapMulti(
             (artifact, copies) -> {
               for (int part : streamParts(artifact).toArray()) {
-                int[] namedIds = artifact.findHolderIds(table.groups(), part);
+                int[] namedIds = artifact.findHolderIds(table.getGroups(), part);
                 for (int nodeId : completes ? move.holderIds() : namedIds) {
                   if (isWritable(nodeId)
                       && (!PlacementTable.containsNode(namedIds, nodeId)
@@ -116,7 +116,7 @@ public final class Transfer {
   }
 
   private Stream<int[]> streamExceptions() {
-    return table.artifacts().stream()
+    return table.getArtifacts().stream()
         .filter(artifact -> !artifact.exceptions().isEmpty())
         .flatMap(artifact -> streamParts(artifact).mapToObj(artifact.exceptions()::get))
         .filter(Objects::nonNull);
@@ -125,8 +125,8 @@ public final class Transfer {
   private IntStream streamParts(ArtifactEntry artifact) {
     int group = move.group().index();
     return IntStream.range(
-        table.groups().findFirstPart(group),
-        Math.min(table.groups().partEnds()[group], artifact.blobCount()));
+        table.getGroups().findFirstPart(group),
+        Math.min(table.getGroups().partEnds()[group], artifact.blobCount()));
   }
 
   private boolean isWritable(int nodeId) {
