@@ -115,6 +115,8 @@ class ParquetInputTest extends LoadFixture {
         .containsExactly("7:30>1:2.25", "9:2>30:1200", "11:1>2:0.1");
     assertThat(loadSample("fastparquet-range-index").edges())
         .isEqualTo(loadSample("pandas-range-index").edges());
+    assertThat(loadSample("pandas-source-index").edges())
+        .containsExactly("0:-1>2:0.1", "1:0>30:1200", "2:1>1:2.25");
     assertThat(loadSample("pandas-stale-index").edges())
         .containsExactly("0:2>30:1200", "1:30>1:2.25");
   }

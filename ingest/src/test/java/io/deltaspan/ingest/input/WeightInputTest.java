@@ -92,6 +92,20 @@ class WeightInputTest extends LoadFixture {
         .containsExactly("0:1>2:5", "1:1>3:0.25", "2:2>3:4.5");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Directed graph: example.txt\n# FromNodeId\tToNodeId\n1\t2\n2\t3\n",
+        "%%MatrixMarket matrix coordinate pattern general\n%\n5 5 2\n1 2\n2 3\n",
+        "source,target\n1,2\nsource,target\n2,3\n",
+        "1 2\n2 3"
+      })
+  void givesTheDefaultWeightToFilesWithoutWeights(String text) {
+    assertThat(load(upload("a", text)).error()).contains("--default-weight");
+    assertThat(loadWith("default_weight", "0.5", text).edges())
+        .containsExactly("0:1>2:0.5", "1:2>3:0.5");
+  }
+
   @Test
   void skipsOnlyMissingWeights() {
     for (String weight : List.of("-1", "#DIV/0!", "inf", "5 km")) {

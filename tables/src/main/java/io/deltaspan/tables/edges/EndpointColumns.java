@@ -129,7 +129,8 @@ public final class EndpointColumns {
     if (quoted) {
       hasQuotedText = true;
     } else if (!mayBeMissing) {
-      hasUnquotedText |= bytes[start] != '-' && !Character.isDigit(bytes[start]);
+      hasUnquotedText =
+          hasUnquotedText || (bytes[start] != '-' && !Character.isDigit(bytes[start]));
     } else if (firstUnquotedNa == null
         && Arrays.equals(bytes, start, end, R_MISSING_VALUE, 0, R_MISSING_VALUE.length)) {
       firstUnquotedNa = new Name(sources.size(), role, "NA");
@@ -252,10 +253,6 @@ public final class EndpointColumns {
     targetColumn.replaceStored(stored.store(), operator);
     stored.names().appendBytes(names.getArray(), bytes.length, names.getSize() - bytes.length);
     names = new ByteWriter();
-  }
-
-  public Optional<Name> findName() {
-    return findName(_ -> true);
   }
 
   /** Returns the first name that satisfies {@code condition}. */

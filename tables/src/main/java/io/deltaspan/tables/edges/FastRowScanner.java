@@ -7,6 +7,7 @@ import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads plain rows straight from bytes, eight digits at a time. It accepts a subset of what {@link
@@ -55,6 +56,7 @@ final class FastRowScanner {
     private long mantissa;
     private int decimalCount;
     private Notation notation = Notation.INTEGER;
+    private @Nullable Notation markedNotation;
 
     ScannedWeight(WeightReader reader) {
       this.reader = reader;
@@ -64,7 +66,10 @@ final class FastRowScanner {
       if (mantissa == EdgeBatch.NO_ARC) {
         reader.getColumn().addNoArc();
       } else {
-        reader.markNotation(notation);
+        if (notation != markedNotation) {
+          reader.markNotation(notation);
+          markedNotation = notation;
+        }
         reader.getColumn().addWeight(mantissa, decimalCount);
       }
     }
@@ -244,10 +249,7 @@ final class FastRowScanner {
     while (last >= start && bytes[last] == ' ') {
       last--;
     }
-    if (last < start
-        || bytes[start] == ' '
-        || (column < header.length
-            && Arrays.equals(bytes, start, last + 1, header[column], 0, header[column].length))) {
+    if (last < start || bytes[start] == ' ' || isColumnName(start, last + 1, column)) {
       return DECLINED;
     }
     if (bytes[start] < 0 || bytes[last] < 0) {
@@ -262,6 +264,12 @@ final class FastRowScanner {
     } catch (InvalidRowException _) {
       return DECLINED;
     }
+  }
+
+  private boolean isColumnName(int start, int end, int column) {
+    return column < header.length
+        && header[column].length == end - start
+        && Arrays.equals(bytes, start, end, header[column], 0, end - start);
   }
 
   private int scanWeight(int start, boolean quoted, ScannedWeight result) {

@@ -36,8 +36,8 @@ final class NullMarkers {
   /** Runs on every text id, so it rejects most of them without decoding. The range is not empty. */
   static boolean mayBeMissing(byte[] bytes, int start, int end) {
     return end - start <= MAX_MARKER_BYTES
-        && INITIALS.indexOf(bytes[start]) >= 0
         && !Character.isDigit(bytes[end - 1])
+        && INITIALS.indexOf(bytes[start]) >= 0
         && mayBeMissing(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
   }
 

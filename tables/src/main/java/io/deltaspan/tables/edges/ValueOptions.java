@@ -33,14 +33,6 @@ public record ValueOptions(
   public static final ValueOptions DEFAULT =
       parse(new WeightOptions(false, null), null, null, false, null);
 
-  static ValueOptions parse(
-      WeightOptions weights,
-      @Nullable String decimalSeparator,
-      @Nullable String defaultWeight,
-      boolean skipMissingWeights) {
-    return parse(weights, decimalSeparator, defaultWeight, skipMissingWeights, null);
-  }
-
   /** Validates the values of the options of the same names. */
   public static ValueOptions parse(
       WeightOptions weights,

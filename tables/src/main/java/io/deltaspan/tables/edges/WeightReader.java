@@ -59,7 +59,7 @@ public final class WeightReader {
 
   /** Returns whether a missing weight means that the arc does not exist. */
   boolean skipsMissing() {
-    return hasReverseWeights || options.skipsMissingWeights();
+    return (hasReverseWeights || options.skipsMissingWeights()) && options.defaultWeight() == null;
   }
 
   /** Records the form of the next weight. */

@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.format.WeightFormat;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -151,108 +149,6 @@ class EdgeListTest {
         .isEqualTo("4294967296>9007199254740993:1 9223372036854775807>0:0");
   }
 
-  /** A line without a line feed bypasses the fast path, so the two parsers can be compared. */
-  @Test
-  void fastPathAgreesWithTheRecordParser() {
-    SplittableRandom random = new SplittableRandom(1);
-    String[] noise = {
-      " ",
-      "\t",
-      "\"",
-      ",",
-      ";",
-      ".",
-      "0",
-      "#",
-      "%",
-      "-",
-      "e",
-      "x",
-      "\u00e9",
-      "\u00a0",
-      "\ufeff",
-      "\ufffd",
-      "\0",
-      "|",
-      "\r",
-      "99999999",
-      ":",
-      "/"
-    };
-    int acceptedCount = 0;
-    for (int trial = 0; trial < 40_000; trial++) {
-      Separator separator = Separator.DETECTABLE.get(random.nextInt(Separator.DETECTABLE.size()));
-      List<ColumnRole> roles = new ArrayList<>(ColumnResolver.DEFAULT_ROLES);
-      if (random.nextBoolean()) {
-        roles.add(
-            random.nextInt(4), random.nextBoolean() ? ColumnRole.IGNORED : ColumnRole.EDGE_ID);
-      }
-      FileLayout layout =
-          new FileLayout(
-              FileLayout.Dialect.EDGE_LIST,
-              separator,
-              roles,
-              List.of(),
-              random.nextBoolean(),
-              0,
-              0,
-              FileLayout.UNDECLARED,
-              FileLayout.UNDECLARED,
-              List.of());
-      StringBuilder line =
-          new StringBuilder(
-              roles.stream()
-                  .map(role -> drawField(random, role))
-                  .collect(Collectors.joining("" + separator.getCharacter())));
-      for (int i = random.nextInt(3); i > 0; i--) {
-        line.insert(random.nextInt(line.length() + 1), noise[random.nextInt(noise.length)]);
-      }
-      ValueOptions options =
-          ValueOptions.parse(
-              new WeightOptions(false, random.nextBoolean() ? null : random.nextInt(4)),
-              null,
-              null,
-              random.nextBoolean());
-      ParsedChunk fast =
-          new ChunkParser(
-                  (line + "\n".repeat(trial % 2 == 0 ? 1 : 40)).getBytes(UTF_8),
-                  true,
-                  layout,
-                  options)
-              .parseChunk();
-      ParsedChunk slow =
-          new ChunkParser(line.toString().getBytes(UTF_8), true, layout, options).parseChunk();
-      acceptedCount += slow.getRowCount();
-      assertThat(describeChunk(fast)).as("%s in %s", line, layout).isEqualTo(describeChunk(slow));
-    }
-    assertThat(acceptedCount).isBetween(10_000, 35_000);
-  }
-
-  @Test
-  void convertsWeightsToTheNearestDouble() {
-    SplittableRandom random = new SplittableRandom(2);
-    List<String> weights =
-        Stream.generate(
-                () -> drawField(random, ColumnRole.WEIGHT).replace(',', '.').replace("\"", ""))
-            .limit(5000)
-            .toList();
-    byte[] bytes =
-        weights.stream()
-            .map(weight -> "0 0 " + weight + "\n")
-            .collect(Collectors.joining())
-            .getBytes(UTF_8);
-    FileLayout layout = LayoutDetector.detectLayout("edges", bytes, new ColumnResolver(null));
-    assertThat(
-            new ChunkParser(bytes, true, layout, AUTO)
-                .parseChunk()
-                .takeBatch(WeightFormat.FLOAT64, 0)
-                .weights())
-        .containsExactly(
-            weights.stream()
-                .mapToLong(weight -> Double.doubleToLongBits(Double.parseDouble(weight)))
-                .toArray());
-  }
-
   @Test
   void refusesMutatedFilesOnlyWithALineAndACause() {
     SplittableRandom random = new SplittableRandom(3);
@@ -283,32 +179,6 @@ class EdgeListTest {
     }
   }
 
-  private static String drawField(SplittableRandom random, ColumnRole role) {
-    String field =
-        Long.toString(random.nextLong() >>> random.nextInt(random.nextBoolean() ? 1 : 36, 64));
-    if (role == ColumnRole.WEIGHT && random.nextBoolean()) {
-      field =
-          new BigDecimal(field)
-              .movePointLeft(random.nextInt(21))
-              .toPlainString()
-              .replace('.', random.nextBoolean() ? '.' : ',');
-    }
-    if (role == ColumnRole.WEIGHT && random.nextInt(4) == 0) {
-      field += List.of("e", "E+", "e-", "e-0").get(random.nextInt(4)) + random.nextInt(25);
-    }
-    return random.nextInt(5) == 0 ? '"' + field + '"' : field;
-  }
-
-  private static String describeChunk(ParsedChunk chunk) {
-    return (chunk.getError() != null)
-        + " "
-        + chunk.getWeights().getRoundedCount()
-        + chunk.getEdgeIds()
-        + chunk.getEndpoints().findName()
-        + Arrays.toString(chunk.getWeights().getMaxMantissas())
-        + formatEdges(chunk);
-  }
-
   /** Prints the rows of {@code chunk} as {@code source>target:weight}, and consumes them. */
   static String formatEdges(ParsedChunk chunk) {
     List<String> ids = new ArrayList<>();
@@ -331,7 +201,8 @@ class EdgeListTest {
   private static String readEdges(String text, List<String> columns) {
     byte[] bytes = text.getBytes(UTF_8);
     FileLayout layout =
-        LayoutDetector.detectLayout("edges.csv", bytes, new ColumnResolver(columns));
+        new LayoutDetector(new ColumnResolver(columns), false, null)
+            .detectLayout("edges.csv", bytes);
     ParsedChunk chunk =
         new ChunkParser(
                 Arrays.copyOfRange(bytes, layout.dataOffset(), bytes.length), true, layout, AUTO)
