@@ -70,6 +70,7 @@ public record LayoutDetector(
       return FileLayout.createEdgeList(
           Separator.COMMA, ColumnResolver.DEFAULT_ROLES, List.of(), false, 0, 0, List.of());
     }
+    refuseMisplacedProblemLine(head);
     return first
         .flatMap(line -> head.locateErrors(line, () -> detectDimacs(line)))
         .or(() -> new TntpDetector(head, columns).detectLayout(ignoresFirstThruNode))
@@ -78,6 +79,19 @@ public record LayoutDetector(
 
   static boolean isDimacsComment(String text) {
     return DIMACS_COMMENT.matcher(text).matches();
+  }
+
+  /** Below a title, a missed problem line would be an edge of a table with four columns. */
+  private static void refuseMisplacedProblemLine(FileHead head) {
+    List<HeadLine> lines =
+        head.getContent().stream().filter(line -> !isDimacsComment(line.text())).toList();
+    for (int i = 1; i + 1 < lines.size(); i++) {
+      if (DIMACS_PROBLEM.matcher(lines.get(i).text()).matches()
+          && DIMACS_ARC.matcher(lines.get(i + 1).text()).matches()) {
+        throw head.createError(
+            lines.get(i), "a DIMACS problem line must come before all text but comments");
+      }
+    }
   }
 
   private Optional<FileLayout> detectDimacs(HeadLine first) {

@@ -16,6 +16,9 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
   /** The form of airport, state and country codes, some of which are also column names. */
   private static final Pattern SHORT_CODE = Pattern.compile("[A-Z]{2,3}");
 
+  /** An integer id, and after spaces a comment or another number. */
+  private static final Pattern SPACED_ROW = Pattern.compile("[0-9]+ +[0-9#]");
+
   TextTable detectTable() {
     for (HeadLine line : head.getLines()) {
       if (Lines.isAmbiguousComment(line.text()) && hasTextIds.getAsBoolean()) {
@@ -25,8 +28,10 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
     }
     TextTable table =
         findKnownStart().or(this::findUnknownHeader).orElseGet(() -> createColumn(List.of(), 0));
-    Finding rowNames = table.getHeader().size() > 1 ? RowNames.inspectTable(table) : Finding.ABSENT;
+    Finding rowNames =
+        table.getHeader().size() > 1 ? RowNames.inspectTable(table, List.of()) : Finding.ABSENT;
     if (rowNames == Finding.AMBIGUOUS
+        && table.sampleColumn(0).getFirst().equals("1")
         && table.sampleColumn(1).stream().allMatch(value -> value.matches("-?[0-9]+"))) {
       throw new InvalidRowException(
           RowNames.describeMismatch(table) + "; write a name for every field in the header");
@@ -48,7 +53,7 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
       boolean isSingle = fields.stream().skip(1).allMatch(String::isEmpty);
       boolean isKnown = fields.stream().anyMatch(this::isIdName);
       boolean isNumber = fields.stream().limit(1).anyMatch(NumberParser::isNumeric);
-      if (i > 0 && (isKnown ? isSingle : isNumber) && hasTextIds.getAsBoolean()) {
+      if (i > 0 && (isKnown ? fields.size() == 1 : isNumber) && hasTextIds.getAsBoolean()) {
         // The lines above are ids rather than titles, and this one may be an id such as DST.
         break;
       }
@@ -96,6 +101,7 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
         .filter(
             table ->
                 RowNames.arePossible(table)
+                    && table.sampleColumn(0).stream().allMatch(NumberParser::isNumeric)
                     && !table.sampleColumn(table.getHeader().size()).isEmpty()
                     && table.getSample().getFirst().line().startsWithQuote())
         .findFirst()
@@ -134,11 +140,11 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
   private TextTable createColumn(List<String> header, int firstLineIndex) {
     List<HeadLine> rows = head.getLines().subList(firstLineIndex, head.getLines().size());
     Separator separator =
-        rows.stream().anyMatch(row -> row.text().matches("[0-9]+ +[0-9#].*"))
+        rows.stream().anyMatch(row -> SPACED_ROW.matcher(row.text()).lookingAt())
                 && !hasTextIds.getAsBoolean()
             ? Separator.WHITESPACE
-            : rows.stream()
-                .filter(HeadLine::hasContent)
+            : head.getContent().stream()
+                .filter(row -> row.index() >= firstLineIndex)
                 .flatMap(row -> findDelimiter(row).stream())
                 .findFirst()
                 .orElse(Separator.COMMA);

@@ -2,7 +2,6 @@ package io.deltaspan.tables.edges;
 
 import io.deltaspan.tables.edges.TextTable.Row;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Recognizes the row names of R's write.table: a unique first field for which the header has no
@@ -28,11 +27,13 @@ final class RowNames {
   }
 
   /** Returns whether an edge list has row names. Throws if both readings are possible. */
-  static boolean arePresent(TextTable table, ColumnOption option) {
+  static boolean arePresent(TextTable table, ColumnResolver columns) {
+    ColumnOption option = columns.getOption();
     if (option.getRowNames().isPresent()) {
       return option.getRowNames().get();
     }
-    Finding finding = inspectTable(table);
+    Finding finding =
+        arePossible(table) ? inspectTable(table, guessRoles(table, columns)) : Finding.ABSENT;
     if (finding == Finding.AMBIGUOUS) {
       throw new InvalidRowException(
           describeMismatch(table)
@@ -41,13 +42,23 @@ final class RowNames {
     return finding == Finding.PRESENT;
   }
 
+  /** Returns the roles of the header's names; none if they do not resolve without row names. */
+  private static List<ColumnRole> guessRoles(TextTable table, ColumnResolver columns) {
+    try {
+      return columns.resolveRoles(table);
+    } catch (InvalidRowException _) {
+      return List.of();
+    }
+  }
+
   static String describeMismatch(TextTable table) {
     int nameCount = table.getHeader().size();
     return "the header has %d names, but the rows have %d fields"
         .formatted(nameCount, nameCount + 1);
   }
 
-  static Finding inspectTable(TextTable table) {
+  /** {@code roles} are those of the names in the header, where they are known. */
+  static Finding inspectTable(TextTable table, List<ColumnRole> roles) {
     if (!arePossible(table)) {
       return Finding.ABSENT;
     }
@@ -57,18 +68,11 @@ final class RowNames {
     boolean numbered = table.sampleColumn(0).stream().allMatch(name -> name.matches("[1-9][0-9]*"));
     if (table.sampleColumn(header.size()).isEmpty()) {
       // With row names the last column would be empty, and a weight would move to the right.
-      List<ColumnRole> meanings = ColumnNames.findRoles(header);
       boolean needsLastColumn =
-          ColumnResolver.DEFAULT_ROLES.contains(meanings.getLast())
-              && meanings.indexOf(meanings.getLast()) == header.size() - 1;
-      List<Integer> weightIndexes =
-          IntStream.range(0, header.size())
-              .filter(index -> meanings.get(index) == ColumnRole.WEIGHT)
-              .boxed()
-              .toList();
+          !roles.isEmpty() && ColumnResolver.DEFAULT_ROLES.contains(roles.getLast());
       boolean shiftsWeightToText =
-          weightIndexes.size() == 1
-              && table.sampleColumn(weightIndexes.getFirst() + 1).stream()
+          roles.contains(ColumnRole.WEIGHT)
+              && table.sampleColumn(roles.indexOf(ColumnRole.WEIGHT) + 1).stream()
                   .noneMatch(NumberParser::isNumeric);
       if (needsLastColumn || shiftsWeightToText || !(quoted || numbered)) {
         return Finding.ABSENT;

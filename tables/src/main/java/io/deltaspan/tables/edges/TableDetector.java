@@ -270,7 +270,7 @@ final class TableDetector {
 
   private FileLayout createLayout(Start start) {
     TextTable table = createTable(start);
-    if (start.isHeader() && RowNames.arePresent(table, columns.getOption())) {
+    if (start.isHeader() && RowNames.arePresent(table, columns)) {
       table = table.addRowNames();
     }
     List<ColumnRole> roles = columns.resolveRoles(table);

@@ -26,6 +26,8 @@ class IdListTest {
         "7\n007\n30",
         "\ufeff7\r\n\r\n 007 \r\n\"30\"\r\n",
         "# depots\nDepot ID\n7\n007\n30 # north, east\n",
+        "\"Ports\"\n\"node\",\"lanes\"\n7,1\n007,2\n30,3\n",
+        "node,lanes\n7,1,\n007,2,\n30,3,\n",
         "Depots,,\n7,,\n007,,\n30,,\n",
         "\"\",\"x\"\n\"1\",7\n\"2\",007\n\"3\",3e+01\n",
         ",id\n0,7\n1,007\n2,30\n",

@@ -52,6 +52,7 @@ class LayoutDetectorTest {
           from,to,weight,note/1,1,2,5,/2,2,3,4, ! row_names=true ! istwi
           from,to,weight,lanes/1,2,5,2,/2,3,4,2, ! row_names=false ! stwi
           from,to,weight/1,2,5,/2,3,4, ! ! stw
+          von,nach,dauer/1,2,5,/2,3,4, ! von,nach,dauer ! stw
           "from","to","weight"/"1","2",5,/"2","3",4, ! ! stw
           id,from,to,weight,name/1,1,2,5,a,/2,2,3,4,b, ! ! estwi
           from,to,weight,lanes/1,2,5,2,/1,3,4,2, ! ! stwi
@@ -108,6 +109,7 @@ class LayoutDetectorTest {
           from to/1 1 2/2 2 3 ! ! row_names=true
           "V1" "V2"/"1" 1 2/"2" 2 3 ! ! has no source column
           A,B/B,C ! ! has no source column
+          Roads/p sp 2 1/a 1 2 3 ! -,source,target,weight ! line 2: a DIMACS problem line
           p sp 2 1/a 1 2 3 ! -,target,source,weight ! DIMACS file defines its own columns
           %%MatrixMarket matrix coordinate real general/2 2 1/1 2 3 ! target,source,weight ! defines its own columns
           <NUMBER OF LINKS> 1/1 2 3 4 5; ! ! 'length', 'free_flow_time' could be the weight
