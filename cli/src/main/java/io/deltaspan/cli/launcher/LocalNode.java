@@ -6,6 +6,7 @@ import io.deltaspan.common.ErrorCode;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,7 +133,11 @@ public final class LocalNode {
       Files.createDirectories(getPidFile().getParent());
       Process process = builder.start();
       child = process;
-      Files.writeString(getPidFile(), process.pid() + "\n");
+      // Overwriting needs no new block, which a full disk would refuse.
+      try (RandomAccessFile pidFile = new RandomAccessFile(getPidFile().toFile(), "rw")) {
+        pidFile.write((process.pid() + "\n").getBytes(StandardCharsets.UTF_8));
+        pidFile.setLength(pidFile.getFilePointer());
+      }
     } catch (IOException failure) {
       throw LocalFiles.describeFailure("cannot start node-" + index, failure);
     }

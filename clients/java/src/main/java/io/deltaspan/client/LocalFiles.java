@@ -3,6 +3,7 @@ package io.deltaspan.client;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.FileModes;
 import io.deltaspan.common.Json;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,8 +12,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
 
 /** File operations on the client's machine. */
@@ -34,9 +37,15 @@ public final class LocalFiles {
   /** Replaces {@code file} atomically with {@code value} as JSON, with mode 0600. */
   public static void writePrivateJson(Path file, Object value) {
     try {
-      DurableFiles.writeFile(
-          OutputFiles.resolveLinks(file),
-          Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+      byte[] content = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
+      // "cluster start" must work on a full disk, and usually has nothing new to write.
+      if (Files.isRegularFile(file)
+          && Files.size(file) == content.length
+          && Arrays.equals(Files.readAllBytes(file), content)) {
+        FileModes.restrictPath(file);
+      } else {
+        DurableFiles.writeFile(OutputFiles.resolveLinks(file), content);
+      }
     } catch (IOException failure) {
       throw describeFailure("cannot write " + file, failure);
     }
