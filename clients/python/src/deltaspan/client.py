@@ -5,10 +5,12 @@ from __future__ import annotations
 import json
 import os
 import tempfile
+import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, Literal, Self
+from urllib.parse import quote, urlencode
 
 from deltaspan.config import ClientConfig
 from deltaspan.connector import Request
@@ -16,11 +18,13 @@ from deltaspan.errors import ConflictError, InvalidInputError, NotFoundError
 from deltaspan.inputs import Input, list_inputs
 from deltaspan.loading import Load, add_graph_options, format_columns
 from deltaspan.messages import translate_options
-from deltaspan.models import ClusterStatus, Job, PrunePlan, Snapshot
+from deltaspan.models import ClusterStatus, Job, JobState, PrunePlan, Snapshot
 from deltaspan.results import MstResult, SsspResult
 from deltaspan.session import Session
 from deltaspan.transport import Transport, create_post, format_path, logger
 from deltaspan.values import VertexIds, Weight, format_ids, format_weight, parse_duration
+
+_PAGE_SIZE = 1000
 
 
 class Client:
@@ -164,8 +168,23 @@ class Client:
                 return current
             self._session.wait_until_finished(current.index_job_id)
 
-    def list_snapshots(self) -> list[Snapshot]:
-        return list(map(Snapshot.model_validate, self._fetch_list("/v1/snapshots")))
+    def submit_reindex(self, snapshot: Snapshot | str) -> Job:
+        """Submit a new build of the snapshot's index, or return the one that is under way."""
+        path = format_path("snapshots", _get_name(snapshot), "reindex")
+        request = create_post(path, {}, str(uuid.uuid4()))
+        return Job.model_validate_json(self._transport.send_request(request))
+
+    def reindex_snapshot(self, snapshot: Snapshot | str) -> Snapshot:
+        """Build the snapshot's index again, and wait for it. Stored results do not change."""
+        self.wait_for_job(self.submit_reindex(snapshot))
+        return self.get_snapshot(_get_name(snapshot))
+
+    def list_snapshots(
+        self, *, prefix: str | None = None, after: str | None = None, limit: int | None = None
+    ) -> list[Snapshot]:
+        """Return the snapshots by name: all, or the first ``limit`` after the name ``after``."""
+        items = self._fetch_list("snapshots", {"prefix": prefix, "after": after, "limit": limit})
+        return list(map(Snapshot.model_validate, items))
 
     def get_snapshot(self, name: str) -> Snapshot:
         body = self._transport.fetch_path(format_path("snapshots", name))
@@ -191,7 +210,8 @@ class Client:
     ) -> Job:
         """Submit a shortest-path job. ``delta`` and ``use_index`` change only its run time.
 
-        A submission that repeats an ``idempotency_key`` returns the first one's job.
+        A submission that repeats an ``idempotency_key`` returns the first one's job. It raises
+        ``ConflictError`` if that job had other arguments or has been deleted.
         """
         body = {
             "snapshot": _get_name(snapshot),
@@ -216,9 +236,38 @@ class Client:
         """Wait for a spanning-forest job, which any client may have submitted."""
         return MstResult(self._session, *self._wait_for_result(job, "mst", timeout))
 
-    def list_jobs(self) -> list[Job]:
-        """Return all jobs, without their summaries."""
-        return list(map(Job.model_validate, self._fetch_list("/v1/jobs")))
+    def list_jobs(
+        self,
+        *,
+        state: JobState | None = None,
+        kind: str | None = None,
+        snapshot: Snapshot | str | None = None,
+        user: str | None = None,
+        before: Job | str | None = None,
+        limit: int | None = None,
+    ) -> list[Job]:
+        """Return the matching jobs in order of submission, without their summaries.
+
+        Args:
+            before: Only jobs that are older than this one, for the previous page.
+            limit: Only the latest so many matches.
+        """
+        query = {
+            "state": state,
+            "kind": kind,
+            "snapshot": None if snapshot is None else _get_name(snapshot),
+            "user": user,
+            "before": None if before is None else _get_job_id(before),
+        }
+        if limit is not None:
+            return list(map(Job.model_validate, self._fetch_list("jobs", query | {"limit": limit})))
+        jobs: list[Job] = []
+        while True:
+            after = jobs[-1].job_id if jobs else "job-0"
+            page = self._fetch_list("jobs", query | {"after": after, "limit": _PAGE_SIZE})
+            jobs.extend(map(Job.model_validate, page))
+            if len(page) < _PAGE_SIZE:
+                return jobs
 
     def get_job(self, job: Job | str) -> Job:
         return self._session.fetch_job(_get_job_id(job))
@@ -269,7 +318,9 @@ class Client:
             snapshots=_delete_unless_pinned(self.delete_snapshot, plan.snapshots),
         )
 
-    def _fetch_list(self, path: str) -> list[Any]:
+    def _fetch_list(self, name: str, query: Mapping[str, object]) -> list[Any]:
+        fields = {key: value for key, value in query.items() if value is not None}
+        path = f"{format_path(name)}?{urlencode(fields, quote_via=quote)}"
         return list(json.loads(self._transport.fetch_path(path)))
 
     def _run_job(self, kind: str, body: Mapping[str, Any]) -> None:

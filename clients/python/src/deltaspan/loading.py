@@ -94,12 +94,13 @@ class Load:
         return [{"name": os.fspath(path)} for path in self.items]
 
     def _has_snapshot(self) -> bool:
-        return self.body["name"] in {snapshot.snapshot for snapshot in self.client.list_snapshots()}
+        first = self.client.list_snapshots(prefix=self.body["name"], limit=1)
+        return any(snapshot.snapshot == self.body["name"] for snapshot in first)
 
     def _wait_for_earlier_load(self) -> bool:
         """Return whether the snapshot then exists."""
-        for job in self.client.list_jobs():
-            if job.kind == "load" and job.snapshot == self.body["name"] and not job.is_finished:
+        for job in self.client.list_jobs(kind="load", snapshot=self.body["name"], limit=1):
+            if not job.is_finished:
                 self.session.wait_until_finished(job.job_id)
         return self._has_snapshot()
 

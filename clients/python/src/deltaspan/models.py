@@ -7,6 +7,7 @@ from pydantic import BaseModel, ConfigDict
 
 IdType = Literal["integer", "text"]
 WeightType = Literal["integer", "decimal", "float64"]
+JobState = Literal["queued", "running", "complete", "failed", "cancelled"]
 
 
 class Model(BaseModel):
@@ -72,11 +73,11 @@ class JobMetrics(Model):
 
 
 class Job(Model):
-    """The state of a job at the time of the request."""
+    """The state of a job at the time of the request. ``notes`` tell if it lacks the index."""
 
     job_id: str
     kind: str
-    state: Literal["queued", "running", "complete", "failed", "cancelled"]
+    state: JobState
     snapshot: str
     user: str
     submitted_at: datetime
@@ -84,6 +85,8 @@ class Job(Model):
     summary: JobSummary | None = None
     metrics: JobMetrics
     error: ErrorResponse | None = None
+    indexed: bool | None = None
+    notes: list[str] = []
 
     @property
     def is_finished(self) -> bool:

@@ -3,28 +3,32 @@
 from __future__ import annotations
 
 import math
+import re
 import sys
 import time
 import uuid
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 from tqdm.auto import tqdm
 
 from deltaspan.errors import WaitTimeoutError, create_error
 from deltaspan.models import ErrorResponse, Job
-from deltaspan.transport import Transport, create_post, format_path
+from deltaspan.transport import Transport, create_post, format_path, logger
 
 POLL_MILLIS = 900
 _BAR_DELAY_SECONDS = 0.5
 _JOB_BAR_FORMAT = "{l_bar}{bar}| [{elapsed}{postfix}]"
+_REINDEX_COMMAND = re.compile(r"run 'deltaspan snapshot reindex (\S+)'")
+_REINDEX_CALL = r'call reindex_snapshot("\1")'
 
 
 @dataclass(frozen=True)
 class Session:
     transport: Transport
     show_progress: bool | None
+    _noted_job_ids: set[str] = field(default_factory=set)
 
     def create_bar(self, description: str, total: float | None, **options: Any) -> tqdm[NoReturn]:
         """Return a progress bar. By default it is visible on a terminal and in a notebook."""
@@ -44,7 +48,7 @@ class Session:
         self, kind: str, body: Mapping[str, Any], idempotency_key: str | None = None
     ) -> Job:
         request = create_post(format_path("jobs", kind), body, idempotency_key or str(uuid.uuid4()))
-        return Job.model_validate_json(self.transport.send_request(request))
+        return self._log_notes(Job.model_validate_json(self.transport.send_request(request)))
 
     def fetch_job(self, job_id: str, wait_millis: int = 0) -> Job:
         path = f"{format_path('jobs', job_id)}?wait_millis={wait_millis}"
@@ -57,7 +61,7 @@ class Session:
             while True:
                 remaining_millis = max(0, 1000 * (deadline - time.monotonic()))
                 job = self.fetch_job(job_id, int(min(POLL_MILLIS, remaining_millis)))
-                _update_job_bar(bar, job)
+                _update_job_bar(bar, self._log_notes(job))
                 if job.is_finished:
                     return job
                 if time.monotonic() >= deadline:
@@ -72,6 +76,13 @@ class Session:
             return job
         cause = job.error or ErrorResponse(code="CANCELLED", message="it was cancelled")
         raise create_error(cause.code, f"{job.kind} {job_id}: {cause.message}", job)
+
+    def _log_notes(self, job: Job) -> Job:
+        if job.notes and job.job_id not in self._noted_job_ids:
+            self._noted_job_ids.add(job.job_id)
+            for note in job.notes:
+                logger.warning("%s: %s", job.job_id, _REINDEX_COMMAND.sub(_REINDEX_CALL, note))
+        return job
 
 
 def _update_job_bar(bar: tqdm[NoReturn], job: Job) -> None:

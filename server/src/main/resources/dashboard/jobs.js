@@ -3,7 +3,7 @@
 import { createBadge, createElement, createNote, createTable } from "./dom.js";
 import { formatCount, formatDuration, formatRatio, formatTime } from "./format.js";
 
-const MAX_LISTED_JOBS = 100;
+export const MAX_LISTED_JOBS = 100;
 
 export function isUnfinished(job) {
   return job.state === "queued" || job.state === "running";
@@ -55,22 +55,27 @@ const COLUMNS = [
   },
 ];
 
-/** Lists the jobs that contain every word of `filter`: unfinished ones first, then the newest. */
+/**
+ * Lists the jobs that contain every word of `filter`: unfinished ones first, then the newest.
+ * `jobs` may repeat a job; its last state counts.
+ */
 export function renderJobs(jobs, filter) {
   const words = filter.toLowerCase().split(/\s+/);
-  const matching = jobs
+  const getNumber = (job) => Number(job.job_id.split("-")[1]);
+  const matching = [...new Map(jobs.map((job) => [job.job_id, job])).values()]
     .filter((job) => {
       const text = [job.job_id, job.kind, job.snapshot, job.user, job.state].join(" ");
       return words.every((word) => text.toLowerCase().includes(word));
     })
-    .reverse()
-    .sort((left, right) => isUnfinished(right) - isUnfinished(left));
+    .sort(
+      (left, right) =>
+        isUnfinished(right) - isUnfinished(left) || getNumber(right) - getNumber(left),
+    );
   if (matching.length === 0) {
-    return createNote(jobs.length === 0 ? "No jobs yet." : "No job matches the filter.");
+    return createNote(filter.trim() === "" ? "No jobs yet." : "No job matches the filter.");
   }
-  const omittedCount = matching.length - MAX_LISTED_JOBS;
   return [
     createTable(COLUMNS, matching.slice(0, MAX_LISTED_JOBS)),
-    omittedCount > 0 ? createNote(`and ${formatCount(omittedCount)} older; use the filter`) : null,
+    matching.length > MAX_LISTED_JOBS ? createNote("and older ones; use the filter") : null,
   ];
 }

@@ -11,8 +11,10 @@ import {
   createTile,
 } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity, formatShare, sumValues } from "./format.js";
-import { renderJobs } from "./jobs.js";
+import { MAX_LISTED_JOBS, renderJobs } from "./jobs.js";
 import { groupMachines, renderMachines } from "./machines.js";
+
+const MAX_LISTED_SNAPSHOTS = 500;
 
 function createNumericColumn(title, render) {
   return { title, render, isNumeric: true };
@@ -44,7 +46,12 @@ const SNAPSHOT_COLUMNS = [
 function renderSnapshots(snapshots) {
   return snapshots.length === 0
     ? createNote("No snapshots yet. Create one with deltaspan load.")
-    : createTable(SNAPSHOT_COLUMNS, snapshots);
+    : [
+        createTable(SNAPSHOT_COLUMNS, snapshots.slice(0, MAX_LISTED_SNAPSHOTS)),
+        snapshots.length > MAX_LISTED_SNAPSHOTS
+          ? createNote("and more; use deltaspan snapshot list")
+          : null,
+      ];
 }
 
 function renderHealth(cluster, runningCount, queuedCount) {
@@ -97,12 +104,18 @@ export function createOverviewPage() {
   filter.addEventListener("input", () => jobTable.update(jobs, filter.value));
 
   async function refresh() {
-    const [cluster, latestJobs, snapshots] = await Promise.all(
-      ["cluster", "jobs", "snapshots"].map(fetchJson),
+    const search = filter.value.trim().split(/\s+/).slice(0, 8).join(" ");
+    const [cluster, queued, running, latest, snapshots] = await Promise.all(
+      [
+        "cluster",
+        "jobs?state=queued",
+        "jobs?state=running",
+        `jobs?limit=${MAX_LISTED_JOBS + 1}&search=${encodeURIComponent(search.toWellFormed())}`,
+        `snapshots?limit=${MAX_LISTED_SNAPSHOTS + 1}`,
+      ].map(fetchJson),
     );
-    jobs = latestJobs;
-    const countJobs = (state) => jobs.filter((job) => job.state === state).length;
-    health.update(cluster, countJobs("running"), countJobs("queued"));
+    jobs = [...queued, ...running, ...latest];
+    health.update(cluster, running.length, queued.length);
     machines.update(cluster.nodes);
     jobTable.update(jobs, filter.value);
     snapshotTable.update(snapshots);

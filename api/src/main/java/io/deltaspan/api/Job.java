@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param kind load, index, sssp, mst or verify
  * @param state queued, running, complete, failed or cancelled
  * @param summary present only when complete
+ * @param indexed for an sssp job that has not failed or been cancelled, whether it uses the index
+ * @param notes what the user should know about how the job runs
  */
 public record Job(
     String jobId,
@@ -20,7 +22,9 @@ public record Job(
     @Nullable Progress progress,
     @Nullable Summary summary,
     Metrics metrics,
-    @Nullable ErrorResponse error) {
+    @Nullable ErrorResponse error,
+    @Nullable Boolean indexed,
+    List<String> notes) {
 
   /**
    * How much of the whole job is done, from 0 to 1.

@@ -34,6 +34,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       ScaleFailureCommand.class,
       NodeScalingCommand.class,
+      CatalogGrowthCommand.class,
       RepairPlanningCommand.class
     },
     footer = {

@@ -5,12 +5,17 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Spec;
 
 /** What every command shares: the global options, and the handling of jobs. */
 abstract class BaseCommand {
   @Spec CommandLine.Model.CommandSpec commandSpec;
+
+  private final Set<String> printedNotes = new HashSet<>();
 
   final Main getMain() {
     return (Main) commandSpec.root().userObject();
@@ -25,6 +30,7 @@ abstract class BaseCommand {
   }
 
   final void printJob(Job job) {
+    printNotes(job.notes());
     getConsole().printResult(job, TextFormats.formatJob(job));
   }
 
@@ -36,6 +42,7 @@ abstract class BaseCommand {
   final void runJob(String kind, Object request, SubmissionOptions options) {
     DeltaspanClient client = createClient();
     Job job = options.submitJob(client, kind, request);
+    printNotes(job.notes());
     if (options.noWait) {
       getConsole().printResult(job, job.jobId());
     } else {
@@ -48,11 +55,24 @@ abstract class BaseCommand {
         waitForIndex
             ? client.awaitIndex(name, getConsole().createProgressListener("index"))
             : client.getSnapshot(name);
-    snapshot.notes().forEach(note -> getConsole().printNote("note: " + note));
+    printNotes(snapshot.notes());
     if (waitForIndex && snapshot.indexState().equals("failed")) {
-      getConsole().printNote("note: the index build failed; jobs run without the index");
+      getConsole()
+          .printNote(
+              "note: the index build failed or was cancelled, and jobs run without an index until a retry or 'deltaspan snapshot reindex "
+                  + name
+                  + "' builds it");
     }
     getConsole().printResult(snapshot, TextFormats.tabulateFields(snapshot).toString());
+  }
+
+  /** Prints each note once per command. */
+  private void printNotes(List<String> notes) {
+    for (String note : notes) {
+      if (printedNotes.add(note)) {
+        getConsole().printNote("note: " + note);
+      }
+    }
   }
 
   static void requireUsage(boolean condition, String message) {

@@ -1,6 +1,7 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.Job;
+import io.deltaspan.api.JobQuery;
 import io.deltaspan.client.DeltaspanClient;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,10 @@ final class JobCommand extends BaseCommand {
   @Command(
       name = "list",
       description = "List jobs, oldest first.",
-      footer = {"%nExample:", "  deltaspan job list --snapshot roads --state complete --json"})
+      footer = {
+        "%nExample:",
+        "  deltaspan job list --snapshot roads --state complete --limit 20 --json"
+      })
   void listJobs(
       @Option(names = "--snapshot", paramLabel = "NAME", description = "Only this snapshot's jobs.")
           @Nullable String snapshot,
@@ -29,14 +33,23 @@ final class JobCommand extends BaseCommand {
               names = "--state",
               paramLabel = "STATE",
               description = "Only queued, running, complete, failed or cancelled jobs.")
-          @Nullable String state) {
+          @Nullable String state,
+      @Option(names = "--user", paramLabel = "NAME", description = "Only this user's jobs.")
+          @Nullable String user,
+      @Option(names = "--limit", paramLabel = "N", description = "Only the latest N of those jobs.")
+          @Nullable Integer limit,
+      @Option(
+              names = "--before",
+              paramLabel = "JOB",
+              description = "Only jobs older than JOB, for the previous page.")
+          @Nullable String before) {
+    requireUsage(limit == null || limit > 0, "--limit must be at least 1, but is " + limit);
     requireUsage(
         state == null || STATES.contains(state),
         "--state must be one of " + String.join(", ", STATES) + ", but is '" + state + "'");
     List<Job> jobs =
-        createClient().listJobs().stream()
-            .filter(job -> snapshot == null || job.snapshot().equals(snapshot))
-            .filter(job -> state == null || job.state().equals(state))
+        createClient()
+            .streamJobs(new JobQuery(state, null, snapshot, user, before, limit))
             .toList();
     getConsole().printResult(jobs, TextFormats.formatJobs(jobs));
   }

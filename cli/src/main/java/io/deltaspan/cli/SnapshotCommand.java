@@ -1,22 +1,36 @@
 package io.deltaspan.cli;
 
+import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
+import io.deltaspan.client.DeltaspanClient;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "List, show and delete snapshots.",
+    description = "List, show, reindex and delete snapshots.",
     synopsisSubcommandLabel = "COMMAND",
     footer = {"%nExample:", "  deltaspan snapshot show roads --json"})
 final class SnapshotCommand extends BaseCommand {
   @Command(
       name = "list",
-      description = "List all snapshots.",
+      description = "List snapshots by name.",
       footer = {"%nExample:", "  deltaspan snapshot list"})
-  void listSnapshots() {
-    List<Snapshot> snapshots = createClient().listSnapshots();
+  void listSnapshots(
+      @Option(names = "--limit", paramLabel = "N", description = "Only the first N snapshots.")
+          @Nullable Integer limit,
+      @Option(
+              names = "--after",
+              paramLabel = "NAME",
+              description = "Only those after NAME, for the next page.")
+          @Nullable String after) {
+    requireUsage(limit == null || limit > 0, "--limit must be at least 1, but is " + limit);
+    List<Snapshot> snapshots =
+        createClient().listSnapshots(Objects.requireNonNullElse(after, ""), limit);
     getConsole().printResult(snapshots, TextFormats.formatSnapshots(snapshots));
   }
 
@@ -27,6 +41,24 @@ final class SnapshotCommand extends BaseCommand {
   void showSnapshot(
       @Parameters(paramLabel = "NAME", description = "The snapshot's name.") String name) {
     reportSnapshot(createClient(), name, false);
+  }
+
+  @Command(
+      name = "reindex",
+      description = "Build a snapshot's index again. Stored results do not change.",
+      footer = {"%nExample:", "  deltaspan snapshot reindex roads"})
+  void reindexSnapshot(
+      @Parameters(paramLabel = "NAME", description = "The snapshot's name.") String name,
+      @Option(names = "--no-wait", description = "Print the job's id as soon as it is accepted.")
+          boolean noWait) {
+    DeltaspanClient client = createClient();
+    Job job = client.submitReindex(name);
+    if (noWait) {
+      getConsole().printResult(job, job.jobId());
+    } else {
+      awaitCompletion(client, job);
+      reportSnapshot(client, name, false);
+    }
   }
 
   @Command(

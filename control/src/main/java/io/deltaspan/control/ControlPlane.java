@@ -40,14 +40,6 @@ public interface ControlPlane {
   /** Returns jobs in order of submission. The stream reads one page at a time. */
   Stream<JobStatus> streamJobs(JobFilter filter);
 
-  default List<JobStatus> listJobs() {
-    return streamJobs(JobFilter.ALL).toList();
-  }
-
-  default List<SnapshotRecord> listSnapshots() {
-    return streamSnapshots("").toList();
-  }
-
   CatalogTotals getTotals();
 
   /** Cancels the job unless it is terminal, and returns it. */

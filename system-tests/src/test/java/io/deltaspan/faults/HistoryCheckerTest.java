@@ -217,7 +217,8 @@ class HistoryCheckerTest {
   }
 
   private static Job createJob(String jobId, String state, Job.Summary summary) {
-    return new Job(jobId, "sssp", state, "graph", "user", "", null, summary, null, null);
+    return new Job(
+        jobId, "sssp", state, "graph", "user", "", null, summary, null, null, null, List.of());
   }
 
   private static Snapshot createSnapshot(long edgeCount) {

@@ -8,6 +8,7 @@ import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Identity;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.JobQuery;
 import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
@@ -22,6 +23,8 @@ import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.Paging;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -33,6 +36,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Java client of the HTTP API. It is thread-safe and holds nothing that needs closing.
@@ -49,6 +55,8 @@ public final class DeltaspanClient {
 
   /** More delays the first write, and is memory that the client must first fault in. */
   private static final long MAX_EXPORT_MEMORY_BYTES = 256L << 20;
+
+  private static final int PAGE_SIZE = 1000;
 
   private final FailoverTransport transport;
 
@@ -123,7 +131,10 @@ public final class DeltaspanClient {
     return submitJob("verify", request, createIdempotencyKey());
   }
 
-  /** Submits {@code request} to {@code /v1/jobs/KIND}; the same key returns the same job. */
+  /**
+   * Submits {@code request} to {@code /v1/jobs/KIND}; the same key returns the same job, or {@code
+   * CONFLICT} if that had another request.
+   */
   public Job submitJob(String kind, Object request, String idempotencyKey) {
     return transport.send(
         new HttpCall<>(
@@ -140,7 +151,20 @@ public final class DeltaspanClient {
   }
 
   public List<Job> listJobs() {
-    return List.of(get("/v1/jobs", Job[].class));
+    return streamJobs(JobQuery.ALL).toList();
+  }
+
+  /** Returns jobs in order of submission, without summaries. The stream reads a page at a time. */
+  public Stream<Job> streamJobs(JobQuery query) {
+    String path = "/v1/jobs?" + encodeQuery(query);
+    if (query.limit() != null) {
+      return Stream.of(get(path, Job[].class));
+    }
+    return Paging.streamPages(
+        "job-0",
+        after -> List.of(get(path + "&after=" + after + "&limit=" + PAGE_SIZE, Job[].class)),
+        PAGE_SIZE,
+        (_, page) -> page.getLast().jobId());
   }
 
   public Job getJob(String jobId) {
@@ -252,11 +276,30 @@ public final class DeltaspanClient {
   }
 
   public List<Snapshot> listSnapshots() {
-    return List.of(get("/v1/snapshots", Snapshot[].class));
+    return listSnapshots("", null);
+  }
+
+  /** Returns the snapshots whose name sorts after {@code afterName}, or the first of them. */
+  public List<Snapshot> listSnapshots(String afterName, @Nullable Integer limit) {
+    String query = "?after=" + encode(afterName) + (limit == null ? "" : "&limit=" + limit);
+    return List.of(get("/v1/snapshots" + query, Snapshot[].class));
   }
 
   public boolean hasSnapshot(String name) {
-    return listSnapshots().stream().anyMatch(snapshot -> snapshot.snapshot().equals(name));
+    return Stream.of(get("/v1/snapshots?limit=1&prefix=" + encode(name), Snapshot[].class))
+        .anyMatch(snapshot -> snapshot.snapshot().equals(name));
+  }
+
+  /** Submits a new build of the snapshot's index, or returns the one that is under way. */
+  public Job submitReindex(String name) {
+    return transport.send(
+        new HttpCall<>(
+            "POST",
+            "/v1/snapshots/" + encode(name) + "/reindex",
+            null,
+            createIdempotencyKey(),
+            HttpCall.CONTROL_TIMEOUT,
+            HttpCall.ResponseReader.decodeJson(Job.class)));
   }
 
   public Snapshot getSnapshot(String name) {
@@ -342,6 +385,13 @@ public final class DeltaspanClient {
 
   private static String encodeVertexQuery(String source, String vertex) {
     return "?source=" + encode(source) + "&vertex=" + encode(vertex);
+  }
+
+  private static String encodeQuery(JobQuery query) {
+    return Json.toTree(query)
+        .propertyStream()
+        .map(field -> field.getKey() + "=" + encode(field.getValue().asText()))
+        .collect(Collectors.joining("&"));
   }
 
   private static String encode(String text) {

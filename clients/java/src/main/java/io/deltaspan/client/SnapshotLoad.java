@@ -2,6 +2,7 @@ package io.deltaspan.client;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.JobQuery;
 import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -93,10 +94,10 @@ public final class SnapshotLoad implements AutoCloseable {
 
   /** Returns whether the snapshot then exists. */
   private boolean awaitEarlierLoad() {
-    for (Job job : client.listJobs()) {
-      if (job.kind().equals("load")
-          && job.snapshot().equals(options.name())
-          && !job.hasFinished()) {
+    // At most one load of a name is unfinished, and it is the latest.
+    for (Job job :
+        client.streamJobs(new JobQuery(null, "load", options.name(), null, null, 1)).toList()) {
+      if (!job.hasFinished()) {
         client.awaitJob(job.jobId(), listener);
       }
     }

@@ -56,7 +56,8 @@ final class StubNode implements AutoCloseable {
 
   static Job createJob(String state, ErrorCode errorCode) {
     ErrorResponse error = errorCode == null ? null : new ErrorResponse(errorCode, "stub error");
-    return new Job("job-1", "load", state, "graph", "user", "", null, null, null, error);
+    return new Job(
+        "job-1", "load", state, "graph", "user", "", null, null, null, error, null, List.of());
   }
 
   static DeltaspanClient createClient(String... addresses) {

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 /** The requests for snapshots, jobs and results; see docs/http-api.md. */
 public record ApiRoutes(
     ControlNode node, JobSubmitter submitter, ResultRoutes results, UploadService uploads) {
-  /** A whole list is read from the leader and held in memory. */
+  /** A list takes the leader's time, and a page of it is held in memory. */
   static final int MAX_LISTING_COUNT = 4;
 
   private interface Submission<T> {
@@ -90,16 +90,17 @@ public record ApiRoutes(
                     VerifyRequest.class, BodyLimit.SOURCES, createHandler(submitter::submitVerify)),
             declare(
                     READER,
-                    "GET /v1/jobs",
+                    "GET /v1/jobs?[state]&[kind]&[snapshot]&[user]&[search]&[after]&[before]&[limit]",
                     "listJobs",
-                    "All jobs in order of submission, without summaries.")
+                    "Jobs in order of submission, without summaries. limit selects the latest matches or, with after, the first.")
                 .withResponse(Job[].class)
                 .withConcurrencyLimit(MAX_LISTING_COUNT)
                 .serve(
-                    _ ->
-                        control.listJobs().stream()
-                            .map(job -> JobViews.describeJob(job, false))
-                            .toList()),
+                    request ->
+                        control
+                            .streamJobs(ListQueries.parseJobFilter(request))
+                            .map(JobViews::describeJob)
+                            .iterator()),
             declare(
                     READER,
                     "GET /v1/jobs/{job_id}?[wait_millis]",
@@ -113,19 +114,25 @@ public record ApiRoutes(
                     "cancelJob",
                     "Cancels an unfinished job. For its owner or an administrator.")
                 .withResponse(Job.class)
-                .serve(
-                    request ->
-                        JobViews.describeJob(control.cancelJob(getOwnedJobId(request)), true)),
+                .serve(request -> JobViews.describeJob(control.cancelJob(getOwnedJobId(request)))),
             declare(
                     ANALYST,
                     "DELETE /v1/jobs/{job_id}",
                     "deleteJob",
                     "Deletes a finished job and its result. For its owner or an administrator.")
                 .serveAction(request -> control.deleteJob(getOwnedJobId(request))),
-            declare(READER, "GET /v1/snapshots", "listSnapshots", "All snapshots, by name.")
+            declare(
+                    READER,
+                    "GET /v1/snapshots?[prefix]&[after]&[limit]",
+                    "listSnapshots",
+                    "Snapshots by name: all, or the first limit after a name.")
                 .withResponse(Snapshot[].class)
                 .withConcurrencyLimit(MAX_LISTING_COUNT)
-                .serve(_ -> control.listSnapshots().stream().map(this::describeSnapshot).toList()),
+                .serve(
+                    request ->
+                        ListQueries.streamSnapshots(request, control)
+                            .map(this::describeSnapshot)
+                            .iterator()),
             declare(READER, "GET /v1/snapshots/{name}", "getSnapshot", "One snapshot.")
                 .withResponse(Snapshot.class)
                 .serve(
@@ -151,10 +158,22 @@ public record ApiRoutes(
                         PrunePlanner.planPrune(control, request.getIdentity().user(), body)),
             declare(
                     ANALYST,
+                    "POST /v1/snapshots/{name}/reindex",
+                    "reindexSnapshot",
+                    "Builds a snapshot's index again, or returns the build that is under way. For its owner or an administrator.")
+                .withResponse(Job.class)
+                .withIdempotencyKey()
+                .serve(
+                    request ->
+                        JobViews.describeJob(
+                            submitter.submitReindex(
+                                request.getCaller(), getOwnedSnapshotName(request)))),
+            declare(
+                    ANALYST,
                     "DELETE /v1/snapshots/{name}",
                     "deleteSnapshot",
                     "Deletes a snapshot that no result pins. For its owner or an administrator.")
-                .serveAction(this::deleteSnapshot));
+                .serveAction(request -> control.deleteSnapshot(getOwnedSnapshotName(request))));
     return Stream.concat(routes.stream(), results.listRoutes().stream()).toList();
   }
 
@@ -163,7 +182,7 @@ public record ApiRoutes(
     Authenticator.checkOwner(
         request.getIdentity(),
         "job " + jobId,
-        () -> node.getControlPlane().getJob(jobId).request().user());
+        () -> node.getControlPlane().getJobStatus(jobId).user());
     return jobId;
   }
 
@@ -174,12 +193,12 @@ public record ApiRoutes(
     return describeSnapshot(snapshot);
   }
 
-  private void deleteSnapshot(ApiRequest request) {
+  private String getOwnedSnapshotName(ApiRequest request) {
     String name = request.getPathParameter();
     ControlPlane control = node.getControlPlane();
     Authenticator.checkOwner(
         request.getIdentity(), "snapshot " + name, () -> control.getSnapshot(name).user());
-    control.deleteSnapshot(name);
+    return name;
   }
 
   private static Route.Builder declareSubmission(String kind, String summary) {
@@ -190,8 +209,7 @@ public record ApiRoutes(
   }
 
   private static <T> Route.BodyHandler<T> createHandler(Submission<T> submission) {
-    return (request, body) ->
-        JobViews.describeJob(submission.submitJob(request.getCaller(), body), true);
+    return (request, body) -> JobViews.describeJob(submission.submitJob(request.getCaller(), body));
   }
 
   private Snapshot describeSnapshot(SnapshotRecord snapshot) {
@@ -208,7 +226,6 @@ public record ApiRoutes(
 
   private Job awaitJob(ApiRequest request) {
     return JobViews.describeJob(
-        node.getControlPlane().awaitJob(request.getPathParameter(), request.getWaitTimeout()),
-        true);
+        node.getControlPlane().awaitJob(request.getPathParameter(), request.getWaitTimeout()));
   }
 }

@@ -85,9 +85,19 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                 (request, body) ->
                     authenticator.createDashboardToken(
                         body, request.getIdentity().user(), request.getToken())),
-        declare(ADMIN, "GET /v1/tokens", "listTokens", "All tokens, without their secrets.")
+        declare(
+                ADMIN,
+                "GET /v1/tokens?[after]&[limit]",
+                "listTokens",
+                "Tokens by name, without their secrets: all, or the first limit after a name.")
             .withResponse(Token[].class)
-            .serve(_ -> authenticator.listTokens()),
+            .serve(
+                request ->
+                    authenticator.listTokens().stream()
+                        .filter(
+                            token -> token.name().compareTo(ListQueries.getAfterName(request)) > 0)
+                        .limit(ListQueries.parseLimit(request))
+                        .toList()),
         declare(ADMIN, "DELETE /v1/tokens/{name}", "revokeToken", "Revokes a token within 5 s.")
             .serveAction(request -> authenticator.revokeToken(request.getPathParameter())),
         declare(
@@ -125,10 +135,10 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
         METRICS_TYPE,
         ClusterMetrics.formatMetrics(
             CatalogViews.describeCluster(control.getClusterView()),
-            control.listSnapshots().stream()
-                .map(snapshot -> CatalogViews.describeSnapshot(snapshot, control))
-                .toList(),
-            control.listJobs().stream().map(job -> JobViews.describeJob(job, false)).toList()));
+            control
+                .streamSnapshots("")
+                .map(snapshot -> CatalogViews.describeSnapshot(snapshot, control)),
+            control.getTotals()));
   }
 
   private static List<ScrapeTarget> listScrapeTargets(ControlPlane control) {

@@ -33,21 +33,17 @@ public final class JobViews {
 
   private JobViews() {}
 
-  public static Job describeJob(JobRecord job, boolean withSummary) {
+  public static Job describeJob(JobRecord job) {
     byte[] summary = job.status().summary();
     return createJob(
         job.status(),
         summary != null ? JobTotals.decode(summary) : JobTotals.sumSteps(job),
-        withSummary && job.state() == JobState.COMPLETE ? summarizeJob(job) : null);
+        job.state() == JobState.COMPLETE ? summarizeJob(job) : null);
   }
 
   /** Describes an item of a list of jobs. */
   public static Job describeJob(JobStatus job) {
     return createJob(job, JobTotals.decode(Objects.requireNonNull(job.summary())), null);
-  }
-
-  public static Job describeJob(JobStatus job, boolean withSummary) {
-    return describeJob(job);
   }
 
   private static Job createJob(JobStatus job, JobTotals totals, Job.@Nullable Summary summary) {
@@ -62,7 +58,19 @@ public final class JobViews {
         job.state() == JobState.RUNNING ? describeProgress(job, totals) : null,
         summary,
         describeMetrics(job, totals),
-        failure == null ? null : new ErrorResponse(failure.code(), failure.message()));
+        failure == null ? null : new ErrorResponse(failure.code(), failure.message()),
+        totals.indexUse() == JobTotals.IndexUse.NOT_APPLICABLE
+            ? null
+            : totals.indexUse() == JobTotals.IndexUse.USED,
+        listNotes(job, totals));
+  }
+
+  private static List<String> listNotes(JobStatus job, JobTotals totals) {
+    return totals.indexUse() != JobTotals.IndexUse.MISSING
+        ? List.of()
+        : List.of(
+            "the job runs without an index, which can be 100 times slower, because snapshot %1$s had none at its start; unless the snapshot's index_state is building or ready, run 'deltaspan snapshot reindex %1$s'"
+                .formatted(job.snapshotName()));
   }
 
   public static JobTrace describeTrace(JobRecord job) {

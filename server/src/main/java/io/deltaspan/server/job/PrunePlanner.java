@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Selects what a prune deletes. The client then deletes each item with its own rights. */
 public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
@@ -38,11 +39,11 @@ public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
                 pinnedSnapshots.add(job.snapshotName());
               }
             });
-    List<SnapshotRecord> snapshots =
-        Boolean.TRUE.equals(request.snapshots()) ? control.listSnapshots() : List.of();
+    Stream<SnapshotRecord> snapshots =
+        Boolean.TRUE.equals(request.snapshots()) ? control.streamSnapshots("") : Stream.empty();
     return new PrunePlan(
         jobIds,
-        snapshots.stream()
+        snapshots
             .filter(
                 snapshot ->
                     planner.isSelected(

@@ -3,12 +3,19 @@ package io.deltaspan.server.metrics;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
+import io.deltaspan.control.model.CatalogTotals;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.server.job.JobViews;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** The leader's view of the cluster as Prometheus gauges. */
 public final class ClusterMetrics {
@@ -19,12 +26,17 @@ public final class ClusterMetrics {
 
   private ClusterMetrics() {}
 
-  /** Returns the metrics in Prometheus's text format; {@code jobs} are in order of submission. */
-  public static byte[] formatMetrics(ClusterStatus status, List<Snapshot> snapshots, List<Job> jobs)
-      throws IOException {
+  /** Returns the metrics in Prometheus's text format. */
+  public static byte[] formatMetrics(
+      ClusterStatus status, Stream<Snapshot> snapshots, CatalogTotals totals) throws IOException {
     MetricSet metrics = new MetricSet();
     List<String> nodeStates = status.nodes().stream().map(ClusterStatus.Node::state).toList();
-    addStateCounts(metrics, "deltaspan_nodes", "Nodes by state.", NODE_STATES, nodeStates);
+    addStateCounts(
+        metrics,
+        "deltaspan_nodes",
+        "Nodes by state.",
+        NODE_STATES,
+        state -> Collections.frequency(nodeStates, state));
     metrics.addGauge(
         "deltaspan_live_voters",
         "Voters that are not down.",
@@ -40,32 +52,52 @@ public final class ClusterMetrics {
         "deltaspan_accepting_jobs",
         "1 while enough machines are up for loads and jobs, else 0.",
         () -> status.writeRefusal() == null ? 1 : 0);
-    metrics.addGauge("deltaspan_snapshots", "Stored snapshots.", snapshots::size);
+    LongSummaryStatistics sizes =
+        snapshots.mapToLong(each -> each.sizeBytes() + each.indexSizeBytes()).summaryStatistics();
+    metrics.addGauge("deltaspan_snapshots", "Stored snapshots.", sizes::getCount);
     metrics.addGauge(
         "deltaspan_snapshot_bytes",
         "Size of one replica of all snapshots and indexes.",
-        () -> snapshots.stream().mapToLong(each -> each.sizeBytes() + each.indexSizeBytes()).sum());
-    List<String> jobStates = jobs.stream().map(Job::state).toList();
-    addStateCounts(metrics, "deltaspan_jobs", "Stored jobs by state.", JOB_STATES, jobStates);
-    addLastJobs(metrics, jobs);
+        sizes::getSum);
+    addStateCounts(
+        metrics,
+        "deltaspan_jobs",
+        "Stored jobs by state.",
+        JOB_STATES,
+        state ->
+            totals.jobCounts().getOrDefault(JobState.valueOf(state.toUpperCase(Locale.ROOT)), 0L));
+    metrics.addGauge(
+        "deltaspan_catalog_bytes", "Estimated heap of the catalog on a voter.", totals::sizeBytes);
+    metrics.addGauge(
+        "deltaspan_catalog_limit_bytes",
+        "The catalog's size at which submissions are refused.",
+        totals::limitBytes);
+    metrics.addGauge(
+        "deltaspan_unmoved_jobs",
+        "Complete jobs whose details are not yet in blobs.",
+        totals::unmovedJobCount);
+    addLastJobs(metrics, totals.latestCompleteJobs().stream().map(JobViews::describeJob).toList());
     return metrics.formatText();
   }
 
   private static void addStateCounts(
-      MetricSet metrics, String name, String help, List<String> allStates, List<String> states) {
+      MetricSet metrics,
+      String name,
+      String help,
+      List<String> allStates,
+      ToLongFunction<String> countState) {
     metrics.addGauges(
         name,
         help,
         List.of("state"),
         callback ->
-            allStates.forEach(state -> callback.call(Collections.frequency(states, state), state)));
+            allStates.forEach(
+                state -> callback.call((double) countState.applyAsLong(state), state)));
   }
 
   private static void addLastJobs(MetricSet metrics, List<Job> jobs) {
     Map<String, Job.Metrics> lastByKind = new TreeMap<>();
-    jobs.stream()
-        .filter(job -> job.state().equals("complete"))
-        .forEach(job -> lastByKind.put(job.kind(), job.metrics()));
+    jobs.forEach(job -> lastByKind.put(job.kind(), job.metrics()));
     Map.<String, ToDoubleFunction<Job.Metrics>>of(
             "elapsed_seconds", Job.Metrics::elapsedSeconds,
             "work_imbalance", Job.Metrics::workImbalance,
