@@ -30,8 +30,8 @@ def test_refuses_a_key_with_other_arguments_or_a_deleted_job(client: Client) -> 
     snapshot = client.load_snapshot("keyed", io.BytesIO(b"0,1,2\n"), directed=True)
     job = client.wait_for_job(client.submit_sssp(snapshot, [0], idempotency_key="monday"))
     assert client.submit_sssp(snapshot, ["0"], idempotency_key="monday").job_id == job.job_id
-    with pytest.raises(ConflictError, match="monday.*another request"):
+    with pytest.raises(ConflictError, match=r"monday.*another request"):
         client.submit_sssp(snapshot, [1], idempotency_key="monday")
     client.delete_job(job)
-    with pytest.raises(ConflictError, match="monday.*deleted"):
+    with pytest.raises(ConflictError, match=r"monday.*deleted"):
         client.submit_sssp(snapshot, [0], idempotency_key="monday")
