@@ -28,7 +28,16 @@ public final class Redundancy {
     long voterCount =
         status.nodes().stream().filter(node -> node.voter() && node.state().equals("up")).count();
     if (voterCount < expectedVoterCount) {
-      return Optional.of("%d of %d voters are up".formatted(voterCount, expectedVoterCount));
+      long excludedCount =
+          status.nodes().stream()
+              .filter(node -> node.voter() && node.state().equals("excluded"))
+              .count();
+      return Optional.of(
+          "%d of %d voters are up".formatted(voterCount, expectedVoterCount)
+              + (excludedCount == 0
+                  ? ""
+                  : ", and %d excluded for a full disk, a failed link or slowness"
+                      .formatted(excludedCount)));
     }
     if (status.underReplicatedCount() > 0) {
       return Optional.of("parts are under-replicated");

@@ -54,6 +54,7 @@ class RedundancyTest {
   @CsvSource({
     "0, up up up up up down, full",
     "0, up up up up down up, 4 of 5 voters are up",
+    "0, up up up up excluded, '4 of 5 voters are up, and 1 excluded for a full disk, a failed link or slowness'",
     "7, up up up up up, parts are under-replicated",
     "0, up up up up up draining, node 5 is draining"
   })
