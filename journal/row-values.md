@@ -48,7 +48,8 @@ until the id type is known.
 
 GMNS, OpenStreetMap and AequilibraE agree on 1, 0 and -1, so these need no convention. Others do not: `T` is true in R and
 "to", that is backward, in Geofabrik's shapefiles; `N` is no or closed; 2 is osm2pgrouting's "no". One option,
-`--direction-values`, decides all of these instead of a reader per tool.
+`--direction-values`, decides all of these instead of a reader per tool. The first table accepted `f` (false) and `b`
+(both) in any column, which would have made every row two-way in a column of `f` for forward and `b` for backward.
 
 osmnx writes both arcs of a two-way street. Its columns identify it only until the user selects some of them, and the
 opposite rows only until the user removes one, so either is enough to ask. Opposite rows are found without moving any:
@@ -58,3 +59,5 @@ the sum of `hash(u, v) - hash(v, u)` over the two-way rows is zero if each has o
 
 The unit of a duration is only in the `ARROW:schema` entry, a FlatBuffers message. pandas' JSON entry has it too, but
 Polars and pyarrow do not write that entry, so the loader uses `arrow-format`, which is only the generated accessors.
+Spark's intervals have the same problem, with another entry. Their test file was written with pyarrow, after Spark's
+source, and not by Spark.

@@ -5,6 +5,7 @@ need none.
 """
 
 import datetime
+import json
 import shutil
 import tempfile
 import uuid
@@ -111,12 +112,22 @@ def write_metadata_samples() -> None:
         durations.to_parquet(DIRECTORY / f"pandas-duration-{unit}.parquet")
     fraction = minute | {"duration": [datetime.timedelta(microseconds=1500)]}
     polars.DataFrame(fraction).write_parquet(DIRECTORY / "polars-duration.parquet")
+    # The layout of Spark's intervals, written with pyarrow.
+    table = pa.table(minute | {"duration": [60_000_000]})
+    fields = [{"name": "duration", "type": "interval day to second"}]
+    metadata = {"org.apache.spark.sql.parquet.row.metadata": json.dumps({"fields": fields})}
+    with pq.ParquetWriter(
+        DIRECTORY / "arrow-spark-interval.parquet", table.schema, store_schema=False
+    ) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata(metadata)
 
 
 def write_id_samples() -> None:
     extremes = [-(2**63), -7, 2**63 - 1]
     write_arrow("arrow-signed", {"source": extremes, "target": [-7.0, 2.0, -1.0]})
     write_arrow("arrow-padded", {"source": ["Kiel  ", "Oslo  ", "Malmo "], "target": ["Oslo"] * 3})
+    write_arrow("arrow-blank-id", {"source": ["NA ", "   ", "ZAF"]})
     nulls = pandas.DataFrame(ROWS | {"target": ["A", float("nan"), "B"]})
     nulls.assign(target=nulls["target"].map(str)).to_parquet(DIRECTORY / "pandas-nan-id.parquet")
 

@@ -124,7 +124,7 @@ class DirectionInputTest extends LoadFixture {
   @ParameterizedTest
   @CsvSource({
     "oneway, T|F|N|2|reversible|yes;no",
-    "direction, |N|2|inbound",
+    "direction, |N|2|inbound|f|b|B",
     "directed, |2",
     "dir_flag, 0|-1"
   })

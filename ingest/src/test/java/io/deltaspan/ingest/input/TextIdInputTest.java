@@ -141,6 +141,8 @@ class TextIdInputTest extends LoadFixture {
 
   @Test
   void asksAboutPaddedIdsInParquet() {
+    assertThat(load(upload("a", readSample("arrow-blank-id"))).error())
+        .contains("row 2: source '   ' marks a missing value");
     LoadRequest request = createRequest(upload("a", readSample("arrow-padded")));
     assertThat(load(request).error()).contains("'Oslo  '", "'Oslo'", "--normalize-ids");
     assertThat(load(request.withField("normalize_ids", true)).edges())

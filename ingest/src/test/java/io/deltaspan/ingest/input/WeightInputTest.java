@@ -154,10 +154,12 @@ class WeightInputTest extends LoadFixture {
                     "pandas-duration-s",
                     "pandas-duration-ms",
                     "pandas-duration-ns",
-                    "polars-duration")
+                    "polars-duration",
+                    "arrow-spark-interval")
                 .map(name -> upload(name, readSample(name)))
                 .toArray(LoadRequest.InputFile[]::new));
-    assertThat(outcome.edges()).containsExactly("0:1>2:60", "1:1>2:60", "2:1>2:60", "3:1>2:0.0015");
+    assertThat(outcome.edges())
+        .containsExactly("0:1>2:60", "1:1>2:60", "2:1>2:60", "3:1>2:0.0015", "4:1>2:60");
     assertThat(outcome.notes()).anyMatch(note -> note.contains("seconds"));
   }
 

@@ -36,25 +36,25 @@ final class DirectionReader {
   /** GMNS's dir_flag describes the geometry, but DTALite's the direction of travel. */
   private static final String OTHER_NAME = "^(?!.*(" + TWO_WAY_NAME + "|dirflag))";
 
-  /** In upper case, T and F may mean "to" and "from", as in Geofabrik's shapefiles. */
-  private static final String TRUE = "1|true|yes|y|(?-i:t)";
-
-  /** Among ArcGIS's values of oneway, N means closed. */
-  private static final String FALSE = "0|false|no|(?-i:f)";
+  private static final String TRUE = "1|true|yes|y";
+  private static final String FALSE = "0|false|no";
 
   /** A null is the empty value. A value that is not listed is an error. */
   private static final List<Spelling> SPELLINGS =
       List.of(
           new Spelling("", "forwards?|ft|ab|one[-_ ]?way|directed", FORWARD),
           new Spelling("", "backwards?|reversed?|tf|ba", BACKWARD),
-          new Spelling("", "both|b|two[-_ ]?way|bidirectional|undirected", BOTH),
+          new Spelling("", "both|two[-_ ]?way|bidirectional|undirected", BOTH),
           // GMNS, OpenStreetMap and AequilibraE agree on these.
           new Spelling(OTHER_NAME, TRUE, FORWARD),
           new Spelling(OTHER_NAME, FALSE, BOTH),
           new Spelling(OTHER_NAME, "-1", BACKWARD),
           new Spelling("^(is)?directed$", "t", FORWARD),
           new Spelling("^(is)?directed$", "f|n", BOTH),
-          new Spelling("oneway", "|unknown|alternating", BOTH),
+          // PostgreSQL's booleans. T and F mean "to" and "from" in Geofabrik's shapefiles, and N
+          // means closed in ArcGIS.
+          new Spelling("oneway", "(?-i:t)", FORWARD),
+          new Spelling("oneway", "(?-i:f)|b||unknown|alternating", BOTH),
           new Spelling(TWO_WAY_NAME, TRUE + "|t", BOTH),
           new Spelling(TWO_WAY_NAME, FALSE + "|f|n", FORWARD),
           new Spelling("dirflag", "1", FORWARD),

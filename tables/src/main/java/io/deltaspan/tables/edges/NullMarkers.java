@@ -30,19 +30,23 @@ final class NullMarkers {
 
   /** Returns whether the vertex id {@code name} may stand for a missing value. */
   static boolean mayBeMissing(String name) {
-    return isNull(name) || PLACEHOLDER.matcher(name).matches();
+    // Parquet keeps the padding of CHAR(n) columns.
+    String text = name.stripTrailing();
+    return isNull(text) || PLACEHOLDER.matcher(text).matches();
   }
 
   /** Runs on every text id, so it rejects most of them without decoding. The range is not empty. */
   static boolean mayBeMissing(byte[] bytes, int start, int end) {
-    return end - start <= MAX_MARKER_BYTES
-        && !Character.isDigit(bytes[end - 1])
-        && INITIALS.indexOf(bytes[start]) >= 0
+    boolean isPadded = bytes[end - 1] == ' ';
+    return (isPadded
+            || (end - start <= MAX_MARKER_BYTES
+                && !Character.isDigit(bytes[end - 1])
+                && INITIALS.indexOf(bytes[start]) >= 0))
         && mayBeMissing(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
   }
 
   /** Returns whether the vertex id {@code name} is more likely a missing value than a name. */
   static boolean isLikelyMissing(String name) {
-    return mayBeMissing(name) && !LIKELY_NAME.matcher(name).matches();
+    return mayBeMissing(name) && !LIKELY_NAME.matcher(name.stripTrailing()).matches();
   }
 }

@@ -134,7 +134,7 @@ final class ParquetColumnReader {
     return getCount();
   }
 
-  private void selectType(ColumnSchema schema, ParquetMetadata metadata) {
+  private void selectType(ColumnSchema schema, ParquetMetadata metadata) throws IOException {
     kind = classifyType(schema);
     scale = schema.logicalType() instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
     unsigned = schema.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned();

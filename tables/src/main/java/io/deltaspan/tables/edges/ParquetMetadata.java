@@ -18,21 +18,26 @@ import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
 
-/** What Arrow and pandas state about a Parquet file's columns only in its key-value metadata. */
+/**
+ * What Arrow, Spark and pandas state about a Parquet file's columns only in its key-value metadata.
+ */
 record ParquetMetadata(Map<String, String> entries) {
   /** Arrow's units are seconds, milliseconds, microseconds and nanoseconds, in this order. */
   private static final int DECIMALS_PER_TIME_UNIT = 3;
 
+  private static final int SPARK_INTERVAL_DECIMAL_COUNT = 6;
   private static final int IPC_CONTINUATION_MARKER = -1;
 
   /** A named index of evenly spaced integers, for which pandas writes no column. */
   record RangeIndex(String name, long start, long step) {}
 
-  /** Returns the decimals of a second that a column counts, if its Arrow type is a duration. */
-  OptionalInt findDurationScale(List<String> fieldPath) {
+  /** Returns the decimals of a second that a column counts, if it is a duration or an interval. */
+  OptionalInt findDurationScale(List<String> fieldPath) throws IOException {
     String encoded = entries.get("ARROW:schema");
     if (encoded == null) {
-      return OptionalInt.empty();
+      return isSparkInterval(fieldPath)
+          ? OptionalInt.of(SPARK_INTERVAL_DECIMAL_COUNT)
+          : OptionalInt.empty();
     }
     ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(encoded));
     // The message follows its length, which since Arrow 0.15 follows the marker.
@@ -69,6 +74,23 @@ record ParquetMetadata(Map<String, String> entries) {
     return isUsable
         ? Optional.of(new RangeIndex(index.path("name").asText(), start, step))
         : Optional.empty();
+  }
+
+  /** Spark writes a day-time interval as a plain 64-bit count of microseconds. */
+  private boolean isSparkInterval(List<String> fieldPath) throws IOException {
+    JsonNode type =
+        Json.MAPPER.readTree(
+            entries.getOrDefault("org.apache.spark.sql.parquet.row.metadata", "{}"));
+    for (String name : fieldPath) {
+      type =
+          type.path("fields")
+              .valueStream()
+              .filter(field -> field.path("name").asText().equals(name))
+              .findFirst()
+              .orElse(type)
+              .path("type");
+    }
+    return type.asText().matches("interval (day|hour|minute|second).*");
   }
 
   private static Optional<Field> findField(Field.@Nullable Vector fields, String name) {
