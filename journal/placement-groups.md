@@ -54,6 +54,9 @@ groups at once also spreads them: a planner that stops at a busy target picks th
 The first plan for zones ignored the bytes that leave a node. They count now. The first holder of a group stays, since
 it computes the cell, so six nodes in three zones end with 7 to 11 groups instead of 9 each.
 
+A machine without a zone first counted as a zone. The last machine in a rolling restart into two zones would then have
+been the third, and received a copy of everything. Only given zones count now.
+
 ## Disks
 Weights in proportion to the disks would give a large disk a copy of every part, and leave the other nodes' workers
 without local cells. Weights are therefore capped at 80% of the median. The planner uses stored plus free bytes instead of

@@ -27,6 +27,10 @@ public record PlacementTable(long id, long version, int[] partEnds, int[][] hold
     return new PlacementTable(id, 0, new int[0], new int[0][]);
   }
 
+  public boolean hasSameContent(PlacementTable other) {
+    return Arrays.equals(partEnds, other.partEnds) && Arrays.deepEquals(holderIds, other.holderIds);
+  }
+
   public int countGroups() {
     return partEnds.length;
   }

@@ -7,6 +7,7 @@ import io.deltaspan.transport.ScalingRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,7 +60,9 @@ public final class ReplicaSelector {
         node -> selected.stream().noneMatch(other -> other.machine().equals(node.machine()));
     Predicate<StorageNode> sharesZone =
         node ->
-            separatesZones && selected.stream().anyMatch(other -> other.zone().equals(node.zone()));
+            separatesZones
+                && selected.stream()
+                    .anyMatch(other -> other.resolveZone().equals(node.resolveZone()));
     for (int nodeId : preferredIds) {
       if (selected.size() < replicaCount) {
         candidates.stream()
@@ -90,9 +93,19 @@ public final class ReplicaSelector {
     return selected;
   }
 
-  /** Returns whether {@code nodes} can hold each of {@code replicaCount} copies in its own zone. */
+  /**
+   * Returns whether {@code nodes} can hold each of {@code replicaCount} copies in its own zone.
+   * Only given zones count, or one machine without a zone beside two zones would get a copy of
+   * every part.
+   */
   public static boolean hasEnoughZones(Stream<StorageNode> nodes, int replicaCount) {
-    return nodes.map(StorageNode::zone).distinct().limit(replicaCount).count() == replicaCount;
+    return nodes
+            .map(StorageNode::zone)
+            .filter(Objects::nonNull)
+            .distinct()
+            .limit(replicaCount)
+            .count()
+        == replicaCount;
   }
 
   private static DiskWeights weighDisks(List<StorageNode> nodes) {

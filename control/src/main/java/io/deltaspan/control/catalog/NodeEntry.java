@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.storage.StorageNode;
 import java.util.Collection;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A node in the catalog. An id belongs to one disk forever. */
@@ -51,9 +50,8 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
     return registration.machine();
   }
 
-  /** Returns the zone. A machine that was given none is a zone of its own. */
   public String getZone() {
-    return Objects.requireNonNullElse(registration.zone(), getMachine());
+    return toStorageNode().resolveZone();
   }
 
   public boolean isActive() {
@@ -61,7 +59,8 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
   }
 
   public StorageNode toStorageNode() {
-    return new StorageNode(id, getMachine(), getZone(), getAddress(), registration.diskBytes());
+    return new StorageNode(
+        id, getMachine(), registration.zone(), getAddress(), registration.diskBytes());
   }
 
   public NodeRecord toRecord(boolean live) {

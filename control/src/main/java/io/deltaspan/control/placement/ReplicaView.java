@@ -40,7 +40,7 @@ public final class ReplicaView {
             soundNodes[node.getId()] =
                 node.active() && node.inventory() != null && node.inventory().missing().isEmpty());
     machineIndexes = indexLabels(StorageNode::machine);
-    zoneIndexes = indexLabels(StorageNode::zone);
+    zoneIndexes = indexLabels(StorageNode::resolveZone);
   }
 
   public List<NodeStatus> getNodes() {

@@ -100,9 +100,11 @@ class MovePlannerTest {
   @Test
   void separatesExistingCopiesOnceThereAreThreeZonesAndAgainAfterAnOutage() {
     loadWithResult(18, part -> rotateNodes(part, 6));
-    IntStream.rangeClosed(1, 6)
+    IntStream.rangeClosed(1, 5)
         .forEach(id -> cluster.registerNode(id, "machine" + id, "zone" + id % 2));
-    assertThat(cluster.reconcileGroups()).as("moves with two zones").isZero();
+    assertThat(cluster.reconcileGroups())
+        .as("moves with two zones and a machine without one")
+        .isZero();
 
     IntStream.rangeClosed(1, 6)
         .forEach(id -> cluster.registerNode(id, "machine" + id, "zone" + (id - 1) / 2));

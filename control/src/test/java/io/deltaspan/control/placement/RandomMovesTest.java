@@ -134,6 +134,7 @@ class RandomMovesTest {
         zones.keySet().stream()
             .filter(id -> cluster.nodes.get(id).live || cluster.nodes.get(id).mayReturn)
             .map(zones::get)
+            .filter(zone -> zone.startsWith("zone"))
             .distinct()
             .count();
     List<List<String>> zonesOfCopies = new ArrayList<>();

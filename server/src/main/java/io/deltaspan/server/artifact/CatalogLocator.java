@@ -6,6 +6,7 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
 import java.util.Arrays;
@@ -15,19 +16,14 @@ import java.util.function.Supplier;
 
 /** Locates replicas through the catalog, with a short-lived cache of placements. */
 public final class CatalogLocator implements ReplicaLocator {
-  /** About 10 MiB: the tables of 25 artifacts of the largest graphs. */
-  private static final int MAX_CACHED_GROUPS = 1 << 18;
 
   private final ControlPlane control;
   private final Supplier<List<NodeRecord>> knownNodes;
   private final Cache<Long, ArtifactRecord> artifacts =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_GROUPS)
-          .weigher(
-              (Long _, ArtifactRecord artifact) ->
-                  16 + artifact.table().countGroups() + artifact.exceptions().size())
-          .expireAfterWrite(Duration.ofSeconds(30))
-          .build();
+      Caffeine.newBuilder().maximumSize(1000).expireAfterWrite(Duration.ofSeconds(30)).build();
+
+  /** The latest table of each id, so that cached artifacts share one instance of it. */
+  private final Cache<Long, PlacementTable> tables = Caffeine.newBuilder().weakValues().build();
 
   public CatalogLocator(ControlPlane control, Supplier<List<NodeRecord>> knownNodes) {
     this.control = control;
@@ -43,13 +39,23 @@ public final class CatalogLocator implements ReplicaLocator {
     if (refresh) {
       artifacts.invalidate(id.artifactId());
     }
-    ArtifactRecord artifact =
-        artifacts.get(id.artifactId(), key -> control.getArtifacts(List.of(key)).getFirst());
+    ArtifactRecord artifact = artifacts.get(id.artifactId(), this::fetchArtifact);
     List<NodeRecord> nodes = refresh ? control.getClusterView().nodes() : knownNodes.get();
     return Arrays.stream(artifact.findHolderIds(id.partIndex()))
         .boxed()
         .flatMap(nodeId -> nodes.stream().filter(record -> record.node().id() == nodeId))
         .sorted(Comparator.comparing(record -> record.state() == NodeRecord.State.DOWN))
         .toList();
+  }
+
+  private ArtifactRecord fetchArtifact(long artifactId) {
+    ArtifactRecord artifact = control.getArtifacts(List.of(artifactId)).getFirst();
+    return artifact.replaceTable(
+        tables
+            .asMap()
+            .merge(
+                artifact.table().id(),
+                artifact.table(),
+                (cached, fetched) -> cached.hasSameContent(fetched) ? cached : fetched));
   }
 }

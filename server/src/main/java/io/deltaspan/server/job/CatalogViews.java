@@ -61,7 +61,7 @@ public final class CatalogViews {
     return new ClusterStatus.Node(
         node.id(),
         node.machine(),
-        node.zone(),
+        node.resolveZone(),
         record.state() == NodeRecord.State.UP && view.excludedNodeIds().contains(node.id())
             ? "excluded"
             : record.state().name().toLowerCase(Locale.ROOT),
