@@ -33,10 +33,6 @@ public record LayoutDetector(
   private static final Pattern MATRIX_SIZE =
       Pattern.compile("\\s*([0-9]+)\\s+\\1\\s+([0-9]{1,18})\\s*");
 
-  public static FileLayout detectLayout(String fileName, byte[] head, ColumnResolver columns) {
-    return new LayoutDetector(columns, false, null).detectLayout(fileName, head);
-  }
-
   public LayoutDetector withFirstPart(FileLayout layout) {
     return new LayoutDetector(columns, ignoresFirstThruNode, layout);
   }
