@@ -22,6 +22,7 @@ from deltaspan.errors import (
 from deltaspan.models import ClusterStatus, Job, PrunePlan, ServerExport, Snapshot
 from deltaspan.results import MstResult, ShortestPath, SsspResult
 from deltaspan.rows import Rows
+from deltaspan.tokens import DashboardToken, Identity, Token
 
 __all__ = [
     "BusyError",
@@ -29,10 +30,12 @@ __all__ = [
     "ClientConfig",
     "ClusterStatus",
     "ConflictError",
+    "DashboardToken",
     "DataLostError",
     "DeltaspanError",
     "DistanceOverflowError",
     "ForbiddenError",
+    "Identity",
     "InputLostError",
     "InsufficientCapacityError",
     "InvalidInputError",
@@ -46,6 +49,7 @@ __all__ = [
     "ShortestPath",
     "Snapshot",
     "SsspResult",
+    "Token",
     "UnauthorizedError",
     "UnavailableError",
     "VerificationError",

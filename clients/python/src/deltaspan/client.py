@@ -21,13 +21,14 @@ from deltaspan.messages import translate_options
 from deltaspan.models import ClusterStatus, Job, JobState, PrunePlan, Snapshot
 from deltaspan.results import MstResult, SsspResult
 from deltaspan.session import Session
+from deltaspan.tokens import TokenMethods
 from deltaspan.transport import Transport, create_post, format_path, logger
 from deltaspan.values import VertexIds, Weight, format_ids, format_weight, parse_duration
 
 _PAGE_SIZE = 1000
 
 
-class Client:
+class Client(TokenMethods):
     """A thread-safe client that fails over between nodes and waits while the cluster is busy.
 
     Args:

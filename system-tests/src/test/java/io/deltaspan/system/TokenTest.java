@@ -2,17 +2,26 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.Token;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.ProgressListener;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.Role;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +75,129 @@ class TokenTest {
         .allMatch(token -> token.token() == null)
         .extracting(Token::name)
         .contains("ada", "bob", "carol");
+  }
+
+  /** Returns the least role of an operation by the documented rule, not by its declaration. */
+  private static Role getExpectedRole(String method, String path) {
+    if (path.matches("/v1/(identity|cluster|metrics.*)")) {
+      return Role.MONITOR;
+    } else if (path.matches("/v1/(tokens|nodes).*")) {
+      return Role.ADMIN;
+    }
+    boolean onlyReads =
+        path.matches(".*/(export|export-plan|export-piece|dashboard-tokens|prune-plan)");
+    return method.equals("GET") || onlyReads ? Role.READER : Role.ANALYST;
+  }
+
+  private HttpResponse<String> sendRequest(String token, String method, String path, String body)
+      throws Exception {
+    return TestCluster.HTTP.send(
+        cluster
+            .createRequest(method, path, body)
+            .header("Authorization", "Bearer " + token)
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private String createDashboardToken(CommandResult dashboard) {
+    return dashboard.listLines().getFirst().replaceFirst(".*#token=", "");
+  }
+
+  @Test
+  void checksEveryRouteAgainstEveryRole() throws Exception {
+    Map<String, Role> roleOfToken = new HashMap<>();
+    for (Role role : Role.values()) {
+      roleOfToken.put(
+          cluster.run("token", "create", "a-" + role, "--role", role).listLines().getFirst(), role);
+    }
+    roleOfToken.put(
+        cluster.run("token", "create", "a-default").listLines().getFirst(), Role.ANALYST);
+    roleOfToken.put(
+        cluster.run("token", "create", "a-flag", "--admin").listLines().getFirst(), Role.ADMIN);
+    String dashboardToken = createDashboardToken(cluster.run("dashboard"));
+    roleOfToken.put(dashboardToken, Role.READER);
+    JsonNode paths =
+        Json.MAPPER.readTree(sendRequest("", "GET", "/v1/openapi.json", "").body()).get("paths");
+    assertThat(paths.size()).isGreaterThan(25);
+    for (Map.Entry<String, JsonNode> entry : paths.properties()) {
+      String path = entry.getKey().replaceAll("\\{\\w+}", "999");
+      for (Map.Entry<String, JsonNode> operation : entry.getValue().properties()) {
+        String method = operation.getKey().toUpperCase(Locale.ROOT);
+        for (Map.Entry<String, Role> token : roleOfToken.entrySet()) {
+          boolean isAllowed =
+              operation.getValue().has("security")
+                  || token.getValue().includes(getExpectedRole(method, path));
+          boolean isRenewal =
+              token.getKey().equals(dashboardToken) && path.endsWith("/dashboard-tokens");
+          int status = sendRequest(token.getKey(), method, path, "").statusCode();
+          assertThat(status)
+              .as("%s %s as %s", method, path, token.getValue())
+              .isIn(isAllowed && !isRenewal ? List.of(200, 400, 404) : List.of(403));
+        }
+      }
+    }
+    cluster
+        .run("token", "create", "both", "--admin", "--role=reader")
+        .requireFailure(2, "contradicts");
+    cluster.run("token", "create", "neither", "--role=owner").requireFailure(2, "monitor");
+  }
+
+  @Test
+  void endsADashboardTokenAtItsExpiryOrWithItsCreator() throws Exception {
+    createToken("judy");
+    String lasting = createDashboardToken(runAs("judy", "dashboard"));
+    assertThat(sendRequest(lasting, "GET", "/v1/identity", "").body())
+        .isEqualTo("{\"user\":\"judy\",\"role\":\"reader\",\"admin\":false}");
+    String brief = createDashboardToken(cluster.run("dashboard", "--expires-after=1s"));
+    String mixed = brief.replaceFirst("\\..*", "") + lasting.replaceFirst(".*\\.", ".");
+    assertThat(sendRequest(mixed, "GET", "/v1/identity", "").body()).contains("lacks a token");
+    cluster.run("dashboard", "--expires-after=2d").requireFailure(2, "1 to 86400 seconds");
+    cluster.run("token", "revoke", "judy").requireSuccess();
+    Map.of(brief, "expired", lasting, "revoked")
+        .forEach(
+            (token, reason) -> {
+              Path file = getConfigFile(reason);
+              new ClientConfig(cluster.getClientConfig().addresses(), token, null).write(file);
+              TestCluster.waitUntil(
+                  reason, () -> runAs(reason, "job", "list").error().contains(reason));
+            });
+  }
+
+  private DeltaspanClient replaceToken(String name, Object... options) throws IOException {
+    cluster.run("token", "revoke", name).requireSuccess();
+    Files.delete(getConfigFile(name));
+    createToken(name, options);
+    return new DeltaspanClient(ClientConfig.read(getConfigFile(name)));
+  }
+
+  @Test
+  void inheritsARevokedUsersDataAndKeysOnlyOnRequest() throws IOException {
+    createToken("kim");
+    String name = TestCluster.createName();
+    runAs("kim", "load", cluster.writeFile("0,1,2\n"), "--name", name, "--directed")
+        .requireSuccess();
+    MstRequest request = new MstRequest(name);
+    DeltaspanClient client = new DeltaspanClient(ClientConfig.read(getConfigFile("kim")));
+    String firstId =
+        client
+            .awaitCompletion(client.submitJob("mst", request, "weekly"), ProgressListener.NONE)
+            .jobId();
+
+    client = replaceToken("kim", "--inherit");
+    assertThat(client.submitJob("mst", request, "weekly").jobId()).isEqualTo(firstId);
+
+    client = replaceToken("kim");
+    Job second =
+        client.awaitCompletion(client.submitJob("mst", request, "weekly"), ProgressListener.NONE);
+    assertThat(second.jobId()).isNotEqualTo(firstId);
+    assertThat(second.user()).isEqualTo("kim");
+    runAs("kim", "job", "delete", firstId).requireFailure(2, "belongs to kim~revoked");
+    runAs("kim", "snapshot", "delete", name).requireFailure(2, "belongs to kim~revoked");
+
+    client = replaceToken("kim", "--inherit");
+    client.deleteJob(firstId);
+    client.deleteJob(second.jobId());
+    client.deleteSnapshot(name);
   }
 
   @Test

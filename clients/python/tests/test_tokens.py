@@ -1,0 +1,51 @@
+"""Roles and request limits, as a Python program meets them."""
+
+import json
+
+import pandas as pd
+import pytest
+
+import deltaspan
+
+EDGES = pd.DataFrame({"source": [0], "target": [1], "weight": [2]})
+
+
+def connect(cluster, token):
+    config = json.loads(cluster.config_path.read_text())
+    return deltaspan.Client(deltaspan.ClientConfig(**{**config, "token": token.token}))
+
+
+def test_limits_each_token_to_its_role(cluster, client, snapshot_name):
+    client.load_snapshot(snapshot_name, EDGES, directed=True)
+    token = client.create_token("grafana", role="monitor")
+    assert token.token not in repr(token)
+    assert ("grafana", "monitor") in [(entry.name, entry.role) for entry in client.list_tokens()]
+    with connect(cluster, token) as monitor:
+        assert monitor.get_cluster_status().nodes
+        with pytest.raises(deltaspan.ForbiddenError, match="role reader"):
+            monitor.get_snapshot(snapshot_name)
+    with connect(cluster, client.create_dashboard_token(lifetime_seconds=600)) as reader:
+        assert reader.get_identity().role == "reader"
+        assert reader.get_snapshot(snapshot_name).edge_count == 1
+        with pytest.raises(deltaspan.ForbiddenError, match="role analyst"):
+            reader.load_snapshot(f"{snapshot_name}-copy", EDGES, directed=True)
+
+
+def test_inherits_data_only_on_request(cluster, client, snapshot_name):
+    with connect(cluster, client.create_token("lee")) as first:
+        first.load_snapshot(snapshot_name, EDGES, directed=True)
+    client.revoke_token("lee")
+    with (
+        connect(cluster, client.create_token("lee")) as second,
+        pytest.raises(deltaspan.ForbiddenError, match="lee~revoked"),
+    ):
+        second.delete_snapshot(snapshot_name)
+    client.revoke_token("lee")
+    with connect(cluster, client.create_token("lee", inherit=True)) as third:
+        third.delete_snapshot(snapshot_name)
+
+
+def test_names_the_limit_on_targets(client, snapshot_name):
+    result = client.run_sssp(client.load_snapshot(snapshot_name, EDGES, directed=True), [0])
+    with pytest.raises(deltaspan.DeltaspanError, match=r"too many targets.*16 MiB"):
+        result.select_rows(targets=range(1_900_000)).to_arrow()
