@@ -1,5 +1,6 @@
 package io.deltaspan.cli;
 
+import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.cli.launcher.ClusterBootstrap;
 import io.deltaspan.cli.launcher.ClusterOptions;
@@ -142,6 +143,43 @@ final class ClusterCommand extends BaseCommand {
       @Parameters(paramLabel = "NODE", description = "The id in 'cluster status'.") int nodeId) {
     DeltaspanClient client = createClient();
     client.drainNode(nodeId);
+    printStatus(client);
+  }
+
+  @Command(
+      name = "rebuild",
+      description =
+          "Last resort when no leader can be elected: rebuild the catalog from the best log that remains, at any address. Deletes nothing; needs the root token. Read docs/voter-recovery.md first.",
+      footer = {
+        "%nExample:",
+        "  deltaspan cluster rebuild --dry-run",
+        "  deltaspan cluster rebuild"
+      })
+  void rebuildCatalog(
+      @Option(names = "--dry-run", description = "Only show which nodes have a log.")
+          boolean dryRun) {
+    CatalogRebuild rebuild = createClient().rebuildCatalog(dryRun);
+    getConsole()
+        .printResult(
+            rebuild,
+            "found logs on %s; %s the catalog from that of %s%n%s"
+                .formatted(
+                    String.join(", ", rebuild.logAddresses()),
+                    dryRun ? "would rebuild" : "rebuilt",
+                    rebuild.sourceAddress(),
+                    rebuild.suspended()
+                        ? "recent commits may be missing, so jobs and garbage collection stay suspended until 'deltaspan cluster resume'"
+                        : "these are a majority of the voters, so no commit is missing"));
+  }
+
+  @Command(
+      name = "resume",
+      description =
+          "Accept a catalog that was rebuilt from too few voters: jobs and garbage collection continue.",
+      footer = {"%nExample:", "  deltaspan cluster resume"})
+  void resumeCluster() {
+    DeltaspanClient client = createClient();
+    client.resumeCluster();
     printStatus(client);
   }
 

@@ -64,6 +64,9 @@ public interface ControlPlane {
   /** Starts to move the node's blobs and vote elsewhere; it becomes {@code DRAINED} when done. */
   void drainNode(int nodeId);
 
+  /** Lets jobs and garbage collection continue after a rebuild from too few voters. */
+  void resumeCluster();
+
   /** Stores a token's hash; {@code CONFLICT} if the name has another token. */
   TokenRecord createToken(String name, String hash, Role role, boolean inherit);
 

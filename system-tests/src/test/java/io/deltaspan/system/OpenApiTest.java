@@ -152,6 +152,7 @@ class OpenApiTest {
         "POST /v1/snapshots/described/compare",
         comparison.formatted("b907e3d934aafe121c100e0090407a7b1a016f0d548114b356a8676c59c10dce"));
     callOperation(200, "POST /v1/prune-plan", "{'created_before': '2026-01-31T00:00:00Z'}");
+    callOperation(200, "POST /v1/snapshots/described/reindex", "");
     getBody(search + "/trace");
     getBody(search + "/distance?source=0&vertex=2");
     getBody(search + "/distance?source=0&vertex=8");
@@ -169,6 +170,9 @@ class OpenApiTest {
     callOperation(409, "DELETE /v1/snapshots/described", "");
     callOperation(204, "DELETE /v1/snapshots/described-generated", "");
     callOperation(404, "POST /v1/nodes/999/drain", "");
+    callOperation(409, "GET /v1/cluster/rebuild", "");
+    callOperation(409, "POST /v1/cluster/rebuild", "");
+    callOperation(204, "POST /v1/cluster/resume", "");
     callOperation(200, "POST /v1/tokens", "{'name': 'described'}");
     callOperation(200, "POST /v1/dashboard-tokens", "{}");
     getBody("/v1/tokens");

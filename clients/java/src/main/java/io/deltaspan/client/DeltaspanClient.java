@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.DashboardToken;
 import io.deltaspan.api.DashboardTokenRequest;
@@ -90,6 +91,23 @@ public final class DeltaspanClient {
 
   public void drainNode(int nodeId) {
     sendWithoutResponse("POST", "/v1/nodes/" + nodeId + "/drain");
+  }
+
+  /** The last resort of docs/voter-recovery.md; {@code dryRun} only finds the logs. */
+  public CatalogRebuild rebuildCatalog(boolean dryRun) {
+    return transport.send(
+        new HttpCall<>(
+            dryRun ? "GET" : "POST",
+            "/v1/cluster/rebuild",
+            null,
+            null,
+            HttpCall.DATA_TIMEOUT,
+            HttpCall.ResponseReader.decodeJson(CatalogRebuild.class)));
+  }
+
+  /** Lets jobs and garbage collection continue after a rebuild from too few voters. */
+  public void resumeCluster() {
+    sendWithoutResponse("POST", "/v1/cluster/resume");
   }
 
   /**

@@ -153,6 +153,11 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
+  public void resumeCluster() {
+    commitCommand(new Command.Resume());
+  }
+
+  @Override
   public TokenRecord createToken(String name, String hash, Role role, boolean inherit) {
     return Json.fromTree(
         commitCommand(new Command.IssueToken(name, hash, role, inherit)), TokenRecord.class);

@@ -6,6 +6,7 @@ import static io.deltaspan.common.Role.READER;
 import static io.deltaspan.server.http.Route.declare;
 import static io.deltaspan.server.http.Route.declarePublic;
 
+import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.DashboardToken;
 import io.deltaspan.api.DashboardTokenRequest;
 import io.deltaspan.api.Health;
@@ -14,6 +15,7 @@ import io.deltaspan.api.JobTrace;
 import io.deltaspan.api.ScrapeTarget;
 import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
+import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.NodeRecord;
@@ -61,6 +63,26 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                 "The user and role of the request's token.")
             .withResponse(Identity.class)
             .serve(ApiRequest::getIdentity),
+        declare(
+                ADMIN,
+                "GET /v1/cluster/rebuild",
+                "planRebuild",
+                "What a rebuild of the catalog would use; changes nothing.")
+            .withResponse(CatalogRebuild.class)
+            .serve(_ -> rebuildCatalog(true)),
+        declare(
+                ADMIN,
+                "POST /v1/cluster/rebuild",
+                "rebuildCatalog",
+                "Rebuilds the catalog from the surviving voters, if no leader can be elected.")
+            .withResponse(CatalogRebuild.class)
+            .serve(_ -> rebuildCatalog(false)),
+        declare(
+                ADMIN,
+                "POST /v1/cluster/resume",
+                "resumeCluster",
+                "Lets jobs and garbage collection continue after a rebuild from too few voters.")
+            .serveAction(_ -> control.resumeCluster()),
         declare(
                 ADMIN,
                 "POST /v1/tokens",
@@ -123,6 +145,11 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
             .withResponse(ScrapeTarget[].class)
             .withConcurrencyLimit(ApiRoutes.MAX_LISTING_COUNT)
             .serve(_ -> listScrapeTargets(control)));
+  }
+
+  private CatalogRebuild rebuildCatalog(boolean dryRun) {
+    ReplicatedLog.Rebuild rebuild = node.rebuildCatalog(dryRun);
+    return new CatalogRebuild(rebuild.sourceAddress(), rebuild.logAddresses(), !rebuild.complete());
   }
 
   private Health checkReady() {
