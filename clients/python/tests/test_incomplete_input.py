@@ -41,6 +41,7 @@ ACCEPTED_CASES = {
     "one-table-file": (ICEBERG, ICEBERG[1:2], 1),
     "spark-partition": (["t/_SUCCESS", *(f"t/k=1/{part}" for part in SPARK_PARTS)], ["t/k=1"], 2),
     "regions": (["t/dt=2026-01-01/region=eu/part-00000", "t/dt=2026-01-01/region=us/a"], ["t"], 2),
+    "temporary-names": (["t/a.tmp", "t/b.tmp"], ["t"], 2),
     "named-days": (["t/dt=1/a", "t/dt=2/manifest.csv"], ["t/dt=1", "t/dt=2"], 2),
 }
 

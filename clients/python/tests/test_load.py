@@ -140,6 +140,7 @@ def test_loads_networkx_graph(client, snapshot_name, caplog, graph_class):
         ("--weight-decimals selects it", "weight_decimals selects it"),
         ("pass --decimal-separator ',' if", 'pass decimal_separator="," if'),
         ("--columns source=NAME,edge_id=-;", 'columns={"source": "NAME", "edge_id": None};'),
+        ("--directed --direction-values no=both", 'directed=True direction_values={"no": "both"}'),
         ("as in --columns u,v,w", 'as in columns=["u", "v", "w"]'),
         ("id '--directed' and --export-dir DIR", "id '--directed' and --export-dir DIR"),
     ],

@@ -117,3 +117,7 @@ def test_sends_max_distance_exactly(client, snapshot_name):
         (0, [1, 4]),
     ]:
         assert sorted(result.get_vertices_within(1, limit).vertex) == expected
+
+
+def test_writes_configuration_to_standard_output(cluster):
+    assert '"addresses"' in cluster.run_command("cluster", "refresh-config", "--output=/dev/stdout")

@@ -7,7 +7,7 @@ import re
 
 _OPTION = re.compile(
     r"(?<![^\s(])--(?P<flag>[a-z]+(?:-[a-z]+)*)(?![\w-])"
-    r"(?: (?P<value>'[^']*'|[^\s;()]*[^\s;().,:]))?"
+    r"(?: (?!--)(?P<value>'[^']*'|[^\s;()]*[^\s;().,:]))?"
 )
 _ARGUMENT_BY_FLAG = {"undirected": "directed=False", "no-index": "use_index=False"}
 _KEYWORD_BY_FLAG = {"format": "file_format"}
@@ -28,17 +28,17 @@ def _translate_option(match: re.Match[str]) -> str:
         argument = f"--{flag}"
     elif annotation.startswith("bool"):
         argument = f"{keyword}=True"
-    elif literal := _format_value(keyword, annotation, value):
+    elif literal := _format_value(annotation, value):
         return f"{keyword}={literal}"
     else:
         argument = keyword
-    return f"{argument} {translate_options(value)}" if value else argument
+    return f"{argument} {value}" if value else argument
 
 
-def _format_value(keyword: str, annotation: str, value: str) -> str | None:
+def _format_value(annotation: str, value: str) -> str | None:
     """Return None if ``value`` is the sentence's next word."""
     text = value.removeprefix("'").removesuffix("'")
-    if keyword == "columns" and re.search("[=,]", text):
+    if annotation.startswith("Mapping") and re.search("[=,]", text):
         entries = [entry.partition("=") for entry in text.split(",")]
         names = {role: name for role, _, name in entries}
         literal = json.dumps(names if "=" in text else text.split(","), ensure_ascii=False)

@@ -40,9 +40,10 @@ class PartFiles:
             self._require_commits(names_by_directory)
         if not files:
             raise _create_error("no_parts", directory)
-        for file in files:
-            if re.fullmatch(_RULES["sidecar_file"], file.name) and file.stat().st_size > 0:
-                raise _create_error("sidecar_file", file)
+        sidecars = [file for file in files if re.fullmatch(_RULES["sidecar_file"], file.name)]
+        for sidecar in sidecars:
+            if len(sidecars) < len(files) and sidecar.stat().st_size > 0:
+                raise _create_error("sidecar_file", sidecar)
         if not self.all_partitions:
             _require_one_version(directory, files)
         return files

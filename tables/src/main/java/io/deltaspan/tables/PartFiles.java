@@ -86,9 +86,13 @@ public final class PartFiles {
     if (files.isEmpty()) {
       throw createError("no_parts", directory);
     }
-    for (Path file : files) {
-      if (Rules.INSTANCE.sidecarFile().matcher(getName(file)).matches() && Files.size(file) > 0) {
-        throw createError("sidecar_file", file);
+    List<Path> sidecars =
+        files.stream()
+            .filter(file -> Rules.INSTANCE.sidecarFile().matcher(getName(file)).matches())
+            .toList();
+    for (Path sidecar : sidecars) {
+      if (sidecars.size() < files.size() && Files.size(sidecar) > 0) {
+        throw createError("sidecar_file", sidecar);
       }
     }
     List<Path> parts = files.stream().map(directory::relativize).toList();

@@ -38,13 +38,16 @@ public final class LocalFiles {
   public static void writePrivateJson(Path file, Object value) {
     try {
       byte[] content = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
-      // "cluster start" must work on a full disk, and usually has nothing new to write.
-      if (Files.isRegularFile(file)
+      Path target = OutputFiles.resolveLinks(file);
+      if (!OutputFiles.isReplaceable(target)) {
+        OutputFiles.writeFile(file, output -> output.write(content));
+      } else if (Files.isRegularFile(file)
           && Files.size(file) == content.length
           && Arrays.equals(Files.readAllBytes(file), content)) {
+        // "cluster start" must work on a full disk, and usually has nothing new to write.
         FileModes.restrictPath(file);
       } else {
-        DurableFiles.writeFile(OutputFiles.resolveLinks(file), content);
+        DurableFiles.writeFile(target, content);
       }
     } catch (IOException failure) {
       throw describeFailure("cannot write " + file, failure);

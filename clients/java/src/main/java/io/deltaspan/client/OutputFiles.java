@@ -67,7 +67,7 @@ public final class OutputFiles {
       } else if (isDescriptor && !isOpenForWriting(target)) {
         // A number that the shell did not open may be one of the JVM's own files.
         throw new IOException("the descriptor is not open for writing");
-      } else if (isDescriptor || (Files.exists(target) && !Files.isRegularFile(target))) {
+      } else if (!isReplaceable(target)) {
         try (OutputStream output = Files.newOutputStream(target, StandardOpenOption.APPEND)) {
           writer.writeContent(output);
         }
@@ -96,6 +96,12 @@ public final class OutputFiles {
       path = path.resolveSibling(Files.readSymbolicLink(path));
     }
     throw new IOException("too many levels of symbolic links");
+  }
+
+  /** Returns whether {@code target}, whose links are resolved, is a regular file or is missing. */
+  static boolean isReplaceable(Path target) {
+    return !DESCRIPTOR_PATH.matcher(target.toString()).matches()
+        && (Files.isRegularFile(target) || !Files.exists(target));
   }
 
   private static boolean isOwnDescriptor(Path path, String number) {
