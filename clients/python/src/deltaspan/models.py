@@ -117,6 +117,8 @@ class ClusterStatus(Model):
 
     nodes: list[Node]
     under_replicated_count: int
+    lost_count: int
+    misplaced_count: int
     write_refusal: str | None = None
 
 

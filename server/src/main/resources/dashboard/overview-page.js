@@ -72,8 +72,10 @@ function renderHealth(cluster, runningCount, queuedCount) {
     createTile(
       "Under-replicated parts",
       formatCount(missingCount),
-      `each part belongs on ${formatQuantity(cluster.replica_count, "machine")}`,
-      getState(missingCount === 0),
+      cluster.lost_count > 0
+        ? `no copy is left of ${formatQuantity(cluster.lost_count, "part")}`
+        : `each part belongs on ${formatQuantity(cluster.replica_count, "machine")}`,
+      cluster.lost_count > 0 ? "down" : getState(missingCount === 0),
     ),
     createTile(
       "Voters up",

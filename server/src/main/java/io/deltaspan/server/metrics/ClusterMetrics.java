@@ -49,6 +49,10 @@ public final class ClusterMetrics {
         "Parts with too few copies on live, distinct machines.",
         status::underReplicatedCount);
     metrics.addGauge(
+        "deltaspan_lost_parts", "Parts without a copy on any live machine.", status::lostCount);
+    metrics.addGauge(
+        "deltaspan_misplaced_parts", "Parts with two copies in one zone.", status::misplacedCount);
+    metrics.addGauge(
         "deltaspan_accepting_jobs",
         "1 while enough machines are up for loads and jobs, else 0.",
         () -> status.writeRefusal() == null ? 1 : 0);
