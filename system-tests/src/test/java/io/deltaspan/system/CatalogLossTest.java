@@ -105,11 +105,6 @@ class CatalogLossTest {
     assertThat(cluster.exportLines(job)).isEqualTo(expectedLines);
     cluster.run("job", "show", lostJob.jobId()).requireFailure(2, "does not exist");
     cluster.run("mst", snapshot).requireFailure(2, "suspended");
-
-    cluster.close();
-    cluster.getLauncher().getNodes().forEach(cluster.getLauncher()::startNode);
-    waitUntil("the cluster restarts", () -> cluster.run("cluster", "status").exitCode() == 0);
-    assertThat(cluster.getStatus().writeRefusal()).contains("suspended");
     assertThat(listBlobs()).containsAll(filesBefore);
     assertThat(listFiles(survivor.getDataDirectory()))
         .anyMatch(file -> file.toString().contains("retained-"));

@@ -1,0 +1,112 @@
+package io.deltaspan.control;
+
+import static io.deltaspan.control.TestCluster.TIMINGS;
+import static io.deltaspan.control.TestCluster.getIndex;
+import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.TestRequests.assertFails;
+import static io.deltaspan.control.TestRequests.createQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.storage.BlobId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The loss of a majority of the voters: prevented across zones, and otherwise repaired. */
+class VoterLossTest {
+  @TempDir Path directory;
+
+  @Test
+  void movesVotersSoThatTheFirstZoneCanBeLost() {
+    try (TestCluster cluster = new TestCluster(directory, 1, TIMINGS)) {
+      List<String> zones = List.of("a", "a", "a", "b", "c");
+      for (int index = 0; index < zones.size(); index++) {
+        cluster.setZone(index, zones.get(index));
+        cluster.startNode(index);
+        if (index >= 2) {
+          cluster.waitUntilHealthy();
+        }
+      }
+      waitUntil(
+          "each zone has one voter",
+          () ->
+              cluster.getControlPlane().getClusterView().voterAddresses().stream()
+                  .map(address -> zones.get(getIndex(address)))
+                  .sorted()
+                  .toList()
+                  .equals(List.of("a", "b", "c")));
+      IntStream.range(0, 3).forEach(cluster::killNode);
+      cluster.loadSnapshot("roads");
+    }
+  }
+
+  @Test
+  void keepsTheResultWhoseCommitARebuildLostUntilTheClusterIsResumed() throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+      SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+      StepGate gate = new StepGate(_ -> true);
+      cluster.setHook(gate);
+      JobRecord job = cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1));
+      gate.waitUntilHeld(3);
+      cluster.waitUntilHealthy();
+      Path oldLog = directory.resolve("old-log");
+      copyTree(cluster.getDirectory(2).resolve("raft"), oldLog);
+      gate.openGate();
+      long resultId = cluster.awaitJob(job).steps().getFirst().artifactId();
+      List<BlobId> resultBlobs = listBlobs(cluster, resultId);
+      assertThat(resultBlobs).isNotEmpty();
+
+      for (int index = 0; index < 3; index++) {
+        cluster.killNode(index);
+        Files.move(cluster.getDirectory(index).resolve("raft"), directory.resolve("lost" + index));
+      }
+      Files.move(oldLog, cluster.getDirectory(2).resolve("raft"));
+      IntStream.range(0, 3).forEach(cluster::startNode);
+      assertThat(cluster.getNode(0).control().rebuildCatalog(false).complete()).isFalse();
+      awaitVoters(cluster);
+      IntStream.range(0, 3).forEach(cluster::killNode);
+      IntStream.range(0, 3).forEach(cluster::startNode);
+      awaitVoters(cluster);
+
+      ControlPlane control = cluster.getControlPlane();
+      assertFails(
+          ErrorCode.CONFLICT, "suspended", () -> control.submitJob(createQuery("bo", snapshot, 1)));
+      assertThat(control.getJob(job.jobId()).attemptCount()).isEqualTo(1);
+      assertThat(listBlobs(cluster, resultId)).containsExactlyInAnyOrderElementsOf(resultBlobs);
+
+      control.resumeCluster();
+      assertThat(cluster.awaitJob(job).state()).isEqualTo(JobState.COMPLETE);
+      waitUntil("the first result is deleted", () -> listBlobs(cluster, resultId).isEmpty());
+    }
+  }
+
+  private static void awaitVoters(TestCluster cluster) {
+    waitUntil(
+        "all nodes are voters",
+        () -> cluster.getControlPlane().getClusterView().voterAddresses().size() == 3);
+  }
+
+  private static List<BlobId> listBlobs(TestCluster cluster, long artifactId) {
+    return IntStream.range(0, 3)
+        .mapToObj(index -> cluster.getNode(index).store().listBlobs())
+        .flatMap(List::stream)
+        .filter(blobId -> blobId.artifactId() == artifactId)
+        .toList();
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    try (var files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+  }
+}
