@@ -44,7 +44,7 @@ class JobCatalogTest {
             getValues(
                 "/v1/jobs?snapshot="
                     + name
-                    + "&search=MsT%20compl&limit=1&after="
+                    + "&search=MsT+compl&limit=1&after="
                     + jobIds.getFirst(),
                 "job_id"))
         .containsExactly(jobIds.get(1));
@@ -153,11 +153,12 @@ class JobCatalogTest {
   }
 
   private List<String> getValues(String path, String field) throws Exception {
-    return Json.MAPPER.readTree(sendGet(path).body()).findValuesAsText(field);
+    HttpResponse<String> response = sendGet(path);
+ assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+ return Json.MAPPER.readTree(response.body()).findValuesAsText(field);
   }
 
   private HttpResponse<String> sendGet(String path) throws Exception {
-    return TestCluster.HTTP.send(
-        cluster.createRequest("GET", path, "").build(), HttpResponse.BodyHandlers.ofString());
+    return cluster.sendAsRoot(cluster.createRequest("GET", path, ""), HttpResponse.BodyHandlers.ofString());
   }
 }

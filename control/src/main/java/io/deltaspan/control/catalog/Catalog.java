@@ -223,6 +223,7 @@ public final class Catalog implements ReplicatedState {
         jobIndex.countJobs(),
         (long) BYTES_PER_JOB * jobIndex.countJobs()
             + (long) BYTES_PER_ARTIFACT * artifacts.countArtifacts()
+            + jobIndex.getMessageBytes()
             + snapshots.getDescriptorBytes(),
         jobIndex.getDetailBytes());
   }

@@ -27,6 +27,7 @@ final class JobIndex {
 
   private final Map<UUID, JobEntry> jobOfKey = new HashMap<>();
   private long detailBytes;
+  private long messageBytes;
 
   Optional<JobEntry> findJob(String jobId) {
     return Optional.ofNullable(jobs.get(JobStatus.parseId(jobId)));
@@ -105,6 +106,11 @@ final class JobIndex {
     return detailBytes;
   }
 
+  /** Returns the size of the failed jobs' messages. */
+  long getMessageBytes() {
+    return messageBytes;
+  }
+
   void putJob(JobEntry entry) {
     Long jobNumber = entry.status().jobNumber();
     Optional.ofNullable(jobs.get(jobNumber)).ifPresent(this::removeJob);
@@ -118,6 +124,7 @@ final class JobIndex {
       unmovedJobs.put(jobNumber, entry);
     }
     detailBytes += countDetailBytes(entry);
+    messageBytes += countMessageBytes(entry.status());
   }
 
   void removeJob(JobEntry entry) {
@@ -125,6 +132,11 @@ final class JobIndex {
         .forEach(entries -> entries.remove(entry.status().jobNumber()));
     jobOfKey.remove(entry.keyDigest());
     detailBytes -= countDetailBytes(entry);
+    messageBytes -= countMessageBytes(entry.status());
+  }
+
+  private static long countMessageBytes(JobStatus job) {
+    return job.failure() == null ? 0 : job.failure().message().length();
   }
 
   private static long countDetailBytes(JobEntry entry) {

@@ -3,12 +3,30 @@ package io.deltaspan.control.leader;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.TestRequests;
+import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
   private static final ClusterSettings SETTINGS = new ClusterSettings("cluster", 2, true, false);
+
+  @Test
+  void refusesSubmissionsAtTheCatalogsLimit() {
+    List<Member> members = TestMembers.createUp(1, 2, 3);
+    long limitBytes = Admission.computeCatalogLimit(members);
+    Admission.checkCatalogSize(new Catalog.Size(7, limitBytes - 1, 0), members);
+    TestRequests.assertFails(
+        ErrorCode.BUSY,
+        "retry when",
+        () -> Admission.checkCatalogSize(new Catalog.Size(7, limitBytes - 1, 1), members));
+    TestRequests.assertFails(
+        ErrorCode.INSUFFICIENT_CAPACITY,
+        "prune",
+        () -> Admission.checkCatalogSize(new Catalog.Size(7, limitBytes, 0), members));
+  }
 
   @Test
   void refusesToDrainALiveNodeWhileTooManyOthersAreDown() {

@@ -31,6 +31,7 @@ import io.deltaspan.server.record.VerifySpec;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -109,7 +110,6 @@ public record JobSubmitter(
         caller,
         JobKind.LOAD,
         request,
-        request.name(),
         submission -> {
           long inputBytes = LoadRequestValidator.validateRequest(request, imports);
           return prepareLoad(
@@ -125,7 +125,6 @@ public record JobSubmitter(
         caller,
         JobKind.LOAD,
         request,
-        request.name(),
         submission -> {
           GraphGenerator generator =
               GraphGenerator.create(
@@ -140,25 +139,16 @@ public record JobSubmitter(
 
   public JobRecord submitSssp(Caller caller, SsspRequest request) {
     return submitOnce(
-        caller,
-        JobKind.SSSP,
-        request,
-        request.snapshot(),
-        submission -> prepareSssp(submission, request));
+        caller, JobKind.SSSP, request, submission -> prepareSssp(submission, request));
   }
 
   public JobRecord submitMst(Caller caller, MstRequest request) {
-    return submitOnce(
-        caller,
-        JobKind.MST,
-        request,
-        request.snapshot(),
-        submission -> prepareMst(submission, request));
+    return submitOnce(caller, JobKind.MST, request, submission -> prepareMst(submission, request));
   }
 
   public JobRecord submitVerify(Caller caller, VerifyRequest request) {
     return submitOnce(
-        caller, JobKind.VERIFY, request, null, submission -> prepareVerify(submission, request));
+        caller, JobKind.VERIFY, request, submission -> prepareVerify(submission, request));
   }
 
   /** Builds the snapshot's index again, or returns the build that is already under way. */
@@ -167,21 +157,12 @@ public record JobSubmitter(
     if (buildId != null && !control.getJobStatus(buildId).state().isTerminal()) {
       return control.getJob(buildId);
     }
-    return submitOnce(
-        caller, JobKind.INDEX, name, name, submission -> prepareReindex(submission, name));
+    return submitOnce(caller, JobKind.INDEX, name, submission -> prepareReindex(submission, name));
   }
 
-  /**
-   * Looks up the key first, so that a repetition succeeds although its input is gone by now.
-   *
-   * @param snapshotName the snapshot that {@code request} names, if it names one
-   */
+  /** Looks up the key first, so that a repetition succeeds although its input is gone by now. */
   private JobRecord submitOnce(
-      Caller caller,
-      JobKind kind,
-      Object request,
-      @Nullable String snapshotName,
-      Function<Submission, JobRequest> prepare) {
+      Caller caller, JobKind kind, Object request, Function<Submission, JobRequest> prepare) {
     Submission submission =
         new Submission(caller, kind, RequestDigest.digestRequest(kind, request));
     JobRecord earlier =
@@ -192,29 +173,38 @@ public record JobSubmitter(
       return control.submitJob(prepare.apply(submission));
     }
     if (earlier.status().requestDigest() == 0
-        && !matchesWithoutDigest(earlier, kind, snapshotName, () -> prepare.apply(submission))) {
+        && (earlier.status().kind() != kind || !matchesWithoutDigest(earlier, request))) {
       throw earlier.status().createKeyConflict(caller.idempotencyKey());
     }
     return earlier;
   }
 
   /** Version 1 stored no digest, so its jobs are compared by what they compute. */
-  private static boolean matchesWithoutDigest(
-      JobRecord earlier,
-      JobKind kind,
-      @Nullable String snapshotName,
-      Supplier<JobRequest> prepared) {
-    if (earlier.status().kind() != kind
-        || (snapshotName != null && !snapshotName.equals(earlier.status().snapshotName()))) {
-      return false;
-    }
-    boolean hasSources =
-        kind == JobKind.SSSP
-            && (earlier.state() == JobState.COMPLETE || !earlier.state().isTerminal());
-    return !hasSources
-        || SsspSpec.decode(earlier)
-            .sourceNames()
-            .equals(prepared.get().spec().unpack(SsspSpec.class).sourceNames());
+  private boolean matchesWithoutDigest(JobRecord earlier, Object request) {
+    String name = earlier.status().snapshotName();
+    // A failed or cancelled job has no specification left, and no result to mistake.
+    boolean isAbandoned = earlier.state().isTerminal() && earlier.state() != JobState.COMPLETE;
+    Supplier<LoadSpec> loadSpec = () -> earlier.request().spec().unpackStrictly(LoadSpec.class);
+    return switch (request) {
+      case LoadRequest load ->
+          name.equals(load.name()) && (isAbandoned || load.equals(loadSpec.get().files()));
+      case GenerateRequest generate ->
+          name.equals(generate.name())
+              && (isAbandoned || generate.equals(loadSpec.get().generator()));
+      case SsspRequest sssp ->
+          name.equals(sssp.snapshot()) && (isAbandoned || hasSources(earlier, sssp));
+      case MstRequest mst -> name.equals(mst.snapshot());
+      case VerifyRequest verify ->
+          isAbandoned || Objects.equals(verify.jobId(), earlier.request().inputJobId());
+      default -> false;
+    };
+  }
+
+  private boolean hasSources(JobRecord job, SsspRequest request) {
+    SnapshotRecord snapshot = control.getSnapshot(job.status().snapshotName());
+    return SsspSpec.decode(job)
+        .sourceNames()
+        .equals(resolver.resolveVertices(snapshot, "source", listSources(request)).names());
   }
 
   private static JobRequest prepareLoad(
@@ -240,7 +230,7 @@ public record JobSubmitter(
     return submission.createRequest(snapshot, null, false, footprint, Map.of());
   }
 
-  private JobRequest prepareSssp(Submission submission, SsspRequest request) {
+  private static List<String> listSources(SsspRequest request) {
     List<String> sourceNames =
         requireField("sources", request.sources()).stream()
             .distinct()
@@ -251,6 +241,11 @@ public record JobSubmitter(
           ErrorCode.INVALID_INPUT,
           "a job takes 1 to " + MAX_SOURCE_COUNT + " sources, not " + request.sources().size());
     }
+    return sourceNames;
+  }
+
+  private JobRequest prepareSssp(Submission submission, SsspRequest request) {
+    List<String> sourceNames = listSources(request);
     SnapshotRecord snapshot = control.getSnapshot(requireField("snapshot", request.snapshot()));
     SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
     long delta =
