@@ -154,11 +154,12 @@ class JobCatalogTest {
 
   private List<String> getValues(String path, String field) throws Exception {
     HttpResponse<String> response = sendGet(path);
- assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
- return Json.MAPPER.readTree(response.body()).findValuesAsText(field);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return Json.MAPPER.readTree(response.body()).findValuesAsText(field);
   }
 
   private HttpResponse<String> sendGet(String path) throws Exception {
-    return cluster.sendAsRoot(cluster.createRequest("GET", path, ""), HttpResponse.BodyHandlers.ofString());
+    return cluster.sendAsRoot(
+        cluster.createRequest("GET", path, ""), HttpResponse.BodyHandlers.ofString());
   }
 }
