@@ -1,6 +1,7 @@
 """The command line and Python write output files alike, and lose nothing that was there."""
 
 import io
+import json
 import os
 import stat
 import subprocess
@@ -119,5 +120,11 @@ def test_sends_max_distance_exactly(client, snapshot_name):
         assert sorted(result.get_vertices_within(1, limit).vertex) == expected
 
 
-def test_writes_configuration_to_standard_output(cluster):
-    assert '"addresses"' in cluster.run_command("cluster", "refresh-config", "--output=/dev/stdout")
+def test_writes_configuration_to_descriptors(cluster, tmp_path):
+    command = [LAUNCHER, "cluster", "refresh-config", "--config", cluster.config_path, "--output"]
+    for name in ("stdout", "stderr"):
+        (tmp_path / name).write_text("kept")
+        with (tmp_path / name).open("a") as file:
+            subprocess.run([*command, f"/dev/{name}"], check=True, timeout=300, **{name: file})
+        content = (tmp_path / name).read_text()
+        assert (content[:4], "addresses" in json.loads(content[4:])) == ("kept", True)

@@ -8,6 +8,9 @@ import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.OutputFiles;
+import io.deltaspan.common.Json;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -246,6 +249,10 @@ final class ClusterCommand extends BaseCommand {
               description = "The file to write or replace.")
           Path outputFile) {
     ClientConfig config = refreshAddresses(getMain().readConfig(), createClient());
+    if (OutputFiles.isStandardOutput(outputFile)) {
+      getConsole().printResult(config, new String(Json.encode(config), StandardCharsets.UTF_8));
+      return;
+    }
     config.write(outputFile);
     getConsole()
         .printResult(
