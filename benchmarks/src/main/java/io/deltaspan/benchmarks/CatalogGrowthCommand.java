@@ -1,6 +1,5 @@
 package io.deltaspan.benchmarks;
 
-import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobQuery;
 import io.deltaspan.api.SsspRequest;
@@ -10,14 +9,15 @@ import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.LocalFiles;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.JobStatus;
-import io.deltaspan.tables.generate.GraphGenerator;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +26,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -42,9 +42,13 @@ import picocli.CommandLine.Spec;
     footer = {"%nExample:", "  bin/benchmark catalog-growth --jobs 100000"})
 final class CatalogGrowthCommand implements Callable<Integer> {
   private static final String SNAPSHOT = "roads";
+  private static final int VERTEX_COUNT = 600;
   private static final int DEPOT_COUNT = 500;
   private static final int ORIGINAL_COUNT = 4;
   private static final int PAGE_SIZE = 100;
+
+  /** Three copies of four files, in blocks of 4 KiB. */
+  private static final long DISK_BYTES_PER_JOB = 160 << 10;
 
   @Option(
       names = "--jobs",
@@ -62,7 +66,7 @@ final class CatalogGrowthCommand implements Callable<Integer> {
 
   @Option(
       names = "--seed",
-      description = "Seed of the graph, the depots and the samples (default: 1).")
+      description = "Seed of the weights, the depots and the samples (default: 1).")
   long seed = 1;
 
   @Option(
@@ -77,15 +81,19 @@ final class CatalogGrowthCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    long neededBytes = DISK_BYTES_PER_JOB * copyCount;
+    if (workDirectory.toFile().getUsableSpace() < neededBytes + neededBytes / 4) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "%d jobs need about %d MiB in %s; pass fewer --jobs or another --work-dir"
+              .formatted(copyCount, neededBytes >> 20, workDirectory));
+    }
     ClusterOptions options = new ClusterOptions().setHeapBytes(512L << 20).setThreadCount(1);
     Random random = new Random(seed);
     try (TemporaryCluster temporary = new TemporaryCluster(workDirectory, options)) {
       LocalCluster cluster = temporary.getCluster();
       DeltaspanClient client = cluster.createClient();
-      awaitJob(
-          client,
-          client.submitGenerate(
-              new GenerateRequest(SNAPSHOT, "transport", GraphGenerator.MIN_SCALE, seed)));
+      loadGraph(client, cluster.getDirectory().resolve("edges.csv"), random);
       List<Job> originals = new ArrayList<>();
       for (int index = 0; index < ORIGINAL_COUNT; index++) {
         originals.add(runDepots(client, random));
@@ -126,16 +134,26 @@ final class CatalogGrowthCommand implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  private Job runDepots(DeltaspanClient client, Random random) {
+  /**
+   * The catalog's size does not depend on the graph, and separate edges give the smallest results.
+   */
+  private static void loadGraph(DeltaspanClient client, Path file, Random random)
+      throws IOException {
+    Files.write(
+        file,
+        IntStream.range(0, VERTEX_COUNT / 2)
+            .mapToObj(edge -> 2 * edge + "," + (2 * edge + 1) + "," + random.nextInt(1000))
+            .toList());
+    client.loadFiles(List.of(file), new LoadOptions(SNAPSHOT, false), ProgressListener.NONE);
+  }
+
+  private static Job runDepots(DeltaspanClient client, Random random) {
     List<String> depots =
-        new ArrayList<>(
-            LongStream.of(
-                    GraphGenerator.create("transport", GraphGenerator.MIN_SCALE, seed)
-                        .drawDepots(DEPOT_COUNT))
-                .mapToObj(Long::toString)
-                .toList());
+        new ArrayList<>(IntStream.range(0, VERTEX_COUNT).mapToObj(Integer::toString).toList());
     Collections.shuffle(depots, random);
-    return awaitJob(client, client.submitSssp(new SsspRequest(SNAPSHOT, depots, null, false)));
+    return awaitJob(
+        client,
+        client.submitSssp(new SsspRequest(SNAPSHOT, depots.subList(0, DEPOT_COUNT), null, false)));
   }
 
   private void timeLists(DeltaspanClient client, long lastNumber, Random random) {
