@@ -153,7 +153,6 @@ class OpenApiTest {
         comparison.formatted("b907e3d934aafe121c100e0090407a7b1a016f0d548114b356a8676c59c10dce"));
     callOperation(200, "POST /v1/prune-plan", "{'created_before': '2026-01-31T00:00:00Z'}");
     callOperation(200, "POST /v1/snapshots/described/reindex", "");
-    callOperation(200, "POST /v1/snapshots/described/reindex", "");
     getBody("/v1/jobs?state=complete&limit=2");
     getBody(search + "/trace");
     getBody(search + "/distance?source=0&vertex=2");
