@@ -40,6 +40,9 @@ Each worker inspects its own files, and a compressed file only as a stream, so a
 A part may really continue another file than the first. After parsing, a part without a header is therefore refused if any part
 of the same separator and field count has its roles in another order.
 
+Weight columns must have one name. The first rule kept `cost` and `weight` apart, and so refused a load of Spark and Arrow parts
+in an existing system test. Neither name states a quantity or a unit, so they now count as one.
+
 ## Row names
 
 A header with one name fewer than the rows has fields means row names, or a separator at the end of each row. Row names are

@@ -3,12 +3,14 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -41,6 +43,13 @@ class InputCasesTest {
     return lines.stream().filter(line -> !line.isBlank() && !line.startsWith("#")).toList();
   }
 
+  @Test
+  void coversEveryDirectory() throws IOException {
+    assertThat(CASES.toFile().listFiles(File::isDirectory))
+        .extracting(File::getName)
+        .isSubsetOf(listCases().stream().map(line -> line.split("/", 2)[0]).toList());
+  }
+
   @ParameterizedTest
   @MethodSource("listCases")
   void givesTheExpectedResultOrRefusal(String line) {
@@ -60,14 +69,18 @@ class InputCasesTest {
       job.requireFailure(2, fragments);
       return;
     }
+    CommandResult export =
+        cluster.run("export", job.decodeJson(Job.class).jobId(), "--output", "-");
     assertThat(
-            cluster.exportLines(job.decodeJson(Job.class)).stream()
+            export.listLines().stream()
                 .skip(1)
-                .map(row -> row.split(","))
-                .map(row -> command.startsWith("mst") ? row[0] : row[1] + ":" + row[2]))
+                .map(
+                    row ->
+                        row.replaceFirst(
+                            "(.*?),(.*),(.*)", command.startsWith("mst") ? "$1" : "$2:$3")))
         .as(line)
         .containsExactlyInAnyOrder(fields[2].split(" "));
-    assertThat(load.error() + job.error()).as(line).contains(fragments);
+    assertThat(load.error() + job.error() + export.error()).as(line).contains(fragments);
   }
 
   private CommandResult runCommand(String arguments) {

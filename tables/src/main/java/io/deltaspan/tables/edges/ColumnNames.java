@@ -23,7 +23,7 @@ final class ColumnNames {
               + FORWARD);
 
   /** The names of a weight that say neither what it measures nor in which unit. */
-  static final Pattern GENERIC_WEIGHT = Pattern.compile("(edge)?weights?|w|wt|value");
+  static final Pattern GENERIC_WEIGHT = Pattern.compile("(edge)?(weights?|cost)|w|wt|value");
 
   /** No name matches two of these. */
   private static final Map<ColumnRole, Pattern> NAMES_BY_ROLE =
@@ -46,6 +46,7 @@ final class ColumnNames {
           ColumnRole.DIRECTION,
           Pattern.compile(
               "(is)?((un|bi)?directed|(one|two|both)ways?|(uni|bi)directional)|dirflag"
+                  + "|oneway(flag|ind|code|dir|status|street|road)"
                   + "|(travel|traffic|traf|flow|link|edge)?dir(ection(ality)?)?((of)?travel)?"));
 
   /** The part of a name that marks a reverse weight, and what its forward weight has instead. */

@@ -2,6 +2,7 @@ package io.deltaspan.tables.edges;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.PartFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -37,8 +39,8 @@ public record IdList(List<String> ids, @Nullable String note) {
   }
 
   /**
-   * Reads {@code path}, which may be a pipe. Throws INVALID_INPUT if the file is unreadable,
-   * ambiguous or has no ids.
+   * Reads {@code path}, which may be a pipe or a directory of parts. Throws INVALID_INPUT if the
+   * file is unreadable, ambiguous or has no ids.
    *
    * @param idColumn the value of {@code --id-column}
    * @param idTypeQuery whether the snapshot has text ids; called at most once, if that matters
@@ -49,7 +51,39 @@ public record IdList(List<String> ids, @Nullable String note) {
         () ->
             Boolean.TRUE.equals(
                 answer.updateAndGet(known -> known != null ? known : idTypeQuery.getAsBoolean()));
-    LocalFile file = new LocalFile(path.toString(), readBytes(path));
+    List<IdList> parts = new ArrayList<>();
+    try {
+      for (Path part : Files.isDirectory(path) ? listParts(path) : List.of(path)) {
+        parts.add(readPart(part, idColumn, hasTextIds));
+      }
+    } catch (NoSuchFileException e) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " does not exist", e);
+    } catch (IOException e) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "cannot read " + path + ": " + e.getMessage(), e);
+    }
+    List<String> ids = parts.stream().flatMap(part -> part.ids().stream()).toList();
+    if (ids.isEmpty()) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " contains no vertex ids");
+    }
+    return new IdList(ids, parts.getFirst().note());
+  }
+
+  private static List<Path> listParts(Path directory) throws IOException {
+    try {
+      return new PartFiles(false, false)
+          .listParts(directory).stream().map(directory::resolve).toList();
+    } catch (DeltaspanException e) {
+      // The options that override these refusals belong to loads.
+      String message = String.valueOf(e.getMessage());
+      throw new DeltaspanException(
+          e.getCode(), message.replaceFirst("[;,] (if [^;]*, |or )pass --.*", ""), e);
+    }
+  }
+
+  private static IdList readPart(Path path, @Nullable String idColumn, BooleanSupplier hasTextIds)
+      throws IOException {
+    LocalFile file = new LocalFile(path.toString(), Files.readAllBytes(path));
     try {
       if (ParquetReader.isParquet(file.bytes())) {
         try (ParquetReader reader = new ParquetReader(file)) {
@@ -85,9 +119,6 @@ public record IdList(List<String> ids, @Nullable String note) {
             : named.stream().findFirst().orElse(0);
     List<String> ids =
         table.readIds(index).stream().map(id -> normalizeId(id, hasTextIds)).toList();
-    if (ids.isEmpty()) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " contains no vertex ids");
-    }
     return new IdList(
         ids,
         named.size() > 1
@@ -130,11 +161,12 @@ public record IdList(List<String> ids, @Nullable String note) {
       return true;
     }
     List<String> ids = table.readIds(index);
-    return IntStream.of(0, 1)
-        .anyMatch(
-            first ->
-                IntStream.range(0, ids.size())
-                    .allMatch(row -> ids.get(row).equals(Integer.toString(first + row))));
+    return !ids.isEmpty()
+        && IntStream.of(0, 1)
+            .anyMatch(
+                first ->
+                    IntStream.range(0, ids.size())
+                        .allMatch(row -> ids.get(row).equals(Integer.toString(first + row))));
   }
 
   private static List<Integer> findColumns(List<String> header, Pattern normalizedName) {
@@ -152,16 +184,5 @@ public record IdList(List<String> ids, @Nullable String note) {
             && !hasTextIds.getAsBoolean()
         ? Long.toString(integer.getAsLong())
         : id;
-  }
-
-  private static byte[] readBytes(Path path) {
-    try {
-      return Files.readAllBytes(path);
-    } catch (NoSuchFileException e) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " does not exist", e);
-    } catch (IOException e) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "cannot read " + path + ": " + e.getMessage(), e);
-    }
   }
 }

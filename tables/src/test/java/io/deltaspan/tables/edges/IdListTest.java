@@ -149,6 +149,19 @@ class IdListTest {
         .hasMessageContainingAll("no column 'stop'", "'name', 'node'");
   }
 
+  @Test
+  void readsADirectoryOfParts() throws IOException {
+    String suffix = "-a8e42d81-4ec6-4ae3-af14-f4175764d3b7-c000.csv";
+    Files.writeString(directory.resolve("part-00000" + suffix), "name,depot\n");
+    Files.writeString(directory.resolve("part-00001" + suffix), "name,depot\na,7\n");
+    Files.writeString(directory.resolve("part-00002" + suffix), "name,depot\nb,8\n");
+    assertThatThrownBy(() -> readIds(directory, () -> false))
+        .hasMessageContaining("_SUCCESS")
+        .hasMessageNotContaining("--");
+    Files.createFile(directory.resolve("_SUCCESS"));
+    assertThat(readIds(directory, () -> false)).containsExactly("7", "8");
+  }
+
   private static List<String> readIds(Path file, BooleanSupplier hasTextIds) {
     return IdList.readFile(file, null, hasTextIds).ids();
   }
