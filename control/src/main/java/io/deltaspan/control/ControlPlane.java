@@ -35,7 +35,11 @@ public interface ControlPlane {
   JobStatus getJobStatus(String jobId);
 
   /** Returns as soon as the job is terminal, or in its current state after {@code timeout}. */
-  JobRecord awaitJob(String jobId, Duration timeout);
+  JobStatus awaitJobStatus(String jobId, Duration timeout);
+
+  default JobRecord awaitJob(String jobId, Duration timeout) {
+    return getJob(awaitJobStatus(jobId, timeout).jobId());
+  }
 
   /** Returns jobs in order of submission. The stream reads one page at a time. */
   Stream<JobStatus> streamJobs(JobFilter filter);

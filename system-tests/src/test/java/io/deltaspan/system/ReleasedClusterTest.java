@@ -17,6 +17,7 @@ import io.deltaspan.client.SnapshotLoad;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.Role;
 import io.deltaspan.faults.GraphOracle;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -318,6 +319,23 @@ class ReleasedClusterTest {
     Path depotsFile = cluster.writeFile(String.join("\n", depots));
     OracleAssertions.assertDistances(
         cluster, cluster.runJob("sssp", name, "--sources-file", depotsFile), graph, depots);
+  }
+
+  /** The release kept only the hash of a revoked token. This test changes the list of jobs. */
+  @Test
+  @Order(9)
+  void keepsDataOfNameThatTheReleaseRevokedFromNewToken() {
+    assertThat(ada.getIdentity().role()).isEqualTo(Role.ANALYST);
+    Job job =
+        ada.listJobs().stream()
+            .filter(each -> each.user().equals("former"))
+            .findFirst()
+            .orElseThrow();
+    cluster
+        .run("token", "create", "former", "--output", DIRECTORY.resolve("successor.json"))
+        .requireSuccess();
+    assertErrorCode(ErrorCode.FORBIDDEN, () -> createClient("successor").deleteJob(job.jobId()));
+    assertThat(ada.getJob(job.jobId()).user()).isEqualTo("former~revoked");
   }
 
   /** After the repair, every part must survive the loss of two more of its released holders. */

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
+import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.Json;
-import java.io.IOException;
+import java.io.BufferedReader;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,15 +32,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Heavy and half-sent requests, on one node of 512 MiB. */
 @Timeout(600)
 class RequestLimitsTest {
-  private static final int CLIENT_COUNT = 40;
   private static TestCluster cluster;
-
-  @TempDir Path directory;
 
   @BeforeAll
   static void startCluster() {
@@ -56,11 +56,11 @@ class RequestLimitsTest {
         .collect(Collectors.joining("\n", "", "\n"));
   }
 
-  private static <T> List<T> runConcurrently(Callable<T> task) throws Exception {
-    try (ExecutorService executor = Executors.newFixedThreadPool(CLIENT_COUNT)) {
+  private static <T> List<T> runConcurrently(int count, Callable<T> task) throws Exception {
+    try (ExecutorService executor = Executors.newFixedThreadPool(count)) {
       List<T> results = new ArrayList<>();
       for (Future<T> future :
-          executor.invokeAll(Stream.generate(() -> task).limit(CLIENT_COUNT).toList())) {
+          executor.invokeAll(Stream.generate(() -> task).limit(count).toList())) {
         results.add(future.get());
       }
       return results;
@@ -68,14 +68,16 @@ class RequestLimitsTest {
   }
 
   /** Returns the status of each concurrent request; a refusal must be planned, not a full heap. */
-  private static List<Integer> postConcurrently(String path, byte[] body) throws Exception {
+  private static List<Integer> sendConcurrently(int count, String method, String path, byte[] body)
+      throws Exception {
     return runConcurrently(
+        count,
         () -> {
           HttpResponse<String> response =
               cluster.sendAsRoot(
                   cluster
-                      .createRequest("POST", path, "")
-                      .POST(HttpRequest.BodyPublishers.ofByteArray(body)),
+                      .createRequest(method, path, "")
+                      .method(method, HttpRequest.BodyPublishers.ofByteArray(body)),
                   info ->
                       info.statusCode() == 200
                           ? HttpResponse.BodySubscribers.replacing("")
@@ -114,7 +116,8 @@ class RequestLimitsTest {
           "{\"snapshot\": \"missing\", \"sources\": ["
               + element.repeat(16_000_000 / element.length())
               + "1]}";
-      assertThat(postConcurrently("/v1/jobs/sssp", body.getBytes(StandardCharsets.UTF_8)))
+      assertThat(
+              sendConcurrently(40, "POST", "/v1/jobs/sssp", body.getBytes(StandardCharsets.UTF_8)))
           .isSubsetOf(404, 413, 429)
           .containsAnyOf(404, 413);
     }
@@ -127,7 +130,7 @@ class RequestLimitsTest {
     Job job = cluster.runJob("sssp", cluster.loadText(tree, "--directed"), "--source=0");
     List<String> targets = IntStream.range(0, targetCount).mapToObj(Integer::toString).toList();
     byte[] body = Json.encode(new ExportRequest(null, targets, null, null));
-    assertThat(postConcurrently("/v1/jobs/" + job.jobId() + "/export", body))
+    assertThat(sendConcurrently(40, "POST", "/v1/jobs/" + job.jobId() + "/export", body))
         .isSubsetOf(200, 429)
         .contains(200);
 
@@ -147,6 +150,18 @@ class RequestLimitsTest {
             "--targets-file",
             cluster.writeFile(joinLines(1_900_000, Integer::toString)))
         .requireFailure(2, "too many targets");
+  }
+
+  @Test
+  void servesManyReadersOfAJobWithLargeDetails() throws Exception {
+    IntFunction<String> formatId = vertex -> "x".repeat(1000) + vertex;
+    String edges =
+        "source,target,weight\n" + joinLines(4000, vertex -> formatId.apply(vertex) + ",hub,1");
+    Path sources = cluster.writeFile(joinLines(4000, formatId));
+    Job job =
+        cluster.runJob("sssp", cluster.loadText(edges, "--directed"), "--sources-file", sources);
+    assertThat(sendConcurrently(200, "GET", "/v1/jobs/" + job.jobId(), new byte[0]))
+        .containsOnly(200);
   }
 
   /** On a path of unit edges, so that each row's distance follows from its ids. */
@@ -170,16 +185,27 @@ class RequestLimitsTest {
   }
 
   /** Checks that the rows have distinct ids, which differ by the distance or weight. */
-  private void checkExport(Job job, long expectedRowCount, Object... options) throws IOException {
-    Path file = directory.resolve("rows.csv");
-    cluster
-        .run(
-            Stream.concat(Stream.of("export", job.jobId(), "--output", file), Stream.of(options))
-                .toArray())
-        .requireSuccess();
-    try (Stream<String> lines = Files.lines(file)) {
+  private static void checkExport(Job job, long expectedRowCount, boolean isNearest)
+      throws Exception {
+    Pipe pipe = Pipe.open();
+    FutureTask<Boolean> download =
+        new FutureTask<>(
+            () -> {
+              try (OutputStream output = Channels.newOutputStream(pipe.sink())) {
+                ExportRequest request = new ExportRequest(null, null, null, isNearest, null, null);
+                cluster
+                    .getLauncher()
+                    .createClient()
+                    .exportResult(job.jobId(), request, output, ProgressListener.NONE);
+              }
+              return true;
+            });
+    Thread.ofPlatform().start(download);
+    try (BufferedReader reader =
+        new BufferedReader(Channels.newReader(pipe.source(), StandardCharsets.UTF_8))) {
       long[] pairs =
-          lines
+          reader
+              .lines()
               .skip(1)
               .map(line -> List.of(line.split(",", -1)).reversed())
               .filter(
@@ -189,6 +215,7 @@ class RequestLimitsTest {
               .mapToLong(row -> (long) parseId(row.get(2)) << 32 | parseId(row.get(1)))
               .sorted()
               .toArray();
+      download.get();
       assertThat(pairs.length).isEqualTo(expectedRowCount);
       assertThat(IntStream.range(1, pairs.length).filter(index -> pairs[index] == pairs[index - 1]))
           .isEmpty();
@@ -197,7 +224,7 @@ class RequestLimitsTest {
 
   @Test
   void exportsLongIdsFromShortDepots() throws Exception {
-    checkExport(searchPath(22_500, 200, 150), 150 * 22_500);
+    checkExport(searchPath(22_500, 200, 150), 150 * 22_500, false);
   }
 
   @Test
@@ -212,8 +239,8 @@ class RequestLimitsTest {
             .body();
     assertThat(Json.MAPPER.readValue(plan, ExportPlan.class).cells())
         .anyMatch(cell -> cell.pieceCount() > 1);
-    checkExport(job, 2 * 30_000);
-    checkExport(job, 30_000, "--nearest");
-    checkExport(cluster.runJob("mst", job.snapshot()), 30_000 - 1);
+    checkExport(job, 2 * 30_000, false);
+    checkExport(job, 30_000, true);
+    checkExport(cluster.runJob("mst", job.snapshot()), 30_000 - 1, false);
   }
 }

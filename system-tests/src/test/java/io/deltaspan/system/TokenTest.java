@@ -81,7 +81,7 @@ class TokenTest {
   private static Role getExpectedRole(String method, String path) {
     if (path.matches("/v1/(identity|cluster|metrics.*)")) {
       return Role.MONITOR;
-    } else if (path.matches("/v1/(tokens|nodes).*")) {
+    } else if (path.matches("/v1/(tokens|nodes|cluster/).*")) {
       return Role.ADMIN;
     }
     boolean onlyReads =
@@ -132,7 +132,7 @@ class TokenTest {
           int status = sendRequest(token.getKey(), method, path, "").statusCode();
           assertThat(status)
               .as("%s %s as %s", method, path, token.getValue())
-              .isIn(isAllowed && !isRenewal ? List.of(200, 400, 404) : List.of(403));
+              .isIn(isAllowed && !isRenewal ? List.of(200, 204, 400, 404, 409) : List.of(403));
         }
       }
     }

@@ -73,19 +73,20 @@ public final class RemoteControlPlane implements ControlPlane {
 
   @Override
   public JobRecord getJob(String jobId) {
-    return awaitJob(jobId, Duration.ZERO);
+    LeaderProtocol.JobReply reply = queryJob(jobId, 0, true);
+    return new JobRecord(
+        reply.status(), reply.details() != null ? reply.details() : readDetails(reply));
   }
 
   @Override
-  public JobRecord awaitJob(String jobId, Duration timeout) {
+  public JobStatus awaitJobStatus(String jobId, Duration timeout) {
     long startNanos = System.nanoTime();
     while (true) {
       long remainingMillis = timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
       long waitMillis = Math.clamp(remainingMillis, 0, MAX_WAIT_MILLIS);
-      LeaderProtocol.JobReply reply = queryJob(jobId, waitMillis, true);
-      if (reply.status().state().isTerminal() || remainingMillis <= MAX_WAIT_MILLIS) {
-        return new JobRecord(
-            reply.status(), reply.details() != null ? reply.details() : readDetails(reply));
+      JobStatus status = queryJob(jobId, waitMillis, false).status();
+      if (status.state().isTerminal() || remainingMillis <= MAX_WAIT_MILLIS) {
+        return status;
       }
     }
   }

@@ -25,6 +25,7 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
 import io.deltaspan.server.job.CatalogViews;
+import io.deltaspan.server.job.JobDescriber;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
 import io.deltaspan.server.job.LoadComparator;
@@ -46,6 +47,7 @@ public record ApiRoutes(
 
   public List<Route> listRoutes() {
     ControlPlane control = node.getControlPlane();
+    JobDescriber jobs = new JobDescriber(control);
     List<Route> routes =
         List.of(
             declare(
@@ -107,13 +109,15 @@ public record ApiRoutes(
                     "getJob",
                     "A job, as soon as it has finished or after wait_millis (0 to 60000).")
                 .withResponse(Job.class)
-                .serve(this::awaitJob),
+                .serve(
+                    request -> jobs.awaitJob(request.getPathParameter(), request.getWaitTimeout())),
             declare(
                     ANALYST,
                     "POST /v1/jobs/{job_id}/cancel",
                     "cancelJob",
                     "Cancels an unfinished job. For its owner or an administrator.")
                 .withResponse(Job.class)
+                .withConcurrencyLimit(MAX_LISTING_COUNT)
                 .serve(request -> JobViews.describeJob(control.cancelJob(getOwnedJobId(request)))),
             declare(
                     ANALYST,
@@ -222,10 +226,5 @@ public record ApiRoutes(
         request.getCount("copies", Integer.MAX_VALUE),
         node.getNodeId(),
         node.getControlPlane()::getClusterView);
-  }
-
-  private Job awaitJob(ApiRequest request) {
-    return JobViews.describeJob(
-        node.getControlPlane().awaitJob(request.getPathParameter(), request.getWaitTimeout()));
   }
 }

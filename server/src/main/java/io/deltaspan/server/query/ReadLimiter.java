@@ -62,7 +62,7 @@ public final class ReadLimiter {
     return buffers.reserveBytes(Math.min(sizeBytes, getRequestBytes()), memoryTimeout);
   }
 
-  private static <T> T runWithPermit(Semaphore threads, Supplier<T> computation) {
+  static <T> T runWithPermit(Semaphore threads, Supplier<T> computation) {
     threads.acquireUninterruptibly();
     try {
       return computation.get();

@@ -17,6 +17,7 @@ import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.storage.BlobId;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,10 @@ public final class ResultCatalog {
   private final ArtifactReader artifacts;
   private final VertexResolver resolver;
   private final LongAdder decodedColumnCount = new LongAdder();
+
+  /** The details of a job with many sources take megabytes while they are decoded. */
+  private final Semaphore decoders = new Semaphore(4, true);
+
   private final Cache<String, Result> results =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_DETAIL_BYTES)
@@ -98,7 +103,8 @@ public final class ResultCatalog {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, "job " + jobId + " is " + state + " and has no result");
     }
-    return results.get(jobId, _ -> createResult(control.getJob(jobId)));
+    return results.get(
+        jobId, _ -> ReadLimiter.runWithPermit(decoders, () -> createResult(control.getJob(jobId))));
   }
 
   private Result createResult(JobRecord job) {

@@ -35,7 +35,7 @@ public record UploadCleaner(
     try {
       // Long polls from every node would occupy the leader's handlers during the whole step.
       stepDriver.join().awaitSteps(jobId);
-      while (!controlPlane.join().awaitJob(jobId, POLL_TIMEOUT).state().isTerminal()) {
+      while (!controlPlane.join().awaitJobStatus(jobId, POLL_TIMEOUT).state().isTerminal()) {
         LOG.debug("job {} is still running", jobId);
       }
     } catch (DeltaspanException failure) {
