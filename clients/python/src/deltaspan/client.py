@@ -154,9 +154,7 @@ class Client(TokenMethods):
             logger.warning("snapshot '%s': %s", name, translate_options(note))
         return snapshot
 
-    def generate_snapshot(
-        self, name: str, model: Literal["transport", "kronecker"], *, scale: int, seed: int = 1
-    ) -> Snapshot:
+    def generate_snapshot(self, name: str, model: str, *, scale: int, seed: int = 1) -> Snapshot:
         """Generate a graph of about ``2**scale`` vertices on the nodes."""
         self._run_job("generate", {"name": name, "model": model, "scale": scale, "seed": seed})
         return self.get_snapshot(name)

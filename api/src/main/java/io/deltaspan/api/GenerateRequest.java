@@ -1,4 +1,4 @@
 package io.deltaspan.api;
 
-/** Submits the load of a generated graph; {@code model} is transport or kronecker. */
+/** Submits the load of a generated graph; {@code model} names its shape, such as transport. */
 public record GenerateRequest(String name, String model, int scale, long seed) {}

@@ -33,7 +33,8 @@ final class Workload {
 
   @Option(
       names = "--model",
-      description = "transport (default), kronecker, or a workload of scale-failures.")
+      description =
+          GraphGenerator.MODELS + "; or a workload of scale-failures (default: transport).")
   String model = "transport";
 
   @Option(
@@ -116,9 +117,7 @@ final class Workload {
     return client.awaitCompletion(job, ProgressListener.NONE);
   }
 
-  /**
-   * Returns the whole graph, for the oracles. Its weights are integers, which float64 sums exactly.
-   */
+  /** Returns the whole graph, for the oracles. */
   TestGraph readGraph() throws IOException {
     if (edgesFile != null) {
       return new TestGraph(IntegerEdgeList.readEdges(edgesFile), directed, WeightFormat.INTEGER);
@@ -133,6 +132,7 @@ final class Workload {
             .parallel()
             .mapToObj(generator::generateBlock)
             .toList();
-    return TestGraph.concatenateBatches(blocks);
+    return new TestGraph(
+        TestGraph.concatenateBatches(blocks).edges(), false, generator.getWeightFormat());
   }
 }

@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
 final class GenerateCommand extends BaseCommand implements Runnable {
   static final int DEPOT_COUNT = 500;
 
-  @Parameters(paramLabel = "MODEL", description = "transport or kronecker.")
+  @Parameters(paramLabel = "MODEL", description = GraphGenerator.MODELS + ".")
   String model;
 
   @Option(names = "--scale", required = true, paramLabel = "S", description = "About 2^S vertices.")

@@ -1,7 +1,6 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.GenerateRequest;
-import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
@@ -38,6 +37,7 @@ public final class InputGenerator {
       long firstRowIndex = rowOffsets[exchange.getRank() + i * workerCount];
       chunks.set(i, chunks.get(i).renumberEdges(memory.store(), firstRowIndex));
     }
-    return new LoadedEdges(chunks, VertexRange.EMPTY, WeightFormat.INTEGER, false, null, List.of());
+    return new LoadedEdges(
+        chunks, VertexRange.EMPTY, generator.getWeightFormat(), false, null, List.of());
   }
 }

@@ -6,6 +6,7 @@ import io.deltaspan.common.Hashing;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.CsvRowWriter;
+import io.deltaspan.tables.generate.TransportModel.Extra;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.ByteArrayOutputStream;
@@ -23,6 +24,10 @@ import java.util.concurrent.CompletableFuture;
  * shuffled, so neither carries locality. Instances are immutable.
  */
 public final class GraphGenerator {
+  /** The names of the models; docs/benchmarks.md says what each stands for. */
+  public static final String MODELS =
+      "transport, float, raster, layers, express, skips, flights, terminals, random or kronecker";
+
   public static final int MIN_SCALE = 12;
   public static final int MAX_SCALE = 31;
 
@@ -32,12 +37,14 @@ public final class GraphGenerator {
   private static final long DEPOT_STREAM_ID = 1L << 62;
 
   private final GraphModel model;
+  private final WeightFormat weightFormat;
   private final int scale;
   private final long seed;
   private final int blockScale;
   private final long[] shuffleMultipliers = new long[SHUFFLE_ROUND_COUNT];
 
-  private GraphGenerator(GraphModel model, int scale, long seed) {
+  private GraphGenerator(GraphModel model, WeightFormat weightFormat, int scale, long seed) {
+    this.weightFormat = weightFormat;
     this.model = model;
     this.scale = scale;
     this.seed = seed;
@@ -45,21 +52,36 @@ public final class GraphGenerator {
     Arrays.setAll(shuffleMultipliers, round -> Hashing.mixBits(seed + round) | 1);
   }
 
-  /** Returns a generator of {@code model}, transport or kronecker, with 2^scale vertex ids. */
+  /** Returns a generator of one of the {@link #MODELS}, with 2^scale vertex ids. */
   public static GraphGenerator create(String model, int scale, long seed) {
     if (scale < MIN_SCALE || scale > MAX_SCALE) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           "scale must be from " + MIN_SCALE + " to " + MAX_SCALE + ", but is " + scale);
     }
-    return switch (model.toLowerCase(Locale.ROOT)) {
-      case "transport" -> new GraphGenerator(new TransportModel(scale, seed), scale, seed);
-      case "kronecker" -> new GraphGenerator(new KroneckerModel(scale, seed), scale, seed);
-      default ->
-          throw new DeltaspanException(
-              ErrorCode.INVALID_INPUT,
-              "model must be transport or kronecker, but is '" + model + "'");
-    };
+    String name = model.toLowerCase(Locale.ROOT);
+    GraphModel graph =
+        switch (name) {
+          case "transport", "float" -> new TransportModel(scale, seed, Extra.NONE);
+          case "flights" -> new TransportModel(scale, seed, Extra.FLIGHTS);
+          case "terminals" -> new TransportModel(scale, seed, Extra.TERMINALS);
+          case "raster" -> new RasterModel(scale, seed);
+          case "layers" -> new LayersModel(scale, seed);
+          case "express" -> new ExpressModel(scale, seed);
+          case "skips" -> new SkipsModel(scale, seed);
+          case "random" -> new RandomModel(scale, seed);
+          case "kronecker" -> new KroneckerModel(scale, seed);
+          default ->
+              throw new DeltaspanException(
+                  ErrorCode.INVALID_INPUT, "model must be " + MODELS + ", but is '" + model + "'");
+        };
+    return new GraphGenerator(
+        graph, name.equals("float") ? WeightFormat.FLOAT64 : WeightFormat.INTEGER, scale, seed);
+  }
+
+  /** Returns the encoding of the generated weights. */
+  public WeightFormat getWeightFormat() {
+    return weightFormat;
   }
 
   public int getBlockCount() {
@@ -76,8 +98,11 @@ public final class GraphGenerator {
    */
   public EdgeBatch generateBlock(int blockIndex) {
     Objects.checkIndex(blockIndex, getBlockCount());
-    // The margin exceeds 25 standard deviations of the edge count at every block size.
-    int capacity = (4 << blockScale) + (16 << (blockScale / 2)) + 256;
+    // The margin exceeds 15 standard deviations of the edge count at every block size.
+    int capacity =
+        ((int) Math.ceil(model.getMeanEdgesPerIndex()) << blockScale)
+            + (16 << (blockScale / 2))
+            + 256;
     LongArrayList sources = new LongArrayList(capacity);
     LongArrayList targets = new LongArrayList(capacity);
     LongArrayList weights = new LongArrayList(capacity);
@@ -85,7 +110,8 @@ public final class GraphGenerator {
         (source, target, weight) -> {
           sources.add(shuffleId(source));
           targets.add(shuffleId(target));
-          weights.add(weight);
+          // A seventh has all 17 digits, as computed travel times do.
+          weights.add(weightFormat.float64() ? Double.doubleToLongBits(weight / 7) : (long) weight);
         };
     long firstIndex = (long) blockIndex << blockScale;
     for (long index = firstIndex; index < firstIndex + (1L << blockScale); index++) {
@@ -142,7 +168,7 @@ public final class GraphGenerator {
   private byte[] printBlock(int blockIndex) {
     EdgeBatch batch = generateBlock(blockIndex);
     ByteArrayOutputStream text = new ByteArrayOutputStream(24 * batch.getEdgeCount());
-    CsvRowWriter writer = new CsvRowWriter(text, WeightFormat.INTEGER, ' ');
+    CsvRowWriter writer = new CsvRowWriter(text, weightFormat, ' ');
     for (int row = 0; row < batch.getEdgeCount(); row++) {
       writer.addId(batch.sources()[row]);
       writer.addId(batch.targets()[row]);

@@ -4,7 +4,7 @@ package io.deltaspan.tables.generate;
 interface GraphModel {
   /** Receives generated edges. */
   interface EdgeSink {
-    void addEdge(long source, long target, long weight);
+    void addEdge(long source, long target, double weight);
   }
 
   /** Emits the edges that belong to {@code index}; they depend on nothing else but the seed. */
@@ -12,5 +12,7 @@ interface GraphModel {
 
   long drawDepot(RandomStream random);
 
-  double getMeanEdgesPerIndex();
+  default double getMeanEdgesPerIndex() {
+    return 4;
+  }
 }

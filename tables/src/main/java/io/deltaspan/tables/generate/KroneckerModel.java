@@ -10,7 +10,7 @@ record KroneckerModel(int scale, long seed) implements GraphModel {
     RandomStream random = new RandomStream(seed, index);
     for (int i = 0; i < EDGES_PER_INDEX; i++) {
       long endpoints = drawEndpoints(random);
-      sink.addEdge(endpoints >>> 32, endpoints & 0xffffffffL, 1 + random.nextBelow(MAX_WEIGHT));
+      sink.addEdge(endpoints >>> 32, endpoints & 0xffffffffL, 1.0 + random.nextBelow(MAX_WEIGHT));
     }
   }
 

@@ -2,26 +2,32 @@ package io.deltaspan.tables.generate;
 
 /**
  * A lattice of roads in three speed classes, with rail, sea lanes and eight hubs. Weights are
- * travel times. The order of the random draws is part of the model.
+ * travel times.
  */
-final class TransportModel implements GraphModel {
+final class TransportModel extends LatticeModel {
+  /** Further edges, which take away the locality of the roads. */
+  enum Extra {
+    NONE,
+
+    /** One vertex in 100 has a link to anywhere. */
+    FLIGHTS,
+
+    /** Half of the vertices have a link to a random terminal; there is one per 4,096 vertices. */
+    TERMINALS
+  }
+
   private static final int HUB_COUNT = 8;
   private static final int STATION_SPACING = 64;
 
-  private final long seed;
-  private final int widthBits;
-  private final long width;
-  private final long height;
+  private final Extra extra;
   private final long[] hubs = new long[HUB_COUNT];
   private final double[] hubProbabilities = new double[HUB_COUNT];
 
-  TransportModel(int scale, long seed) {
-    this.seed = seed;
-    widthBits = (scale + 1) / 2;
-    width = 1L << widthBits;
-    height = 1L << (scale / 2);
+  TransportModel(int scale, long seed, Extra extra) {
+    super(scale, seed);
+    this.extra = extra;
     for (int i = 0; i < HUB_COUNT; i++) {
-      hubs[i] = drawVertex(new RandomStream(seed, -1L - i));
+      hubs[i] = drawHub(i);
       hubProbabilities[i] = 0.075 / (i + 1);
     }
   }
@@ -42,24 +48,26 @@ final class TransportModel implements GraphModel {
     if (random.nextBelow(1 << 15) == 0) {
       long port = drawVertex(random);
       double time = 2000 + getLength(vertex, port) * 15 * (1 + random.nextUnit());
-      sink.addEdge(vertex, port, (long) time);
+      sink.addEdge(vertex, port, time);
     }
     for (int i = 0; i < HUB_COUNT; i++) {
       if (random.nextUnit() < hubProbabilities[i]) {
         double time = 3000 + getLength(hubs[i], vertex) * 22 * (1 + 3 * random.nextUnit());
-        sink.addEdge(hubs[i], vertex, (long) time);
+        sink.addEdge(hubs[i], vertex, time);
       }
+    }
+    RandomStream extraRandom = new RandomStream(~seed, vertex);
+    if (extra == Extra.FLIGHTS && extraRandom.nextBelow(100) == 0) {
+      sink.addEdge(vertex, drawVertex(extraRandom), 300.0 + extraRandom.nextBelow(10_000));
+    } else if (extra == Extra.TERMINALS && extraRandom.nextBelow(2) == 0) {
+      long terminal = drawHub(HUB_COUNT + extraRandom.nextBelow((width * height) >> 12));
+      sink.addEdge(vertex, terminal, 1000.0 + extraRandom.nextBelow(50_000));
     }
   }
 
   @Override
-  public long drawDepot(RandomStream random) {
-    return drawVertex(random);
-  }
-
-  @Override
   public double getMeanEdgesPerIndex() {
-    return 3.948;
+    return extra == Extra.TERMINALS ? 4.448 : 3.948;
   }
 
   private void addLink(
@@ -70,30 +78,15 @@ final class TransportModel implements GraphModel {
       int dy,
       double probability,
       double unitCost) {
-    long x = getX(vertex) + dx;
-    if (random.nextUnit() < probability && x >= 0 && x < width && getY(vertex) + dy < height) {
-      long target = vertex + dy * width + dx;
+    long target = findNeighbor(vertex, dx, dy);
+    if (random.nextUnit() < probability && target != OUTSIDE) {
       double time = getLength(vertex, target) * unitCost * (1 + random.nextUnit());
-      sink.addEdge(vertex, target, (long) time);
+      sink.addEdge(vertex, target, time);
     }
   }
 
-  private long drawVertex(RandomStream random) {
-    return random.nextBelow(width * height);
-  }
-
-  private double getLength(long from, long to) {
-    long dx = getX(from) - getX(to);
-    long dy = getY(from) - getY(to);
-    return Math.sqrt((double) (dx * dx + dy * dy));
-  }
-
-  private long getX(long vertex) {
-    return vertex & (width - 1);
-  }
-
-  private long getY(long vertex) {
-    return vertex >>> widthBits;
+  private long drawHub(long hubIndex) {
+    return drawVertex(new RandomStream(seed, ~hubIndex));
   }
 
   private static double getRoadCost(long line) {

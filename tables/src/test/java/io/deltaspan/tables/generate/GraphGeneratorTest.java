@@ -3,6 +3,7 @@ package io.deltaspan.tables.generate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.format.EdgeBatch;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +21,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class GraphGeneratorTest {
   /** The digests are those of an independent C++ implementation's edge list and depot list. */
   @ParameterizedTest
-  @CsvSource({"transport, 17, 5, b02e23901ef3f1d1", "kronecker, 13, 6, 5af053121629a4f7"})
+  @CsvSource({
+    "transport, 17, 5, b02e23901ef3f1d1",
+    "kronecker, 13, 6, 5af053121629a4f7",
+    "raster, 14, 7, 580eeabb322e4783",
+    "layers, 14, 7, 3d1441bc09e1a070",
+    "express, 14, 7, f8792fb5ecc9a86b",
+    "skips, 14, 7, 4a09eade43281c1f",
+    "flights, 14, 7, 059ade3ed30d6e24",
+    "terminals, 14, 7, c5092fe4d798485a",
+    "random, 14, 7, e8f822d22794668d"
+  })
   void producesTheStandardGraphs(
       String model, int scale, long seed, String digest, @TempDir Path directory) throws Exception {
     GraphGenerator generator = GraphGenerator.create(model, scale, seed);
@@ -35,6 +46,19 @@ class GraphGeneratorTest {
     byte[] text = (Files.readString(file) + depots).getBytes(StandardCharsets.UTF_8);
     assertThat(HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(text)))
         .startsWith(digest);
+  }
+
+  /** It has no digest, since C's hypot rounds a few lengths differently. */
+  @Test
+  void dividesUnroundedTransportWeightsBySeven() {
+    EdgeBatch integers = GraphGenerator.create("transport", 14, 7).generateBlock(3);
+    EdgeBatch doubles = GraphGenerator.create("float", 14, 7).generateBlock(3);
+    assertThat(doubles.targets()).isEqualTo(integers.targets());
+    assertThat(
+            Arrays.stream(doubles.weights())
+                .map(bits -> (long) (7 * Double.longBitsToDouble(bits)))
+                .toArray())
+        .isEqualTo(integers.weights());
   }
 
   @Test
