@@ -10,34 +10,18 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog.Rebuild;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rebuild of the log from too few voters, or from voters at new addresses. */
-final class LogRebuilderTest {
+final class LogRebuilderTest extends FormedClusterTest {
   private static final int[] VOTERS = {0, 1, 2, 3, 4};
-
-  private TestCluster cluster;
-
-  @BeforeEach
-  void formCluster(@TempDir Path root) {
-    cluster = new TestCluster(root);
-    cluster.formCluster(7);
-    cluster.commitCommands(3);
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
 
   @Test
   void refusesWhileALeaderExists() {
@@ -70,7 +54,7 @@ final class LogRebuilderTest {
   }
 
   @Test
-  void votersWithLostCommitsJoinTheRebuiltClusterAndKeepTheirLogs() {
+  void votersWithLostCommitsJoinTheRebuiltClusterAndCanGoBack() throws IOException {
     cluster.awaitEqualStates(0);
     List<Long> expected = cluster.getNode(0).state().getCommandIds();
     cluster.killNodes(0);
@@ -86,7 +70,13 @@ final class LogRebuilderTest {
     cluster.awaitEqualStates(VOTERS);
     assertThat(cluster.getNode(1).state().getCommandIds()).isEqualTo(expected);
     assertThat(cluster.leaderTerms.getLast()).isGreaterThan(lastTerm);
-    assertThat(listRetainedLogs(1)).hasSize(1);
+
+    cluster.killNodes(VOTERS);
+    for (int index : VOTERS) {
+      restoreRetainedLogs(cluster.getDirectory(index));
+    }
+    cluster.startNodes(VOTERS);
+    cluster.assertNoCommandLost();
   }
 
   @ParameterizedTest
@@ -107,6 +97,17 @@ final class LogRebuilderTest {
     cluster.assertNoCommandLost();
     assertThat(cluster.awaitLeader().state().hasPossibleLoss()).isEqualTo(survivorCount == 1);
     assertThat(listRetainedLogs(10)).hasSize(1);
+  }
+
+  private static void restoreRetainedLogs(Path directory) throws IOException {
+    for (Path path : MemberDirectory.listFiles(directory)) {
+      if (path.getFileName().toString().startsWith("member-")) {
+        MemberDirectory.deleteDirectory(path);
+      } else if (Files.isDirectory(path)) {
+        Path retained = MemberDirectory.listFiles(path).getFirst();
+        Files.move(retained, directory.resolve(retained.getFileName()));
+      }
+    }
   }
 
   /** A rebuild is refused until the survivors miss their leader, or have announced their logs. */

@@ -21,27 +21,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Replication, fail-over and membership while a majority keeps running. */
-final class RatisLogTest {
-  private TestCluster cluster;
-
-  @BeforeEach
-  void formCluster(@TempDir Path root) {
-    cluster = new TestCluster(root);
-    cluster.formCluster(7);
-    cluster.commitCommands(3);
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
-
+final class RatisLogTest extends FormedClusterTest {
   @Test
   void replicatesToVotersAndRejectsInvalidRequests() {
     cluster.awaitEqualStates(0, 1, 2, 3, 4);
