@@ -60,3 +60,10 @@ files, so the coordinator needs no disk for a copy. The 6,800-job cluster then s
 The lost voters may have used later generations, terms and job ids. A rebuild skips 1,000 generations and terms, which also
 gives artifacts a new range of ids, and a million job ids. A former voter that returns with lost commits does not stop the
 cluster with `DATA_LOST`, since the operator has accepted that loss; it sets its log aside and warns.
+
+## Checks
+
+The first three faults of the table no longer lose the catalog. In 16 further rounds on seven real processes, a client committed
+continuously while one fault was injected: a deleted `raft/` on one voter or on all five, a rollback, one deleted or changed
+file, or a kill. As soon as the status showed five voters, two others were wiped, in seven rounds with a restart of the rest.
+No acknowledged commit was lost. A campaign of 12 faults had no violation, and the scrubber fired only on the three lost logs.
