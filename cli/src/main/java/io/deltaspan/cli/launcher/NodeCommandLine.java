@@ -18,9 +18,16 @@ record NodeCommandLine(
    * A tiny node has too little work to repay the optimizing compiler, except in the index, whose
    * vector code is ten times slower without it (journal/thousand-nodes.md).
    */
+  static final List<String> OPTIMIZED_PACKAGES =
+      List.of("io/deltaspan/engine/hierarchy/", "io/deltaspan/format/index/");
+
   private static final List<Map<String, Object>> TINY_NODE_DIRECTIVES =
       List.of(
-          Map.of("match", "io/deltaspan/engine/index/*.*", "c2", Map.of("Exclude", false)),
+          Map.of(
+              "match",
+              OPTIMIZED_PACKAGES.stream().map(path -> path + "*.*").toList(),
+              "c2",
+              Map.of("Exclude", false)),
           Map.of("match", "*.*", "c2", Map.of("Exclude", true)));
 
   private Path getDirectivesFile() {
