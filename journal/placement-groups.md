@@ -73,3 +73,12 @@ half of the node's capacity in total.
 | A listing | One message | Pages of 8,192 artifacts, in which equal lists of parts are sent once |
 | Garbage collection | All artifact ids to the leader after each deletion | Pages of tombstone ranges from the leader |
 | Deleted files | Found by the scrubber's pass, at least 1 ms per blob | Found by listing the directory, for at most 2% of the time |
+
+A store of 600,000 blobs in 200,000 artifacts takes 14 MiB of heap.
+
+## Checks on real processes
+| Check | Outcome |
+|---|---|
+| `bin/fault-test`, seed 31 with all kinds, and seed 77 with disk faults, drains and losses during moves | 36 and 138 faults, no violation |
+| Seven nodes written by the release, with a repair and a returned node, then started with this build | No blob was copied. The only new files were the jobs' details |
+| A node with a disk of 160 MiB joins five large ones that hold 65 to 78 MiB each | Its weight is less than one group, so it receives nothing and stays `up` |
