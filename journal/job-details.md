@@ -59,3 +59,11 @@ unpaged HTTP list is streamed from pages of 1,000.
 A fixed number of jobs would be too low for large nodes or too high for small ones, and would ignore that a job of 20,000
 sources has 20 steps. The limit is therefore on an estimate of the heap. Only the leader checks it, before it proposes an
 entry, so the estimate can change without changing a replay.
+
+## 100,000 jobs
+`bin/benchmark catalog-growth` copies jobs through the real control plane, because depot runs take turns: the release ran
+about 15 a second on a tiny graph. The first version used the smallest generated graph, whose results take 454 KB per copy, and
+filled the disk after 35,000 jobs. It now uses 600 vertices, and checks the free space first.
+
+With 100,008 jobs, the largest live heap of five 512 MiB nodes was 81 MiB, and the estimate 98 MiB. Restarted with 300 MiB per node,
+the cluster refused a job at its limit of 96 MiB, pruned one user's jobs, and then accepted it.

@@ -1,8 +1,6 @@
 package io.deltaspan.control.model;
 
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +49,20 @@ public record JobFilter(
   }
 
   private static boolean hasWord(JobStatus job, String word) {
-    return Stream.of(
-            job.user(), job.snapshotName(), job.kind().name(), job.state().name(), job.jobId())
-        .anyMatch(
-            text ->
-                IntStream.rangeClosed(0, text.length() - word.length())
-                    .anyMatch(start -> text.regionMatches(true, start, word, 0, word.length())));
+    return containsWord(job.user(), word)
+        || containsWord(job.snapshotName(), word)
+        || containsWord(job.kind().name(), word)
+        || containsWord(job.state().name(), word)
+        || containsWord(job.jobId(), word);
+  }
+
+  /** A search runs over every job while the catalog is locked, so this allocates nothing. */
+  private static boolean containsWord(String text, String word) {
+    for (int start = 0; start + word.length() <= text.length(); start++) {
+      if (text.regionMatches(true, start, word, 0, word.length())) {
+        return true;
+      }
+    }
+    return false;
   }
 }
