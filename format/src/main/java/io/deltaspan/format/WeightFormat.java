@@ -1,12 +1,16 @@
 package io.deltaspan.format;
 
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a snapshot encodes weights and distances as non-negative longs: fixed point with {@code
  * decimalCount} decimals, or the bits of a double. Both encodings order like the numbers.
+ *
+ * @param exactSums the words in which doubles are added; null if every addition rounds, and for
+ *     fixed point
  */
-public record WeightFormat(boolean float64, int decimalCount) {
+public record WeightFormat(boolean float64, int decimalCount, @Nullable WordScale exactSums) {
   public static final WeightFormat INTEGER = new WeightFormat(false, 0);
   public static final WeightFormat FLOAT64 = new WeightFormat(true, 0);
 
@@ -18,7 +22,19 @@ public record WeightFormat(boolean float64, int decimalCount) {
    */
   public static final long OVERFLOW = Long.MAX_VALUE - 1;
 
+  public WeightFormat(boolean float64, int decimalCount) {
+    this(float64, decimalCount, null);
+  }
+
+  /** Returns the format of doubles that are added exactly, for weights within {@code span}. */
+  public static WeightFormat ofExactSums(WeightSpan span) {
+    return new WeightFormat(true, 0, span.chooseScale());
+  }
+
   public DistanceLayout toDistanceLayout() {
+    if (exactSums != null) {
+      return new DistanceLayout(false, exactSums.wordCount(), exactSums.unitExponent());
+    }
     return float64 ? DistanceLayout.ROUNDED_FLOAT64 : DistanceLayout.FIXED_POINT;
   }
 

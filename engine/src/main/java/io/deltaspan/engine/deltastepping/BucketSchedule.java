@@ -65,7 +65,7 @@ final class BucketSchedule {
     arithmetic = format.toDistanceLayout();
     adaptive = options.remedies().contains(Remedy.ADAPTIVE_DELTA);
     defersUpdates = options.remedies().contains(Remedy.DEFERRED_UPDATES);
-    delta = arithmetic.toDouble(options.delta());
+    delta = arithmetic.toDouble(arithmetic.toKey(options.delta()));
     arcLimit = adaptive ? FIRST_ARC_LIMIT : Long.MAX_VALUE;
   }
 
@@ -171,7 +171,7 @@ final class BucketSchedule {
     // StrictMath: all workers must compute the same threshold.
     double factor = Math.min(1 + 1 / tightening, 1 / StrictMath.cbrt(load));
     double smallestDelta =
-        arithmetic == DistanceLayout.FIXED_POINT ? 0.5 : Math.ulp(arithmetic.toDouble(minimum));
+        arithmetic.isAssociative() ? 0.5 : Math.ulp(arithmetic.toDouble(minimum));
     delta = Math.clamp(delta * factor, smallestDelta, Double.MAX_VALUE);
     long minArcLimit =
         (long)

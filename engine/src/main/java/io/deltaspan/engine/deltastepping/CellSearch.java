@@ -250,7 +250,7 @@ final class CellSearch {
   }
 
   private void relaxRows(SearchGraph graph, long[] distances, int rowCount) {
-    boolean unchecked = !graph.wide && arithmetic == DistanceLayout.FIXED_POINT;
+    boolean unchecked = !graph.wide && arithmetic.isFixedPoint();
     int count = improvedCount;
     for (int row = 0; row < rowCount; row++) {
       long distance = distances[batchVertices[row]];

@@ -83,7 +83,7 @@ final class LandmarkPruning {
   }
 
   private static boolean isApplicable(SnapshotLayout layout) {
-    return layout.weightFormat().toDistanceLayout().isAssociative()
+    return layout.weightFormat().toDistanceLayout().isFixedPoint()
         && layout.hubCount() > 0
         && layout.boundaryVertexCount() > layout.vertexCount() / BOUNDARY_SHARE_DIVISOR;
   }

@@ -38,6 +38,37 @@ public final class DistanceCodec {
                 : distances[from + index] >>> shift);
   }
 
+  /** Writes distances of {@code wordCount} words each, as one packed column per word. */
+  public static void writeDistances(
+      ByteWriter output, long[] distances, int from, int to, int wordCount) {
+    if (wordCount == 1) {
+      writeDistances(output, distances, from, to);
+      return;
+    }
+    long[] column = new long[to - from];
+    for (int word = 0; word < wordCount; word++) {
+      for (int index = 0; index < column.length; index++) {
+        column[index] = distances[(from + index) * wordCount + word];
+      }
+      writeDistances(output, column, 0, column.length);
+    }
+  }
+
+  public static long[] readDistances(ByteReader input, int wordCount) {
+    long[] column = readDistances(input);
+    if (wordCount == 1) {
+      return column;
+    }
+    long[] distances = new long[column.length * wordCount];
+    for (int word = 0; word < wordCount; word++) {
+      column = word == 0 ? column : readDistances(input);
+      for (int index = 0; index < column.length; index++) {
+        distances[index * wordCount + word] = column[index];
+      }
+    }
+    return distances;
+  }
+
   public static long[] readDistances(ByteReader input) {
     int shift = input.getByte();
     long unreachableCode = input.getVarLong();

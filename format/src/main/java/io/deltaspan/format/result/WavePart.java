@@ -26,13 +26,17 @@ public final class WavePart {
 
   private static final int DISTANCES = 0;
   private static final int SAVINGS = 1;
+  private static final int WORDS = 2;
 
   /** Reads {@code length} bytes of one part, from {@code offset}. */
   private interface RangeReader {
     ByteReader readRange(int offset, int length);
   }
 
-  /** One source's stored distances, and the checksum of the distances of all owned vertices. */
+  /**
+   * The words of one source's stored distances, and the checksum of the distances of all owned
+   * vertices.
+   */
   public record Column(long[] distances, int checksum) {}
 
   private final int sourceCount;
@@ -76,8 +80,18 @@ public final class WavePart {
    * checksum} and {@code minDistance} describe all owned vertices, stored or not.
    */
   public void appendColumn(long[] distances, int count, int checksum, long minDistance) {
+    appendColumn(distances, count, 1, checksum, minDistance);
+  }
+
+  /** Appends distances of {@code wordCount} words; the checksum and minimum are of rounded ones. */
+  public void appendColumn(
+      long[] distances, int count, int wordCount, int checksum, long minDistance) {
     minima.putLong(minDistance);
-    DistanceCodec.writeDistances(columns.putInt(checksum).putByte(DISTANCES), distances, 0, count);
+    columns.putInt(checksum).putByte(wordCount == 1 ? DISTANCES : WORDS);
+    if (wordCount > 1) {
+      columns.putByte(wordCount);
+    }
+    DistanceCodec.writeDistances(columns, distances, 0, count, wordCount);
     appendOffset();
   }
 
@@ -129,8 +143,10 @@ public final class WavePart {
     int start = readOffset(table, Objects.checkIndex(sourceIndex, sourceCount));
     ByteReader input = part.readRange(start, readOffset(table, sourceIndex + 1) - start);
     int checksum = input.getInt();
-    if (input.getByte() == DISTANCES) {
-      return new Column(DistanceCodec.readDistances(input), checksum);
+    int kind = input.getByte();
+    if (kind != SAVINGS) {
+      int wordCount = kind == WORDS ? input.getByte() : 1;
+      return new Column(DistanceCodec.readDistances(input, wordCount), checksum);
     }
     int tableEnd = getColumnsPosition(sourceCount);
     long[] reference =

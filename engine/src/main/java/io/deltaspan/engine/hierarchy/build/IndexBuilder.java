@@ -74,7 +74,7 @@ public final class IndexBuilder {
    * must not regroup, or most edges are cut or lead to hubs and therefore stay in the core.
    */
   public static boolean isWorthBuilding(SnapshotLayout layout) {
-    return layout.weightFormat().toDistanceLayout().isAssociative()
+    return layout.weightFormat().toDistanceLayout().isFixedPoint()
         && MIN_ARC_REDUCTION * layout.cutEdgeCount() <= layout.edgeCount()
         // A power-law graph cuts few edges, as hub edges are not cut, but it does not contract.
         && (layout.hubCount() == 0 || layout.boundaryVertexCount() <= layout.vertexCount() / 4);
@@ -87,7 +87,7 @@ public final class IndexBuilder {
    * @throws IllegalArgumentException if the snapshot has float64 weights
    */
   public static IndexOutput buildIndex(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
-    if (!snapshot.layout().weightFormat().toDistanceLayout().isAssociative()) {
+    if (!snapshot.layout().weightFormat().toDistanceLayout().isFixedPoint()) {
       throw new IllegalArgumentException("a snapshot with float64 weights cannot be indexed");
     }
     IndexBuilder builder = new IndexBuilder(worker, snapshot, cache);
