@@ -44,6 +44,11 @@ Spooling bodies to disk, as nginx does, was not built: it fails when the disk is
 Received bodies, parsed bodies, encoders and responses have separate pools, which a request enters in one order, so
 none waits for memory that it holds itself.
 
+A wrong guess was that only requests with bodies needed a bound. 200 concurrent `GET`s of one job with 20,000 sources of 200
+bytes each decoded its details: 2 were served, 182 timed out, and the leader changed. Now a request waits for a job by its
+status alone, four decode at once, and readers of a finished job share one description. All 200 were served within 5 s, with
+no leader change, although one `health` request took 2.7 s.
+
 ## Pieces
 
 The size of a row was estimated from the depots' ids, and a piece was at least one source in one cell: 512 MiB with the longest

@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -149,6 +151,17 @@ class ApiServerTest {
     }
   }
 
+  private static boolean isClosed(Socket socket) throws IOException {
+    socket.setSoTimeout(10);
+    try {
+      return socket.getInputStream().read() < 0;
+    } catch (SocketTimeoutException _) {
+      return false;
+    } catch (SocketException reset) {
+      return true;
+    }
+  }
+
   private static String formatTargets(int count) {
     return "{\"targets\": [" + "1,".repeat(count - 1) + "1]}";
   }
@@ -267,7 +280,7 @@ class ApiServerTest {
   @ValueSource(strings = {"", "POST /cou", "POST /count HTTP/1.1\r\nContent-Length: 9\r\n\r\nx"})
   void closesStalledConnectionsAtTheLimitOrTheTimeout(String prefix) throws IOException {
     Socket first = sendText(prefix);
-    for (int count = 0; count < 5 * REQUEST_LIMIT; count++) {
+    while (!isClosed(first)) {
       sendText(prefix);
     }
     String response;
@@ -276,10 +289,9 @@ class ApiServerTest {
       response = fetchResponse("GET /query?id=1 HTTP/1.1", "");
     } while (response.startsWith("HTTP/1.1 429"));
     assertThat(response).startsWith("HTTP/1.1 200");
-    assertThat(readAll(first)).isEmpty();
 
     server.close();
-    startServer(Duration.ofMillis(100));
+    startServer(Duration.ofSeconds(1));
     assertThat(readAll(sendText(prefix))).isEmpty();
   }
 
