@@ -73,3 +73,24 @@ commits differs only in the client's export downloader.
 - Redundancy returned at most 20 s after the end of a round.
 - **Loads can be very slow under continuous faults.** The medians were 1 to 12 s, but the slowest loads of seeds 21
   and 23 took 505 and 417 s. Repeated uploads and the build queue are the likely causes; this was not investigated.
+
+## Faults that wait for their moment
+
+The campaigns above never found two ways to lose the catalog, because they strike at random times and each weak moment is short or
+needs a prior fault. Three kinds now wait for a condition: `redundancy full` after a lost log, the same after a voter's loss, and the first
+copy of a move. A fourth deletes a running node's log, and a fifth keeps hundreds of depot runs before a restart of all nodes.
+
+The two waits for the status were tried on builds from before their fixes, since a check that cannot fail proves nothing:
+
+| Build | Kinds | Faults | Result |
+|---|---|---|---|
+| Before any change to the voters' checks | `LOSS_AFTER_LOST_LOG` | 1 | No leader within 3 minutes |
+| Before the status listed only verified voters | `LOSS_AFTER_VOTER_CHANGE` | 1 | No leader within 3 minutes |
+| With verified voters and placement groups | The three voter kinds, seed 4 | 18 | No violation |
+| The same | `LOSS_DURING_MOVE`, seed 2 | 18 | No violation |
+| The same | All 21 kinds, seed 3 | 60 | No violation |
+| With paged lists too | All 21 kinds, seed 7 | 54 | No violation |
+
+The history records whether the old holder was still draining when a move was interrupted. The move has no such control: it found no
+defect in either placement design. The default growth, about 5,000 jobs per campaign, tests restarts of a changing catalog; its limits
+are measured by a benchmark.
