@@ -6,12 +6,13 @@ import java.util.regex.Pattern;
 public final class CsvText {
   /**
    * Text that starts with a sign can call nothing without operators or parentheses, so {@code
-   * -12#0} and {@code -33.9,+18.4} are left alone. Leading apostrophes are skipped, or an id would
-   * print like the escaped form of another.
+   * -12#0} and {@code -33.9,+18.4} are left alone, but {@code -A1} reads a cell. Leading
+   * apostrophes are skipped, or an id would print like the escaped form of another.
    */
   private static final Pattern FORMULA =
       Pattern.compile(
-          "['\\s]*+([=@]|[-+](?:[\\p{L}\\p{M}\\p{N}_.#:/°-]|[,; ]\\+?)*+.).*", Pattern.DOTALL);
+          "['\\s]*+([=@]|[-+][A-Za-z]{1,3}[1-9][0-9]*+(?![^:])|[-+](?:[\\p{L}\\p{M}\\p{N}_.#:/°-]|[,; ]\\+?)*+.).*",
+          Pattern.DOTALL);
 
   private static final String QUOTED_CHARACTERS = ",\";\t\r\n";
   private static final boolean[] IS_QUOTED = new boolean[256];

@@ -50,6 +50,12 @@ class CsvTextTest {
     assertThat(CsvIdNote.classifyId(id, false)).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-A1", "+bc23", "+A1:B9"})
+  void escapesCellReference(String id) {
+    assertThat(writeField(id, false)).isEqualTo("'" + id);
+  }
+
   @Test
   void printsDistinctIdsDistinctly() {
     List<String> ids = new ArrayList<>(List.of(""));
