@@ -33,6 +33,7 @@ REFUSED_CASES = {
     ),
     "days": (["t/year=2026/day=1/a", "t/year=2026/day=2/a"], ["t"], r"day=\*", "all_partitions"),
     "dated-files": (["t/e_20260101.csv", "t/e_20260102.csv"], ["t"], r"e_\*", "all_partitions"),
+    "direction": (["t/oneway=0/a", "t/oneway=1/a"], ["t"], r"oneway=\*.*one-way", "all_partitions"),
     "manifest": (["t/e_0000", "t/e_manifest"], ["t"], "e_manifest is not a part", None),
     "checksum": (["t/a.csv", "t/a.csv.sha256"], ["t"], "a.csv.sha256 is not a part", None),
 }

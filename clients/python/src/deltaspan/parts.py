@@ -45,7 +45,11 @@ class PartFiles:
             if len(sidecars) < len(files) and sidecar.stat().st_size > 0:
                 raise _create_error("sidecar_file", sidecar)
         if not self.all_partitions:
-            _require_one_version(directory, files)
+            paths = [file.relative_to(directory).as_posix() for file in files]
+            for pattern in _RULES["versions"]:
+                _require_one_value(directory, paths, pattern, "versions")
+            rule_name = "direction_partition"
+            _require_one_value(directory, paths, _RULES[rule_name], rule_name)
         return files
 
     def validate_named_files(self, files: Sequence[Path]) -> None:
@@ -100,19 +104,17 @@ def _group_by_directory(files: Iterable[Path]) -> dict[Path, list[str]]:
     return names_by_directory
 
 
-def _require_one_version(directory: Path, files: Sequence[Path]) -> None:
-    paths = [file.relative_to(directory).as_posix() for file in files]
-    for pattern in _RULES["versions"]:
-        values_by_key = defaultdict(set)
-        for path in paths:
-            for match in re.finditer(pattern, path):
-                key = f"{path[match.start() : match.start(1)]}*{path[match.end(1) : match.end()]}"
-                values_by_key[key].add(match[1])
-        for key, values in sorted(values_by_key.items()):
-            if len(values) > 1:
-                listed = ", ".join(sorted(values)[:_MAX_LISTED_VALUE_COUNT])
-                listed += ", ..." if len(values) > _MAX_LISTED_VALUE_COUNT else ""
-                raise _create_error("versions", directory, len(values), key, listed)
+def _require_one_value(directory: Path, paths: Sequence[str], pattern: str, message: str) -> None:
+    values_by_key = defaultdict(set)
+    for path in paths:
+        for match in re.finditer(pattern, path):
+            key = f"{path[match.start() : match.start(1)]}*{path[match.end(1) : match.end()]}"
+            values_by_key[key].add(match[1])
+    for key, values in sorted(values_by_key.items()):
+        if len(values) > 1:
+            listed = ", ".join(sorted(values)[:_MAX_LISTED_VALUE_COUNT])
+            listed += ", ..." if len(values) > _MAX_LISTED_VALUE_COUNT else ""
+            raise _create_error(message, directory, len(values), key, listed)
 
 
 def _create_error(message_name: str, *arguments: object) -> InvalidInputError:

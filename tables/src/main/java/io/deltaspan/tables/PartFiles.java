@@ -41,6 +41,7 @@ public final class PartFiles {
    *
    * @param committedFile the name of a part, or of its checksum file, whose writer leaves a marker
    * @param versions patterns in a part's relative path, whose one group is a date or a version
+   * @param directionPartition the same for the value of a direction column
    */
   private record Rules(
       List<TableRule> tableFormats,
@@ -49,6 +50,7 @@ public final class PartFiles {
       Pattern committedFile,
       Pattern sidecarFile,
       List<Pattern> versions,
+      Pattern directionPartition,
       Map<String, String> messages) {
     static final Rules INSTANCE = readRules();
   }
@@ -97,7 +99,10 @@ public final class PartFiles {
     }
     List<Path> parts = files.stream().map(directory::relativize).toList();
     if (!loadsAllPartitions) {
-      Rules.INSTANCE.versions().forEach(pattern -> requireOneVersion(directory, parts, pattern));
+      for (Pattern pattern : Rules.INSTANCE.versions()) {
+        requireOneValue(directory, parts, pattern, "versions");
+      }
+      requireOneValue(directory, parts, Rules.INSTANCE.directionPartition(), "direction_partition");
     }
     return parts;
   }
@@ -173,7 +178,8 @@ public final class PartFiles {
     }
   }
 
-  private static void requireOneVersion(Path directory, List<Path> parts, Pattern pattern) {
+  private static void requireOneValue(
+      Path directory, List<Path> parts, Pattern pattern, String messageName) {
     Map<String, SortedSet<String>> valuesByKey = new TreeMap<>();
     for (Path part : parts) {
       String path = part.toString();
@@ -191,7 +197,7 @@ public final class PartFiles {
             String listed =
                 values.stream().limit(MAX_LISTED_VALUE_COUNT).collect(Collectors.joining(", "))
                     + (values.size() > MAX_LISTED_VALUE_COUNT ? ", ..." : "");
-            throw createError("versions", directory, values.size(), key, listed);
+            throw createError(messageName, directory, values.size(), key, listed);
           }
         });
   }
