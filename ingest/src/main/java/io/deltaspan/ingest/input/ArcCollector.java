@@ -16,6 +16,7 @@ import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.ParsedRows;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Turns the parsed rows into the edges of the snapshot. It drops the rows that have no arc, and
@@ -34,6 +36,9 @@ final class ArcCollector {
   /** The columns that only osmnx writes beside its column oneway. */
   private static final Set<String> OSMNX_COLUMNS = Set.of("osmid", "key");
 
+  /** osm2po's reverse_cost of a one-way row. Its real costs are hours, so most are below 1. */
+  private static final long OSM2PO_MARKER = 1_000_000;
+
   private final Exchange exchange;
   private final ParsedInput input;
   private final LoadRequest request;
@@ -41,6 +46,9 @@ final class ArcCollector {
 
   /** In an undirected load, the first row of a chunk whose arcs differ. */
   private final Map<Chunk, Integer> firstAsymmetricRows = new HashMap<>();
+
+  /** The first row of a chunk whose reverse weight may be {@link #OSM2PO_MARKER}. */
+  private final Map<Chunk, Integer> firstMarkedRows = new HashMap<>();
 
   /** The first row of a chunk that only its direction column makes two-way. */
   private final Map<Chunk, Integer> firstTwoWayRows = new HashMap<>();
@@ -68,7 +76,7 @@ final class ArcCollector {
             (chunk, parsed) -> {
               exchange.checkAborted();
               ParsedRows rows = parsed.takeBatch(format, input.getFirstRowIndex(chunk));
-              inspectRows(chunk, rows);
+              inspectRows(chunk, rows, format);
               EdgeBatch edges = selectEdges(rows);
               if (edges.getEdgeCount() > 0) {
                 chunks.add(EdgeChunk.storeBatch(store, edges));
@@ -78,6 +86,9 @@ final class ArcCollector {
       refuseAsymmetricRows();
     } else if (request.directionValues() == null || request.directionValues().isEmpty()) {
       refuseMirroredRows();
+    }
+    if (!namesRole(ColumnRole.REVERSE_WEIGHT)) {
+      refuseMarkedRows();
     }
     input.getOwnChunks().clear();
     long edgeCount =
@@ -95,7 +106,7 @@ final class ArcCollector {
     return chunks;
   }
 
-  private void inspectRows(Chunk chunk, ParsedRows rows) {
+  private void inspectRows(Chunk chunk, ParsedRows rows, WeightFormat format) {
     long[] forward = rows.weights();
     long[] reverse = rows.reverseWeights();
     if (reverse == null) {
@@ -107,7 +118,14 @@ final class ArcCollector {
       if (row >= 0) {
         firstAsymmetricRows.put(chunk, row);
       }
-    } else if (!layout.hasColumn(ColumnRole.REVERSE_WEIGHT)) {
+    } else if (layout.hasColumn(ColumnRole.REVERSE_WEIGHT)) {
+      long marker = encodeWeight(OSM2PO_MARKER, format);
+      long one = encodeWeight(1, format);
+      IntStream.range(0, forward.length)
+          .filter(row -> reverse[row] == marker && forward[row] != NO_ARC && forward[row] < one)
+          .findFirst()
+          .ifPresent(row -> firstMarkedRows.put(chunk, row));
+    } else {
       for (int row = forward.length - 1; row >= 0; row--) {
         long source = rows.sources()[row];
         long target = rows.targets()[row];
@@ -122,6 +140,31 @@ final class ArcCollector {
           firstTwoWayRows.containsKey(chunk)
               && layout.header().stream().anyMatch(OSMNX_COLUMNS::contains)
               && layout.getColumnName(ColumnRole.DIRECTION).equals("oneway");
+    }
+  }
+
+  /** Saturates at {@link WeightFormat#OVERFLOW}, which no weight has. */
+  private static long encodeWeight(long value, WeightFormat format) {
+    return format.float64()
+        ? Double.doubleToLongBits((double) value)
+        : BigDecimal.valueOf(value, -format.decimalCount())
+            .min(BigDecimal.valueOf(WeightFormat.OVERFLOW))
+            .longValue();
+  }
+
+  private boolean namesRole(ColumnRole role) {
+    return request.columns() != null
+        && request.columns().stream().anyMatch(entry -> entry.strip().startsWith(role.getName()));
+  }
+
+  private void refuseMarkedRows() {
+    Optional<String> row = locateFirst(firstMarkedRows);
+    if (row.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          row.get()
+              + ": the reverse weight 1000000 may mean that the arc does not exist, as in osm2po; replace it with -1,"
+              + " or name its column with --columns reverse_weight=NAME to read it as a weight");
     }
   }
 
@@ -149,10 +192,7 @@ final class ArcCollector {
     boolean isMirrored = sums[0] == 0;
     boolean isOsmnx = Reductions.sumValue(exchange, hasOsmnxRows ? 1 : 0) > 0;
     // With equal weights both readings give the same distances, so naming the column is enough.
-    boolean isConfirmed =
-        sums[1] == 0
-            && request.columns() != null
-            && request.columns().stream().anyMatch(entry -> entry.strip().startsWith("direction"));
+    boolean isConfirmed = sums[1] == 0 && namesRole(ColumnRole.DIRECTION);
     if ((isMirrored || isOsmnx) && !isConfirmed) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,

@@ -18,19 +18,22 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** The columns of the files of a load that have rows. Equal on all workers. */
+/** The columns of the files of a load. Equal on all workers. */
 final class InputColumns {
   /** Bounds the note, which is stored with the snapshot; PostgreSQL allows 1,600 columns. */
   private static final int MAX_LISTED_NAME_COUNT = 2000;
 
-  record Part(String name, FileLayout layout) {
+  record Part(String name, FileLayout layout, boolean hasRows) {
     boolean hasOwnHeader() {
       return !layout.header().isEmpty() && layout.dataOffset() > 0;
     }
   }
 
-  /** The first part of each distinct set of columns. */
+  /** The first part with rows of each distinct set of columns. */
   private final List<Part> parts = new ArrayList<>();
+
+  /** The same of the parts that have a header, which may be all that such a file has. */
+  private final List<Part> partsWithHeader = new ArrayList<>();
 
   InputColumns(List<Part> allParts) {
     Set<List<Object>> shapes = new HashSet<>();
@@ -42,8 +45,14 @@ final class InputColumns {
               layout.separator(),
               layout.roles(),
               layout.header(),
-              part.hasOwnHeader()))) {
-        parts.add(part);
+              part.hasOwnHeader(),
+              part.hasRows()))) {
+        if (part.hasRows()) {
+          parts.add(part);
+        }
+        if (part.hasOwnHeader()) {
+          partsWithHeader.add(part);
+        }
       }
     }
   }
@@ -83,12 +92,13 @@ final class InputColumns {
   /** A part without a header may continue any part of the same form that has one. */
   private void validateOrder(Part headerless) {
     FileLayout layout = headerless.layout();
-    findPart(
+    partsWithHeader.stream()
+        .filter(
             part ->
-                part.hasOwnHeader()
-                    && part.layout().separator() == layout.separator()
+                part.layout().separator() == layout.separator()
                     && part.layout().roles().size() == layout.roles().size()
                     && !part.layout().roles().equals(layout.roles()))
+        .findFirst()
         .ifPresent(
             part -> {
               throw createError(

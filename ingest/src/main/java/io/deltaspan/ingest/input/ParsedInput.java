@@ -153,11 +153,12 @@ final class ParsedInput {
   InputColumns getColumns() {
     return new InputColumns(
         IntStream.range(0, plan.getFileCount())
-            .filter(fileIndex -> countRowsOfFile(fileIndex) > 0)
             .mapToObj(
                 fileIndex ->
                     new InputColumns.Part(
-                        plan.getFile(fileIndex).getName(), plan.getLayout(fileIndex)))
+                        plan.getFile(fileIndex).getName(),
+                        plan.getLayout(fileIndex),
+                        countRowsOfFile(fileIndex) > 0))
             .toList());
   }
 

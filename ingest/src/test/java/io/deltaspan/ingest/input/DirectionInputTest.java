@@ -166,6 +166,24 @@ class DirectionInputTest extends LoadFixture {
   }
 
   @Test
+  void readsTheCodesOfOsm2pgroutingBesideAnotherWeight() {
+    String text = "source,target,length_m,cost,reverse_cost,one_way\n1,2,5,1,1,2\n2,3,4,1,1,3\n";
+    assertThat(load(createRequest(text, "weight=length_m")).edges())
+        .containsExactly("0:1>2:5/5", "1:2>3:4/4");
+  }
+
+  @Test
+  void asksAboutTheOneWayMarkerOfOsm2po() {
+    String text = "source,target,cost,reverse_cost\n1,2,5,1000000\n2,3,0.25,1000000.0\n";
+    for (String type : List.of("auto", "float64")) {
+      assertThat(load(createRequest(text).withField("weight_type", type)).error())
+          .contains("a, line 3: ", "osm2po", "reverse_weight=NAME");
+    }
+    assertThat(load(createRequest(text, "reverse_weight=reverse_cost")).edges())
+        .containsExactly("0:1>2:5/1000000", "1:2>3:0.25/1000000");
+  }
+
+  @Test
   void asksWhetherBothArcsAreAlreadyRows() {
     String withoutOsmnxColumns = "u,v,oneway,length\n1,2,False,5\n2,3,True,4\n2,1,False,6\n";
     String withoutMirrorRow = OSMNX.replace("2,1,0,8,False,6\n", "");

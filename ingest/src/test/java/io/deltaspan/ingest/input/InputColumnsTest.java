@@ -42,6 +42,7 @@ class InputColumnsTest extends LoadFixture {
           u,v,w,oneway/1,2,5,no + u,v,w/2,3,4 ! ! a has a column for the direction, but b has none
           u,v,cost/1,2,5 + u,v,cost,rcost/2,3,4,1 ! ! --columns reverse_weight=-
           4,2,3 + km,from,to/5,1,2 ! ! a has no header, and may or may not have the column order of b
+          4,2,3 + km,from,to ! ! a has no header, and may or may not have the column order of b
           km,u,v/5,1,2 + u,v,km/1,2,5 + 2,3,4 ! ! c has no header
           weight,source,target/5,1,2 + 4,2,3 ! source,target,weight ! b has no header
           """)

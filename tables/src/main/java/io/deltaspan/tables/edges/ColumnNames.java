@@ -2,8 +2,10 @@ package io.deltaspan.tables.edges;
 
 import static io.deltaspan.tables.edges.ColumnRole.normalizeName;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -11,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Every column name that has a meaning. Patterns match normalized names unless stated. */
 final class ColumnNames {
-  private static final String FORWARD = "(forward|fwd|ab|ft)?";
+  private static final String FORWARD = "(forward|fwd?|ab|ft|fromto)?";
   private static final String UNIT = "km|miles|(kilo)?met(er|re)s|seconds|minutes|hours";
   private static final Pattern WEIGHT =
       Pattern.compile(
@@ -42,23 +44,32 @@ final class ColumnNames {
           Pattern.compile("(edge|link|arc|e|g)?id"),
           // A shapefile truncates reverse_cost to reverse_co, and reverse_cost_s to reverse__1.
           ColumnRole.REVERSE_WEIGHT,
-          Pattern.compile("reverse(co.?|[0-9]*)|(return|opposite|inverse)" + WEIGHT.pattern()),
+          Pattern.compile(
+              "reverse(co.?|[0-9]*)|(reverse|backward).*(cost|weight|impedance).*"
+                  + ("|(return|counter)" + WEIGHT.pattern())
+                  + ("|" + WEIGHT.pattern() + "return|costr")),
           ColumnRole.DIRECTION,
           Pattern.compile(
               "(is)?((un|bi)?directed|(one|two|both)ways?|(uni|bi)directional)|dirflag"
                   + "|oneway(flag|ind|code|dir|status|street|road)"
                   + "|(travel|traffic|traf|flow|link|edge)?dir(ection(ality)?)?((of)?travel)?"));
 
-  /** The part of a name that marks a reverse weight, and what its forward weight has instead. */
-  private record ReverseMarker(Pattern pattern, List<String> forwardMarkers) {}
+  /** The parts of a name that mark a reverse weight, and what its forward weight has instead. */
+  private record ReverseMarkers(List<Pattern> markers, List<String> forwardMarkers) {
+    ReverseMarkers(String markers, List<String> forwardMarkers) {
+      this(Stream.of(markers.split(" ")).map(Pattern::compile).toList(), forwardMarkers);
+    }
+  }
 
-  private static final List<ReverseMarker> REVERSE_MARKERS =
+  /** Every marker is tried, since reverse_distance also starts with reversed. */
+  private static final List<ReverseMarkers> REVERSE_MARKERS =
       List.of(
-          new ReverseMarker(
-              Pattern.compile("reversed?|rev|backwards?|back|bwd|^r(?=cost)"),
-              List.of("", "forward", "fwd")),
-          new ReverseMarker(Pattern.compile("ba"), List.of("", "ab")),
-          new ReverseMarker(Pattern.compile("tf"), List.of("ft")));
+          new ReverseMarkers(
+              "reverse reversed rev backward backwards back bkwd bwd bw inverse inv opposite ^r(?=cost)",
+              List.of("", "forward", "forwards", "fwd", "fw")),
+          new ReverseMarkers("ba", List.of("", "ab")),
+          new ReverseMarkers("tf", List.of("ft")),
+          new ReverseMarkers("tofrom", List.of("", "fromto")));
 
   /**
    * Names, as written, that yield to any other direction column: GMNS has dir_flag beside directed,
@@ -66,9 +77,22 @@ final class ColumnNames {
    */
   static final Pattern SECONDARY_DIRECTION = Pattern.compile("(?i)dir_flag|one_way");
 
+  /** Names that may say which rows are one-way, but not certainly: oneway:bicycle, dir_code. */
+  static final Pattern POSSIBLE_DIRECTION =
+      Pattern.compile(
+          "(?!.*(fare|price|cost|time|dist|length|km|miles|minutes))"
+              + ".*((one|two|both)way|bidir|bothdir).*|dir(ection|ected)?(code|flag|type)"
+              + "|(road|street|drive|driving|car|vehicle)dir(ection)?"
+              + "|(is)?(symmetric|reversible|directional)");
+
+  /** Names that say it only if the values do, as Gephi's Type with Directed and Undirected. */
+  static final Pattern CATEGORY =
+      Pattern.compile("(edge|link|road)?(type|kind)|flow|traffic|travel|access|orientation");
+
   /** The values of a column named direction that describes a row without restricting travel. */
   static final Pattern COMPASS_DIRECTION =
-      Pattern.compile("([nsew]|[ns][ew])b?|(north|south|east|west){1,2}(bound)?|(in|out)bound");
+      Pattern.compile(
+          "([nsew]|[ns][ew])b?|(north|south|east|west){1,2}(bound)?|(in|out)bound|up|down");
 
   /** In a list, the column that holds vertex ids whatever the other columns are. */
   static final Pattern VERTEX = Pattern.compile("(vertex|vertice|node)s?(ids?)?");
@@ -79,9 +103,10 @@ final class ColumnNames {
 
   /** In a list, a column that suggests that a {@link #LIST_KEY} is not the vertex. */
   static final Pattern LOCATION =
-      Pattern.compile(
-          "[xy](coord)?|.*(lat|lon|lng|long|latitude|longitude)|(the)?geom(etry)?|wkt"
-              + "|.*(node|vertex|junction|osm).*");
+      Pattern.compile("[xy](coord)?|.*(lat|lon|lng|long|latitude|longitude)|(the)?geom(etry)?|wkt");
+
+  /** In a list, a column that may hold the vertex instead of a {@link #LIST_KEY}. */
+  static final Pattern POSSIBLE_VERTEX = Pattern.compile(".*(node|vertex|junction|osm|nearest).*");
 
   /** The index of pandas and the row names of R, which have no name of their own. */
   static final Pattern ROW_INDEX = Pattern.compile("((indexlevel|unnamed)[0-9]+|rownames)?");
@@ -118,21 +143,20 @@ final class ColumnNames {
 
   private static Stream<String> listForwardNames(String name) {
     String normalized = normalizeName(name);
-    return REVERSE_MARKERS.stream()
-        .flatMap(
-            marker ->
-                marker
-                    .pattern()
-                    .matcher(normalized)
-                    .results()
-                    .flatMap(
-                        match ->
-                            marker.forwardMarkers().stream()
-                                .map(
-                                    forward ->
-                                        normalized.substring(0, match.start())
-                                            + forward
-                                            + normalized.substring(match.end()))));
+    List<String> names = new ArrayList<>();
+    for (ReverseMarkers entry : REVERSE_MARKERS) {
+      for (Pattern marker : entry.markers()) {
+        for (Matcher match = marker.matcher(normalized); match.find(); ) {
+          for (String forward : entry.forwardMarkers()) {
+            names.add(
+                normalized.substring(0, match.start())
+                    + forward
+                    + normalized.substring(match.end()));
+          }
+        }
+      }
+    }
+    return names.stream();
   }
 
   /**

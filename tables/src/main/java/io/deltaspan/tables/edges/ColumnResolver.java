@@ -26,6 +26,9 @@ public final class ColumnResolver {
   static final List<ColumnRole> ENDPOINT_ROLES = List.of(SOURCE, TARGET);
   static final String UNIT_WEIGHT_HINT = "pass --default-weight 1 to give every edge the weight 1";
 
+  /** A column named direction with more distinct values holds something else, such as bearings. */
+  private static final int MAX_DIRECTION_VALUE_COUNT = 12;
+
   private final ColumnOption option;
   private final boolean weightOptional;
 
@@ -152,6 +155,27 @@ public final class ColumnResolver {
               index -> !ColumnNames.SECONDARY_DIRECTION.matcher(header.get(index)).matches());
       selectColumn(DIRECTION, primary.isEmpty() ? directions : primary);
       recognizeReverseWeight();
+      refusePossibleDirections();
+    }
+
+    /** Unless a column already says which rows are one-way, the user decides on those that may. */
+    private void refusePossibleDirections() {
+      List<Integer> undecided =
+          roles.contains(REVERSE_WEIGHT)
+              ? List.of()
+              : filterColumns(findOpenColumns(DIRECTION, _ -> true), this::mayHoldDirections);
+      if (!undecided.isEmpty()) {
+        throw new InvalidRowException(
+            "the column(s) %s may say which rows are one-way; use one with --columns direction=NAME, or ignore them with direction=-"
+                .formatted(ColumnNames.quoteNames(header, undecided)));
+      }
+    }
+
+    private boolean mayHoldDirections(int index) {
+      String name = header.get(index);
+      return ColumnNames.matchesName(ColumnNames.POSSIBLE_DIRECTION, name)
+          || (ColumnNames.matchesName(ColumnNames.CATEGORY, name)
+              && DirectionReader.areMixedDirections(table.sampleColumn(index)));
     }
 
     private void recognizeRequiredRole(ColumnRole role) {
@@ -210,8 +234,10 @@ public final class ColumnResolver {
       }
       List<String> values = table.sampleColumn(index);
       return values.isEmpty()
-          || !values.stream()
-              .allMatch(value -> ColumnNames.matchesName(ColumnNames.COMPASS_DIRECTION, value));
+          || (values.stream().distinct().count() <= MAX_DIRECTION_VALUE_COUNT
+              && !values.stream()
+                  .allMatch(
+                      value -> ColumnNames.matchesName(ColumnNames.COMPASS_DIRECTION, value)));
     }
 
     private List<Integer> findCandidates(ColumnRole role) {

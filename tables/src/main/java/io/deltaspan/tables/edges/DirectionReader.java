@@ -18,7 +18,7 @@ final class DirectionReader {
   /**
    * The meaning of some values in the columns whose normalized name contains {@code columnName}.
    *
-   * @param needsReverseWeights whether the values only defer to the weights of the two arcs
+   * @param needsReverseWeights whether the values have this meaning only beside a reverse weight
    */
   private record Spelling(
       Pattern columnName, Pattern values, Direction direction, boolean needsReverseWeights) {
@@ -73,7 +73,9 @@ final class DirectionReader {
 
   DirectionReader(FileLayout layout, ValueOptions options) {
     columnName = ColumnRole.normalizeName(layout.getColumnName(ColumnRole.DIRECTION));
-    hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
+    // osm2pgrouting's values keep their meaning if the weight is its length_m.
+    hasReverseWeights =
+        layout.hasColumn(ColumnRole.REVERSE_WEIGHT) || layout.header().contains("reverse_cost");
     userValues = options.directionValues();
   }
 
@@ -81,6 +83,15 @@ final class DirectionReader {
   static String normalizeValue(String field) {
     String value = Separator.trimField(field);
     return NullMarkers.isNull(value) ? "" : value.replaceFirst("^\\+?(-?[0-9]+)(\\.0+)?$", "$1");
+  }
+
+  /** Returns whether {@code values} name several directions, in words that need no column name. */
+  static boolean areMixedDirections(List<String> values) {
+    return SPELLINGS.stream()
+            .filter(spelling -> spelling.columnName().pattern().isEmpty())
+            .filter(spelling -> values.stream().anyMatch(spelling.values().asMatchPredicate()))
+            .count()
+        > 1;
   }
 
   Direction parseValue(String field) {
