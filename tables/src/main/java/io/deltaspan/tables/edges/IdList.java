@@ -154,19 +154,21 @@ public record IdList(List<String> ids, @Nullable String note) {
 
   /**
    * Returns whether a column such as id or depot may number the table's rows instead of vertices.
+   * Unlike a number, a code such as NLRTM is not a vertex by chance.
    */
   private static boolean mayBeOwnKey(Table table, int index) {
-    if (ColumnRole.normalizeName(table.getHeader().get(index)).matches("ids?")
-        || !findColumns(table.getHeader(), ColumnNames.LOCATION).isEmpty()) {
-      return true;
-    }
+    List<String> header = table.getHeader();
     List<String> ids = table.readIds(index);
-    return !ids.isEmpty()
-        && IntStream.of(0, 1)
-            .anyMatch(
-                first ->
-                    IntStream.range(0, ids.size())
-                        .allMatch(row -> ids.get(row).equals(Integer.toString(first + row))));
+    return !findColumns(header, ColumnNames.POSSIBLE_VERTEX).isEmpty()
+        || (ids.stream().anyMatch(NumberParser::isNumeric)
+            && (ColumnRole.normalizeName(header.get(index)).matches("ids?")
+                || !findColumns(header, ColumnNames.LOCATION).isEmpty()
+                || IntStream.of(0, 1).anyMatch(first -> areConsecutive(ids, first))));
+  }
+
+  private static boolean areConsecutive(List<String> ids, int first) {
+    return IntStream.range(0, ids.size())
+        .allMatch(row -> ids.get(row).equals(Integer.toString(first + row)));
   }
 
   private static List<Integer> findColumns(List<String> header, Pattern normalizedName) {

@@ -1,7 +1,14 @@
 package io.deltaspan.tables.edges;
 
+import static io.deltaspan.tables.edges.ColumnRole.EDGE_ID;
+import static io.deltaspan.tables.edges.ColumnRole.SOURCE;
+import static io.deltaspan.tables.edges.ColumnRole.TARGET;
+import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
+
 import io.deltaspan.tables.edges.TextTable.Row;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Recognizes the row names of R's write.table: a unique first field for which the header has no
@@ -13,6 +20,8 @@ final class RowNames {
     PRESENT,
     AMBIGUOUS
   }
+
+  private static final Pattern ROW_WITH_EMPTY_END = Pattern.compile("\"[0-9]+\" [^\"].* ");
 
   private RowNames() {}
 
@@ -31,6 +40,10 @@ final class RowNames {
     ColumnOption option = columns.getOption();
     if (option.getRowNames().isPresent()) {
       return option.getRowNames().get();
+    }
+    if (hidesEmptyLastField(table)) {
+      throw new InvalidRowException(
+          "each row may start with its name and end with an empty field, as R writes it; write the table with write.csv, or pass --columns row_names=false if the header names the first field");
     }
     Finding finding =
         arePossible(table) ? inspectTable(table, guessRoles(table, columns)) : Finding.ABSENT;
@@ -63,22 +76,48 @@ final class RowNames {
       return Finding.ABSENT;
     }
     List<Row> rows = table.getSample();
-    List<String> header = table.getHeader();
     boolean quoted = rows.stream().allMatch(row -> row.line().startsWithQuote());
     boolean numbered = table.sampleColumn(0).stream().allMatch(name -> name.matches("[1-9][0-9]*"));
-    if (table.sampleColumn(header.size()).isEmpty()) {
-      // With row names the last column would be empty, and a weight would move to the right.
-      boolean needsLastColumn =
-          !roles.isEmpty() && ColumnResolver.DEFAULT_ROLES.contains(roles.getLast());
-      boolean shiftsWeightToText =
-          roles.contains(ColumnRole.WEIGHT)
-              && table.sampleColumn(roles.indexOf(ColumnRole.WEIGHT) + 1).stream()
-                  .noneMatch(NumberParser::isNumeric);
-      if (needsLastColumn || shiftsWeightToText || !(quoted || numbered)) {
-        return Finding.ABSENT;
-      }
-      quoted = quoted && numbered && rows.stream().anyMatch(Row::hasUnquotedValue);
+    if (!table.sampleColumn(table.getHeader().size()).isEmpty()) {
+      return quoted ? Finding.PRESENT : Finding.AMBIGUOUS;
     }
-    return quoted ? Finding.PRESENT : Finding.AMBIGUOUS;
+    // With row names the last column would be empty, and each role one field further right.
+    boolean needsLastColumn =
+        !roles.isEmpty() && ColumnResolver.DEFAULT_ROLES.contains(roles.getLast());
+    boolean shiftsWeightToText =
+        roles.contains(WEIGHT)
+            && sampleShifted(table, roles, WEIGHT).stream().noneMatch(NumberParser::isNumeric);
+    if (needsLastColumn || shiftsWeightToText || !(quoted || numbered)) {
+      return Finding.ABSENT;
+    }
+    if (quoted && numbered && rows.stream().anyMatch(Row::hasUnquotedValue)) {
+      boolean quotesEndpointsAlike =
+          isQuoted(table, roles.indexOf(SOURCE) + 1) == isQuoted(table, roles.indexOf(TARGET) + 1);
+      return quotesEndpointsAlike ? Finding.PRESENT : Finding.AMBIGUOUS;
+    }
+    List<String> edgeIds = sampleShifted(table, roles, EDGE_ID);
+    return Set.copyOf(edgeIds).size() < edgeIds.size() ? Finding.ABSENT : Finding.AMBIGUOUS;
+  }
+
+  private static List<String> sampleShifted(
+      TextTable table, List<ColumnRole> roles, ColumnRole role) {
+    return roles.contains(role) ? table.sampleColumn(roles.indexOf(role) + 1) : List.of();
+  }
+
+  private static boolean isQuoted(TextTable table, int index) {
+    return table.getSample().stream().allMatch(row -> row.isQuoted(index));
+  }
+
+  /**
+   * Between spaces, R's {@code na = ""} leaves no last field, so a row name seems to have a name.
+   */
+  private static boolean hidesEmptyLastField(TextTable table) {
+    return table.getSeparator() == Separator.WHITESPACE
+        && !table.getSample().isEmpty()
+        && table.getSample().stream()
+            .allMatch(
+                row ->
+                    row.fields().size() == table.getHeader().size()
+                        && ROW_WITH_EMPTY_END.matcher(row.line().text()).matches());
   }
 }

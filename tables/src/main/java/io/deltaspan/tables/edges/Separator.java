@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The field separators of text tables, in order of preference. */
 public enum Separator {
@@ -21,6 +22,9 @@ public enum Separator {
   /** The separators that a file may use without declaring its format. */
   static final List<Separator> DETECTABLE =
       List.of(TAB, SEMICOLON, COMMA, PIPE, WHITESPACE, CONTROL_A);
+
+  private static final Pattern QUOTED_FIELD =
+      Pattern.compile("(?<![^ ])\"[^\"]*+(?:\"\"[^\"]*+)*+\"");
 
   private final char character;
 
@@ -41,7 +45,7 @@ public enum Separator {
     if (this == TNTP) {
       return WHITESPACE.splitRecord(record.replaceFirst("~.*|;\\s*(~.*)?$", ""));
     }
-    String text = this == WHITESPACE ? record.replace('\t', ' ') : record;
+    String text = this == WHITESPACE ? padEmptyFields(record.replace('\t', ' ')) : record;
     List<String> fields = new ArrayList<>();
     if (text.isBlank()) {
       return fields;
@@ -55,6 +59,15 @@ public enum Separator {
       }
     }
     return fields;
+  }
+
+  /** Puts a space into each empty quoted field, to tell it from the gap between two spaces. */
+  private static String padEmptyFields(String text) {
+    return text.contains("\"\"")
+        ? QUOTED_FIELD
+            .matcher(text)
+            .replaceAll(field -> field.group().equals("\"\"") ? "\" \"" : "$0")
+        : text;
   }
 
   /** Splits one line whose separator is still unknown, so that its quotes may seem malformed. */

@@ -274,6 +274,7 @@ final class TableDetector {
       table = table.addRowNames();
     }
     List<ColumnRole> roles = columns.resolveRoles(table);
+    table.refuseTotalRow(roles.indexOf(ColumnRole.SOURCE));
     HeadLine first = start.row().line();
     HeadLine boundary = start.isHeader() ? first : findFirstCommentAbove(first);
     return FileLayout.createEdgeList(

@@ -2,17 +2,34 @@ package io.deltaspan.tables.edges;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A table in the head of a text file, or in all of it. */
 final class TextTable implements Table {
   /** A record, which quoted line breaks extend beyond its first line, and its fields. */
   record Row(HeadLine line, List<String> fields) {
+    /** Returns whether the field at {@code index}, which is not empty, was written in quotes. */
+    boolean isQuoted(int index) {
+      int start = 0;
+      int end = 0;
+      for (String field : fields.subList(0, index + 1)) {
+        String written = field.replace("\"", "\"\"");
+        start = Math.max(end, line.text().indexOf(written, end));
+        end = start + written.length();
+      }
+      return line.text().startsWith("\"", start - 1);
+    }
+
     boolean hasUnquotedValue() {
-      return fields.stream()
-          .anyMatch(field -> !field.isEmpty() && !line.text().contains('"' + field + '"'));
+      return IntStream.range(0, fields.size())
+          .anyMatch(index -> !fields.get(index).isEmpty() && !isQuoted(index));
     }
   }
+
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile("(?i)((grand )?totals?|sum|summe|gesamt):?");
 
   private final FileHead head;
   private final Separator separator;
@@ -85,6 +102,7 @@ final class TextTable implements Table {
 
   @Override
   public List<String> readIds(int index) {
+    refuseTotalRow(index);
     int columnCount = Math.max(1, header.size());
     List<String> ids = new ArrayList<>();
     head.streamRecords(firstLineIndex, separator)
@@ -108,6 +126,29 @@ final class TextTable implements Table {
               ids.add(fields.get(index));
             });
     return ids;
+  }
+
+  /**
+   * Throws if the head is the whole file, and its last row sums the ids in column {@code index}.
+   */
+  void refuseTotalRow(int index) {
+    if (!head.isWholeFile()
+        || head.getContent().isEmpty()
+        || !separator.splitLeniently(head.getContent().getLast().text()).stream()
+            .anyMatch(TOTAL_LABEL.asMatchPredicate())) {
+      return;
+    }
+    List<Long> ids =
+        head.streamRecords(firstLineIndex, separator)
+            .flatMap(line -> separator.splitLeniently(line.text()).stream().skip(index).limit(1))
+            .filter(id -> id.matches("-?[0-9]{1,18}"))
+            .map(Long::valueOf)
+            .toList();
+    if (ids.size() > 2 && ids.stream().mapToLong(Long::longValue).sum() == 2 * ids.getLast()) {
+      throw head.createError(
+          head.getContent().getLast(),
+          "the row is a total, whose vertex id is the sum of those above it; remove the row");
+    }
   }
 
   /** In a single column, a repeated header may be an id. */

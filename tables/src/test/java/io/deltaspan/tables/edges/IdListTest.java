@@ -67,6 +67,16 @@ class IdListTest {
   }
 
   @Test
+  void readsAnIdColumnOfCodesUnlessAnotherMayHoldTheVertex() throws IOException {
+    Path file = Files.writeString(directory.resolve("ids"), "id,lat,lon\nNLRTM,51.9,4.1\n");
+    assertThat(readIds(file, () -> true)).containsExactly("NLRTM");
+    for (String text : List.of("id,nearest_port\nAMS,NLRTM\n", "id,lat,lon\n1,51.9,4.1\n")) {
+      Files.writeString(file, text);
+      assertThatThrownBy(() -> readIds(file, () -> true)).hasMessageContaining("--id-column");
+    }
+  }
+
+  @Test
   void takesNoTextIdForAHeaderOrAComment() throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), "NLRTM\n7\n");
     assertThat(readIds(file, () -> true)).containsExactly("NLRTM", "7");
@@ -111,6 +121,7 @@ class IdListTest {
         "stop,junction~17,5 | out of 'stop', 'junction'",
         "node,note~1,7,~2,8, | the header has 2 names, but the rows have 3 fields",
         "name,vertex~a, | line 2: the vertex id is empty",
+        "name,vertex~a,7~b,8~Total,15 | line 4: the row is a total",
         "vertex | contains no vertex ids",
       })
   void refusesAmbiguousLists(String text, String cause) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,22 @@ class LayoutDetectorTest {
           source,target,cost,reverse_cost ! source,target,reverse_cost ! stiw
           source,target,impedance,impedance_rev ! weight=impedance ! stwr
           source,target,cost,rcost ! ! stwr
+          source,target,distance,reverse_distance ! ! stwr
+          source,target,duration,reversed_duration ! ! stwr
+          source,target,seconds,backward_seconds ! ! stwr
+          source,target,cost_fw,cost_bw ! ! stwr
+          source,target,time,time_opposite ! ! stwr
+          source,target,from_to_cost,to_from_cost ! ! stwr
+          source,target,cost,revenue,invoice,bw,one_way_fare,direction_id ! ! stwiiiii
+          u,v,length,oneway,oneway:bicycle ! ! stwdi
+          u,v,length,car_oneway ! direction=car_oneway ! stwd
+          u,v,length,car_oneway ! direction=- ! stwi
+          Source,Target,Type,Weight/1,2,Undirected,5/2,3,Undirected,4 ! ! stiw
+          "from" "to" "km" "note"/"1" 1 2 5 ""/"2" 2 3 4 "" ! ! istwi
+          "from" "note" "to" "km"/"1" 1 "" 2 5/"2" 2 "a "" b" 3 4 ! ! isitw
+          "id","from","to","km","note"/"1",7,1,2,5,/"2",7,2,3,4, ! ! iestwi
+          "from","to","km","note"/"1",1,2,5,/"2",2,3,4, ! ! istwi
+          id|from|to|km|lanes/1|1|2|5|1|/2|1|3|4|1| ! ! estwi
           from,to,cost_forward,cost_backward ! ! stwr
           from,to,FT_Minutes,TF_Minutes ! ! stwr
           link_id,a_node,b_node,direction,distance,travel_time_ab,travel_time_ba ! weight=travel_time_ab ! estdiwr
@@ -46,6 +63,7 @@ class LayoutDetectorTest {
           id,link_id,u,v,length/a7,1,1,2,3 ! ! iestw
           id,u,v,length,note/1,1,2,3,"a/b,1,2,3"/2,2,3,4, ! ! estwi
           u,v,km ! weight=length_km|km ! stw
+          u,v,km,name/1,2,5,Shell/2,3,4,Aral/4,5,9,Total ! ! stwi
           "from" "to" "weight" "mode"/"1" "A" "B" 5 "sea"/"2" "B" "C" 4 "sea" ! ! istwi
           "from","to","weight"/"a",1,2,5/"b",2,3,4 ! ! istw
           "V1" "V2" "V3"/"1" 1 2 5 ! source=V1,target=V2,weight=V3 ! istw
@@ -102,10 +120,18 @@ class LayoutDetectorTest {
           u,v,length_m,cost,reverse_cost ! weight=length_m ! 'reverse_cost' may hold the weight from target to source
           u,v,time,reverse_cost,oneway ! ! reverse_weight=-
           u,v,cost,reverse_co ! ! reverse_weight=NAME
+          u,v,cost,reverse_cost_car ! ! reverse_weight=NAME
+          u,v,cost,cost_return ! ! reverse_weight=NAME
+          u,v,km,tags.oneway ! ! 'tags.oneway' may say which rows are one-way
+          u,v,km,dir_code ! u,v,km ! direction=NAME, or ignore them with direction=-
+          Source,Target,Type,Weight/1,2,Directed,5/2,3,Undirected,4 ! ! 'Type' may say
+          `"from" "to" "km" "note"/"1" 1 2 5 /"2" 2 3 4 ` ! ! end with an empty field
           u,v,length_ft,length_reverse ! ! reverse_weight=NAME
+          u,v,km,name/1,2,5,a/2,3,4,b/3,5,9,Total ! ! line 4: the row is a total
           u,v,w ! weight=- ! needs --default-weight
           from,to,weight,note/1,1,2,5,/2,2,3,4, ! ! row_names=true
           from,to,weight/1,2,0,5/2,3,1,5 ! ! row_names=true
+          "from","to","km","lanes"/"1","2",5,2,/"2","3",4,2, ! ! row_names=true
           from to/1 1 2/2 2 3 ! ! row_names=true
           "V1" "V2"/"1" 1 2/"2" 2 3 ! ! has no source column
           A,B/B,C ! ! has no source column
@@ -124,6 +150,13 @@ class LayoutDetectorTest {
           """)
   void refusesWithARemedy(String head, String columns, String expected) {
     assertThatThrownBy(() -> detectLayout(head, columns, false)).hasMessageContaining(expected);
+  }
+
+  @Test
+  void ignoresADirectionColumnOfBearings() {
+    String rows =
+        IntStream.range(0, 20).mapToObj(row -> "/1,2,5," + 7 * row).collect(Collectors.joining());
+    assertThat(formatRoles(detectLayout("u,v,km,direction" + rows, null, false))).isEqualTo("stwi");
   }
 
   @Test
