@@ -25,6 +25,20 @@ public record WeightSpan(long[] counts) {
     this(new long[2 * BIT_COUNT]);
   }
 
+  /** Adds the weights of both directions of each row. */
+  public void addEdges(EdgeBatch edges) {
+    long[] arcCodes = edges.arcCodes();
+    for (int row = 0; row < edges.getEdgeCount(); row++) {
+      long weight = edges.weights()[row];
+      if (arcCodes == null) {
+        addWeight(weight);
+      } else {
+        addWeight(Math.max(0, ArcCodes.decodeWeight(weight, arcCodes[row], false)));
+        addWeight(Math.max(0, ArcCodes.decodeWeight(weight, arcCodes[row], true)));
+      }
+    }
+  }
+
   /** Adds the bits of a finite, non-negative double. */
   public void addWeight(long weight) {
     if (weight != 0) {

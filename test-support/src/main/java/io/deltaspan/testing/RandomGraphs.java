@@ -61,6 +61,36 @@ public final class RandomGraphs {
         graph.weightFormat());
   }
 
+  /**
+   * Returns a graph of doubles that are added exactly, with two-way rows in half of the directed
+   * ones. Most need two words; the seed also selects near ties, zeros, subnormals and huge weights.
+   */
+  public static TestGraph createExactGraph(long seed, int maxVertexCount) {
+    TestGraph graph = createGraph(seed, maxVertexCount);
+    SplittableRandom random = new SplittableRandom(31 * seed + 7);
+    int style = random.nextInt(10);
+    Arrays.setAll(graph.edges().weights(), _ -> Double.doubleToLongBits(drawDouble(random, style)));
+    boolean twoWay = graph.directed() && random.nextBoolean();
+    EdgeBatch edges = twoWay ? drawDirections(random, graph.edges()) : graph.edges();
+    return new TestGraph(edges, graph.directed(), WeightFormat.FLOAT64).withExactSums();
+  }
+
+  private static double drawDouble(SplittableRandom random, int style) {
+    return switch (style) {
+      case 0 -> random.nextInt(4) / 10.0;
+      case 1 -> random.nextInt(1, 1000) / 7.0;
+      case 2 -> random.nextInt(1, 3) + random.nextInt(3) * Math.ulp(2.0);
+      case 3 -> random.nextDouble(100);
+      case 4 -> random.nextInt(4) == 0 ? 1e6 : random.nextInt(3) * 1e-9;
+      // The first word then exceeds 52 bits.
+      case 5 -> random.nextInt(20) == 0 ? 1e-9 : random.nextDouble(1e5, 2e5);
+      case 6 -> random.nextInt(3) * Double.MIN_VALUE + random.nextInt(2) * Double.MIN_NORMAL;
+      case 7 -> random.nextDouble(1e300);
+      case 8 -> random.nextInt(3) == 0 ? random.nextInt(3) * 1e-20 : random.nextInt(1, 4) / 3.0;
+      default -> new double[] {0, Double.MIN_VALUE, 1e-9, 0.1, 0.3, 1, 1e300}[random.nextInt(7)];
+    };
+  }
+
   /** Makes each row forward, backward, or two-way with the same or another weight. */
   public static EdgeBatch drawDirections(SplittableRandom random, EdgeBatch edges) {
     long[] forward = edges.weights().clone();

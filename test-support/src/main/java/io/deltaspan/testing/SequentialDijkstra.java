@@ -2,10 +2,13 @@ package io.deltaspan.testing;
 
 import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shortest-path oracle. It shares no logic with the engine. The adjacency arrays are built in
@@ -13,6 +16,7 @@ import java.util.stream.IntStream;
  */
 public final class SequentialDijkstra {
   private final boolean float64;
+  private final @Nullable ExactDijkstra exactSearch;
   private final long[] vertexIds;
   private final int[] arcStarts;
   private final int[] arcTargets;
@@ -45,6 +49,8 @@ public final class SequentialDijkstra {
     arcStarts = starts;
     arcTargets = heads;
     arcWeights = weights;
+    exactSearch =
+        graph.weightFormat().exactSums() == null ? null : new ExactDijkstra(starts, heads, weights);
   }
 
   /** Visits all edges in parallel, and those with the same tail on one thread, in order. */
@@ -89,6 +95,9 @@ public final class SequentialDijkstra {
 
   /** Returns encoded distances, with {@code UNREACHABLE} and {@code OVERFLOW} where they apply. */
   public long[] computeDistances(long sourceId) {
+    if (exactSearch != null) {
+      return exactSearch.computeRounded(Arrays.binarySearch(vertexIds, sourceId));
+    }
     long[] distances = new long[vertexIds.length];
     Arrays.fill(distances, WeightFormat.UNREACHABLE);
     RadixHeap queue = new RadixHeap();
@@ -105,6 +114,12 @@ public final class SequentialDijkstra {
       relaxArcs(arcs, distance, distances, queue);
     }
     return distances;
+  }
+
+  /** Returns the unrounded distances of a graph with exact sums; null where unreachable. */
+  public @Nullable BigDecimal[] computeExactDistances(long sourceId) {
+    return Objects.requireNonNull(exactSearch)
+        .computeExact(Arrays.binarySearch(vertexIds, sourceId));
   }
 
   private void listArcs(IntArrayList vertices, IntArrayList arcs) {

@@ -3,6 +3,7 @@ package io.deltaspan.testing;
 import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WeightSpan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,13 @@ public record TestGraph(EdgeBatch edges, boolean directed, WeightFormat weightFo
             concatenate.apply(EdgeBatch::weights),
             concatenate.apply(EdgeBatch::edgeIds));
     return new TestGraph(edges, false, WeightFormat.INTEGER);
+  }
+
+  /** Returns the same graph of doubles, with the format in which they are added exactly. */
+  public TestGraph withExactSums() {
+    WeightSpan span = new WeightSpan();
+    span.addEdges(edges);
+    return new TestGraph(edges, directed, WeightFormat.ofExactSums(span));
   }
 
   /** Returns the distinct vertex ids, ascending. */

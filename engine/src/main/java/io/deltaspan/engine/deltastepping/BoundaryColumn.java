@@ -28,33 +28,43 @@ final class BoundaryColumn {
   }
 
   /** Returns an array that starts with the {@link #countStoredValues} values to store. */
-  static long[] selectStoredValues(CellLayout layout, long[] distances, long sourceAddress) {
+  static long[] selectStoredValues(
+      CellLayout layout, long[] distances, int wordCount, long sourceAddress) {
     int count = countStoredValues(layout);
     if (count == layout.ownedCount()) {
       return distances;
     }
-    long[] values = Arrays.copyOf(distances, count);
+    long[] values = new long[count * wordCount];
+    int boundaryLength = layout.boundaryCount() * wordCount;
+    System.arraycopy(distances, 0, values, 0, boundaryLength);
     System.arraycopy(
-        distances, layout.firstHub(), values, layout.boundaryCount(), layout.hubIndexes().length);
+        distances,
+        layout.firstHub() * wordCount,
+        values,
+        boundaryLength,
+        layout.hubIndexes().length * wordCount);
     boolean hasSource = VertexAddress.getCellIndex(sourceAddress) == layout.cellIndex();
-    values[count - 1] = hasSource ? VertexAddress.getLocalIndex(sourceAddress) + 1L : 0;
+    values[(count - 1) * wordCount] =
+        hasSource ? VertexAddress.getLocalIndex(sourceAddress) + 1L : 0;
     return values;
   }
 
   /** Returns the distances of all owned vertices, given fewer stored {@code values} than those. */
   static long[] restoreDistances(SearchGraph graph, WeightFormat format, long[] values) {
     CellLayout layout = graph.layout;
-    CellDistances state = new CellDistances(graph.getSlotCount());
+    CellDistances state = new CellDistances(format.toDistanceLayout(), graph.getSlotCount());
+    int lastIndex = values.length / state.wordCount - 1;
     int boundaryCount = layout.boundaryCount();
-    for (int index = 0; index < values.length - 1; index++) {
+    for (int index = 0; index < lastIndex; index++) {
       int slot = index < boundaryCount ? index : layout.firstHub() + index - boundaryCount;
-      state.offerDistance(slot, values[index]);
+      state.offerDistance(slot, values, index);
     }
-    if (values[values.length - 1] > 0) {
-      state.offerDistance(Math.toIntExact(values[values.length - 1] - 1), 0);
+    int source = Math.toIntExact(values[lastIndex * state.wordCount] - 1);
+    if (source >= 0) {
+      state.offerDistance(source, new long[state.wordCount], 0);
     }
     new CellSearch(format, graph.getSlotCount())
         .visitCell(graph, state, UNREACHABLE, Long.MAX_VALUE);
-    return Arrays.copyOf(state.distances, layout.ownedCount());
+    return Arrays.copyOf(state.distances, layout.ownedCount() * state.wordCount);
   }
 }

@@ -2,6 +2,7 @@ package io.deltaspan.engine.deltastepping;
 
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
+import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,7 +13,10 @@ import java.util.BitSet;
  * distances. The size therefore depends neither on Δ nor on the range of the weights.
  */
 final class CellDistances {
-  /** Per slot. For a ghost or a hub, the smallest value sent or received so far. */
+  final DistanceLayout arithmetic;
+  final int wordCount;
+
+  /** The words of each slot. For a ghost or a hub, the smallest value sent or received so far. */
   final long[] distances;
 
   final long[] pendingBits;
@@ -40,20 +44,22 @@ final class CellDistances {
 
   private int epoch;
 
-  CellDistances(int slotCount) {
-    distances = new long[slotCount];
+  CellDistances(DistanceLayout arithmetic, int slotCount) {
+    this.arithmetic = arithmetic;
+    wordCount = arithmetic.getWordCount();
+    distances = arithmetic.createDistances(slotCount);
     pendingBits = new long[Math.ceilDiv(slotCount, Long.SIZE)];
     relaxedBits = new long[pendingBits.length];
     epochBits = new long[pendingBits.length];
     wordMinima = new long[pendingBits.length];
-    Arrays.fill(distances, UNREACHABLE);
+
     Arrays.fill(wordMinima, UNREACHABLE);
   }
 
   /** Counts the distances as the next power of two, which bounds their share of G1's regions. */
-  static long estimateBytes(int slotCount) {
+  static long estimateBytes(int slotCount, int wordCount) {
     return 192
-        + Long.highestOneBit(Math.max(1, 16L * slotCount - 1))
+        + Long.highestOneBit(Math.max(1, 16L * slotCount * wordCount - 1))
         + 40L * Math.ceilDiv(slotCount, Long.SIZE);
   }
 
@@ -64,10 +70,14 @@ final class CellDistances {
     }
   }
 
-  void offerDistance(int slot, long distance) {
-    if (distance < distances[slot]) {
-      distances[slot] = distance;
-      markPending(slot, distance);
+  /** Returns the first word of the slot's distance, to which all bounds here refer. */
+  long getKey(int slot) {
+    return distances[slot * wordCount];
+  }
+
+  void offerDistance(int slot, long[] candidates, int candidateIndex) {
+    if (arithmetic.lowerDistance(distances, slot, candidates, candidateIndex)) {
+      markPending(slot, getKey(slot));
     }
   }
 

@@ -1,6 +1,8 @@
 package io.deltaspan.engine.deltastepping;
 
 import static io.deltaspan.engine.deltastepping.SearchGraph.CHUNK_LENGTH;
+import static io.deltaspan.format.DistanceLayout.WORD_BITS;
+import static io.deltaspan.format.DistanceLayout.WORD_MASK;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.format.DistanceLayout;
@@ -27,8 +29,8 @@ final class CellSearch {
   /** A row of more ints than this often spans three cache lines. */
   private static final int LONG_ROW_INTS = 20;
 
-  /** Adding a 31-bit weight to a distance below this cannot overflow. */
-  private static final long UNCHECKED_DISTANCE_LIMIT = 1L << 62;
+  /** Adding a 31-bit weight, or a key below half of this, to a key below this cannot overflow. */
+  static final long UNCHECKED_DISTANCE_LIMIT = 1L << 62;
 
   /** The hubs and ghosts that the last visit improved. The caller sends and clears them. */
   final long[] outgoingBits;
@@ -41,6 +43,7 @@ final class CellSearch {
   long largestDistance;
 
   private final DistanceLayout arithmetic;
+  private final long[] candidateWords;
   private final int[][] bins = new int[BIN_COUNT][256];
   private final int[] binSizes = new int[BIN_COUNT];
   private final int[] batchSlots = new int[BATCH_LENGTH];
@@ -61,6 +64,7 @@ final class CellSearch {
 
   CellSearch(WeightFormat format, int maxSlotCount) {
     arithmetic = format.toDistanceLayout();
+    candidateWords = new long[arithmetic.getWordCount()];
     outgoingBits = new long[Math.ceilDiv(maxSlotCount, Long.SIZE) + 1];
   }
 
@@ -103,11 +107,10 @@ final class CellSearch {
   }
 
   private long fillBinsFromWord(CellDistances state, int word) {
-    long[] distances = state.distances;
     long minimum = UNREACHABLE;
     long dueBits = 0;
     for (long bits = state.pendingBits[word]; bits != 0; bits &= bits - 1) {
-      long distance = distances[word << 6 | Long.numberOfTrailingZeros(bits)];
+      long distance = state.getKey(word << 6 | Long.numberOfTrailingZeros(bits));
       long dueMask = (distance - threshold) >> 63;
       dueBits |= Long.lowestOneBit(bits) & dueMask;
       long difference = distance - minimum;
@@ -115,7 +118,7 @@ final class CellSearch {
     }
     for (; dueBits != 0; dueBits &= dueBits - 1) {
       int slot = word << 6 | Long.numberOfTrailingZeros(dueBits);
-      appendToBin(slot, distances[slot]);
+      appendToBin(slot, state.getKey(slot));
     }
     return minimum;
   }
@@ -148,7 +151,11 @@ final class CellSearch {
       long earlierArcCount = scannedArcCount;
       int rowCount = selectRows(graph, state, bins[bin], cursor, end);
       prefetchRows(graph, rowCount, scannedArcCount - earlierArcCount);
-      relaxRows(graph, state.distances, rowCount);
+      if (state.wordCount == 1) {
+        relaxRows(graph, state.distances, rowCount);
+      } else {
+        relaxExactRows(graph, state, rowCount);
+      }
       queueImprovedSlots(graph, state);
       cursor = end;
     }
@@ -170,7 +177,7 @@ final class CellSearch {
     }
     int firstChunkSlot = graph.layout.getLocalCount();
     int[] rowStarts = graph.rowStarts;
-    prefetchSlots(rowStarts, state.distances, rowCount);
+    prefetchSlots(rowStarts, state, rowCount);
     improvedCount = 0;
     for (int row = 0; row < rowCount; row++) {
       int slot = batchSlots[row];
@@ -188,7 +195,7 @@ final class CellSearch {
       countRow(state, slot, end - start);
     }
     if (rowCount > 0) {
-      largestDistance = Math.max(largestDistance, state.distances[batchSlots[0]]);
+      largestDistance = Math.max(largestDistance, state.getKey(batchSlots[0]));
     }
     return rowCount;
   }
@@ -203,7 +210,8 @@ final class CellSearch {
         slot == vertex
             ? graph.layout.getLocalCount() + Arrays.binarySearch(graph.chunkStarts, nextArc)
             : slot + 1;
-    state.distances[nextSlot] = arithmetic.add(state.distances[vertex], graph.getWeight(nextArc));
+    state.distances[nextSlot * state.wordCount] =
+        arithmetic.add(state.getKey(vertex), graph.getWeight(nextArc));
     improvedSlots[improvedCount++] = nextSlot;
   }
 
@@ -220,11 +228,12 @@ final class CellSearch {
   }
 
   /** Java has no prefetch instruction, but the cache misses of a short loop of loads overlap. */
-  private void prefetchSlots(int[] rowStarts, long[] distances, int rowCount) {
+  private void prefetchSlots(int[] rowStarts, CellDistances state, int rowCount) {
     long sum = 0;
     for (int row = 0; row < rowCount; row++) {
       sum +=
-          rowStarts[Math.min(batchSlots[row], rowStarts.length - 1)] + distances[batchSlots[row]];
+          rowStarts[Math.min(batchSlots[row], rowStarts.length - 1)]
+              + state.getKey(batchSlots[row]);
     }
     prefetchSink += sum;
   }
@@ -234,7 +243,7 @@ final class CellSearch {
    */
   private void prefetchRows(SearchGraph graph, int rowCount, long arcCount) {
     int[] arcs = graph.arcs;
-    int stride = graph.wide ? 3 : 2;
+    int stride = graph.stride;
     int lastOffset = arcs.length - 1;
     long sum = 0;
     for (int row = 0; row < rowCount && arcCount > 0; row++) {
@@ -250,7 +259,7 @@ final class CellSearch {
   }
 
   private void relaxRows(SearchGraph graph, long[] distances, int rowCount) {
-    boolean unchecked = !graph.wide && arithmetic.isFixedPoint();
+    boolean unchecked = graph.stride == 2 && arithmetic.isFixedPoint();
     int count = improvedCount;
     for (int row = 0; row < rowCount; row++) {
       long distance = distances[batchVertices[row]];
@@ -292,12 +301,57 @@ final class CellSearch {
     return count - (int) improvedMask;
   }
 
+  private void relaxExactRows(SearchGraph graph, CellDistances state, int rowCount) {
+    boolean unchecked = state.wordCount == 2 && graph.keyBits < UNCHECKED_DISTANCE_LIMIT / 2;
+    int count = improvedCount;
+    for (int row = 0; row < rowCount; row++) {
+      count =
+          unchecked && state.getKey(batchVertices[row]) < UNCHECKED_DISTANCE_LIMIT
+              ? relaxPairArcs(graph.arcs, state.distances, row, count)
+              : relaxWordArcs(graph, state.distances, row, count);
+    }
+    improvedCount = count;
+  }
+
+  /** {@link #relaxWordArcs} for two words, branch-free like {@link #relaxArc}. */
+  private int relaxPairArcs(int[] arcs, long[] distances, int row, int oldCount) {
+    long high = distances[2 * batchVertices[row]];
+    long low = distances[2 * batchVertices[row] + 1];
+    int count = oldCount;
+    int end = 5 * batchEnds[row];
+    for (int offset = 5 * batchStarts[row]; offset < end; offset += 5) {
+      int target = arcs[offset];
+      long lowSum = low + SearchGraph.readWord(arcs, offset + 3);
+      long highSum = high + SearchGraph.readWord(arcs, offset + 1) + (lowSum >>> WORD_BITS);
+      long highDifference = highSum - distances[2 * target];
+      long lowDifference = (lowSum & WORD_MASK) - distances[2 * target + 1];
+      long improvedMask = (highDifference + (lowDifference >> 63)) >> 63;
+      distances[2 * target] += highDifference & improvedMask;
+      distances[2 * target + 1] += lowDifference & improvedMask;
+      improvedSlots[count] = target;
+      count -= (int) improvedMask;
+    }
+    return count;
+  }
+
+  private int relaxWordArcs(SearchGraph graph, long[] distances, int row, int oldCount) {
+    int count = oldCount;
+    for (int arc = batchStarts[row]; arc < batchEnds[row]; arc++) {
+      graph.copyWeight(arc, candidateWords);
+      arithmetic.addDistances(distances, batchVertices[row], candidateWords, 0, candidateWords, 0);
+      if (arithmetic.lowerDistance(distances, graph.getTarget(arc), candidateWords, 0)) {
+        improvedSlots[count++] = graph.getTarget(arc);
+      }
+    }
+    return count;
+  }
+
   private void queueImprovedSlots(SearchGraph graph, CellDistances state) {
     int firstHub = graph.layout.firstHub();
     int firstChunkSlot = graph.layout.getLocalCount();
     for (int index = 0; index < improvedCount; index++) {
       int slot = improvedSlots[index];
-      long distance = state.distances[slot];
+      long distance = state.getKey(slot);
       if (slot >= firstHub && slot < firstChunkSlot) {
         outgoingBits[slot >>> 6] |= 1L << slot;
       } else if (distance < threshold) {
@@ -316,7 +370,7 @@ final class CellSearch {
       for (int index = 0; index < binSizes[bin]; index++) {
         int slot = bins[bin][index];
         if ((state.pendingBits[slot >>> 6] >>> slot & 1) != 0) {
-          state.markPending(slot, state.distances[slot]);
+          state.markPending(slot, state.getKey(slot));
         }
       }
       binSizes[bin] = 0;

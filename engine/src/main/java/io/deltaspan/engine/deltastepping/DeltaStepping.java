@@ -3,6 +3,7 @@ package io.deltaspan.engine.deltastepping;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -11,7 +12,6 @@ import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeltaStepping implements WaveSearch {
   private final Exchange exchange;
+  private final DistanceLayout arithmetic;
   private final int[] rankOfCell;
   private final SearchGraph[] graphs;
   private final Int2IntOpenHashMap graphIndexOfCell = new Int2IntOpenHashMap();
@@ -52,7 +53,7 @@ public final class DeltaStepping implements WaveSearch {
   private final HubSlots hubSlots;
   private final GhostUpdates ghostUpdates;
   private final IntArrayList withheldHubs = new IntArrayList();
-  private final Long2LongOpenHashMap improvedHubs = new Long2LongOpenHashMap();
+  private final HubProposals improvedHubs;
 
   /**
    * All workers pass the same {@code rankOfCell}, {@code format} and {@code sourceCount}.
@@ -67,6 +68,7 @@ public final class DeltaStepping implements WaveSearch {
       int sourceCount,
       SearchOptions options) {
     this.exchange = exchange;
+    arithmetic = format.toDistanceLayout();
     this.rankOfCell = rankOfCell;
     this.graphs = graphs.toArray(SearchGraph[]::new);
     graphIndexOfCell.defaultReturnValue(-1);
@@ -81,7 +83,7 @@ public final class DeltaStepping implements WaveSearch {
     budget = new WorkBudget(options, exchange.getWorkerCount(), sourceCount);
     search =
         new CellSearch(format, graphs.stream().mapToInt(SearchGraph::getSlotCount).max().orElse(0));
-    improvedHubs.defaultReturnValue(UNREACHABLE);
+    improvedHubs = new HubProposals(arithmetic);
   }
 
   /** Starts each source at distance 0 from its {@link VertexAddress}. All workers call this. */
@@ -89,25 +91,31 @@ public final class DeltaStepping implements WaveSearch {
     for (int source = 0; source < schedules.length; source++) {
       int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
       if (rankOfCell[cellIndex] == exchange.getRank()) {
-        addSeed(source, cellIndex, VertexAddress.getLocalIndex(sourceAddresses[source]), 0);
+        addSeed(
+            source,
+            cellIndex,
+            VertexAddress.getLocalIndex(sourceAddresses[source]),
+            new long[arithmetic.getWordCount()]);
       }
     }
   }
 
   @Override
-  public void addSeed(int source, int cellIndex, int localIndex, long distance) {
+  public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {
     int graphIndex = graphIndexOfCell.get(cellIndex);
     CellLayout layout = graphs[graphIndex].layout;
     if (Objects.checkIndex(localIndex, layout.getFirstGhost()) < layout.firstHub()) {
-      getState(graphIndex, source).offerDistance(localIndex, distance);
+      getState(graphIndex, source).offerDistance(localIndex, distance, 0);
     } else {
-      proposeHubDistance(source, layout.hubIndexes()[localIndex - layout.firstHub()], distance);
+      improvedHubs.proposeDistance(
+          source, layout.hubIndexes()[localIndex - layout.firstHub()], distance, 0);
     }
   }
 
   @Override
   public WorkCounters runSearch(DoubleConsumer progressListener) {
-    Exchange.Reducer reducer = SuperstepReport.createReducer(schedules.length);
+    Exchange.Reducer reducer =
+        SuperstepReport.createReducer(schedules.length, arithmetic.getWordCount());
     long localArcCount = Arrays.stream(graphs).mapToLong(SearchGraph::getArcCount).sum();
     long arcCount = Reductions.sumValue(exchange, localArcCount);
     long busiestWork = 0;
@@ -119,7 +127,7 @@ public final class DeltaStepping implements WaveSearch {
           new SuperstepReport(
               schedules.length,
               exchange.runSuperstep(this::visitCells, this::receiveGhostUpdates, reducer));
-      applyHubUpdates(report);
+      report.visitHubUpdates(arithmetic.getWordCount(), this::applyHubUpdate);
       finished = true;
       for (int source = 0; source < schedules.length; source++) {
         schedules[source].advanceBucket(report, source, arcCount);
@@ -146,7 +154,7 @@ public final class DeltaStepping implements WaveSearch {
   private CellDistances getState(int graphIndex, int source) {
     CellDistances state = states[source][graphIndex];
     if (state == null) {
-      state = new CellDistances(graphs[graphIndex].getSlotCount());
+      state = new CellDistances(arithmetic, graphs[graphIndex].getSlotCount());
       states[source][graphIndex] = state;
     }
     return state;
@@ -173,12 +181,7 @@ public final class DeltaStepping implements WaveSearch {
         }
       }
     }
-    improvedHubs.forEach(
-        (key, distance) -> report.addPendingDistance((int) (key >>> 32), distance));
-    long[] operand = report.encode(improvedHubs);
-    improvedHubs.clear();
-    improvedHubs.trim(1024);
-    return operand;
+    return report.encode(improvedHubs.takeUpdates(report));
   }
 
   private void visitCellsOfSource(
@@ -202,7 +205,7 @@ public final class DeltaStepping implements WaveSearch {
           state.removePending(graph.layout.firstHub(), graph.layout.getFirstGhost(), withheldHubs);
         }
         search.visitCell(graph, state, threshold, arcLimit);
-        withheldHubs.forEach((int slot) -> state.markPending(slot, state.distances[slot]));
+        withheldHubs.forEach((int slot) -> state.markPending(slot, state.getKey(slot)));
         withheldHubs.clear();
         state.largestDistance = Math.max(state.largestDistance, search.largestDistance);
         state.superstepArcCount += search.scannedArcCount;
@@ -224,14 +227,8 @@ public final class DeltaStepping implements WaveSearch {
   private void collectImprovedHubs(CellLayout layout, long[] distances, int source) {
     int end = layout.getFirstGhost();
     for (int slot = layout.firstHub(); (slot = pollOutgoingSlot(slot, end)) < end; ) {
-      proposeHubDistance(source, layout.hubIndexes()[slot - layout.firstHub()], distances[slot]);
-    }
-  }
-
-  private void proposeHubDistance(int source, int hubIndex, long distance) {
-    long key = SuperstepReport.packHubKey(source, hubIndex);
-    if (distance < improvedHubs.get(key)) {
-      improvedHubs.put(key, distance);
+      improvedHubs.proposeDistance(
+          source, layout.hubIndexes()[slot - layout.firstHub()], distances, slot);
     }
   }
 
@@ -273,20 +270,16 @@ public final class DeltaStepping implements WaveSearch {
   }
 
   /**
-   * Gives each reduced hub distance to the hub's slot in every cell. A slot never exceeds the hub's
+   * Gives a reduced hub distance to the hub's slot in every cell. A slot never exceeds the hub's
    * last reduced distance and only improved slots are proposed, so every update is an improvement.
    */
-  private void applyHubUpdates(SuperstepReport report) {
-    for (int update = 0; update < report.getHubUpdateCount(); update++) {
-      int hubIndex = report.getHubIndex(update);
-      long distance = report.getHubDistance(update);
-      int end = hubSlots.getFirstEntry(hubIndex + 1);
-      for (int entry = hubSlots.getFirstEntry(hubIndex); entry < end; entry++) {
-        CellDistances state = getState(hubSlots.graphIndexes()[entry], report.getHubSource(update));
-        int slot = hubSlots.slots()[entry];
-        state.distances[slot] = distance;
-        state.markPending(slot, distance);
-      }
+  private void applyHubUpdate(int source, int hubIndex, long[] distance) {
+    int end = hubSlots.getFirstEntry(hubIndex + 1);
+    for (int entry = hubSlots.getFirstEntry(hubIndex); entry < end; entry++) {
+      CellDistances state = getState(hubSlots.graphIndexes()[entry], source);
+      int slot = hubSlots.slots()[entry];
+      arithmetic.copyDistance(distance, 0, state.distances, slot);
+      state.markPending(slot, distance[0]);
     }
   }
 }

@@ -18,7 +18,7 @@ import java.util.BitSet;
  *
  * <p>A record has the updates of one cell and source: cell index, source, then pairs of a positive
  * increment of the local index and the distance above the source's minimum, then 0; all are
- * varints.
+ * varints. Of several words, the first is relative to the minimum, and the others take 64 bits.
  */
 final class GhostUpdates {
   private final int[] rankOfCell;
@@ -63,7 +63,7 @@ final class GhostUpdates {
     int recordCell = -1;
     int previousIndex = -1;
     for (int ghost = -1; (ghost = ghosts.nextSetBit(ghost + 1)) >= 0; ) {
-      long distance = state.distances[firstGhost + ghost];
+      long distance = state.getKey(firstGhost + ghost);
       minimum = Math.min(minimum, distance);
       int cellIndex = VertexAddress.getCellIndex(addresses[ghost]);
       if (record == null || cellIndex != recordCell) {
@@ -80,6 +80,9 @@ final class GhostUpdates {
       }
       int localIndex = VertexAddress.getLocalIndex(addresses[ghost]);
       record.putVarLong((long) localIndex - previousIndex).putVarLong(distance - baseDistance);
+      for (int word = 1; word < state.wordCount; word++) {
+        record.putLong(state.distances[(firstGhost + ghost) * state.wordCount + word]);
+      }
       previousIndex = localIndex;
       ghosts.clear(ghost);
     }
@@ -91,10 +94,15 @@ final class GhostUpdates {
 
   /** Reads the rest of a record, after its cell index and source, into that cell's state. */
   static void readUpdates(ByteReader record, CellDistances state, long baseDistance) {
+    long[] distance = new long[state.wordCount];
     int localIndex = -1;
     for (int increment; (increment = record.getVarInt()) != 0; ) {
       localIndex += increment;
-      state.offerDistance(localIndex, baseDistance + record.getVarLong());
+      distance[0] = baseDistance + record.getVarLong();
+      for (int word = 1; word < distance.length; word++) {
+        distance[word] = record.getLong();
+      }
+      state.offerDistance(localIndex, distance, 0);
     }
   }
 }

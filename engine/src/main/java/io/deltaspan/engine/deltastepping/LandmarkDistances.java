@@ -50,7 +50,7 @@ record LandmarkDistances(
             SearchOptions.withInitialDelta(0));
     if (snapshot.rankOfCell()[0] == exchange.getRank()) {
       // Hub 0 is among the largest, and is the first hub that cell 0 owns.
-      search.addSeed(0, 0, graphs.getFirst().layout.firstHub(), 0);
+      search.addSeed(0, 0, graphs.getFirst().layout.firstHub(), new long[1]);
     }
     WorkCounters work = search.runSearch(_ -> {});
     Map<Integer, long[]> distancesByCell = new HashMap<>();

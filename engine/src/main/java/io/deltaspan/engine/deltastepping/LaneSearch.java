@@ -6,7 +6,6 @@ import io.deltaspan.format.result.LaneFormat;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.function.DoubleConsumer;
 
@@ -57,7 +56,7 @@ final class LaneSearch {
   /** Collective: runs the search. Returns the cluster-wide work, without the reached arcs. */
   WorkCounters runSearch(WeightFormat format, long delta, DoubleConsumer progressListener) {
     long arcCount = blocks.length * Reductions.sumValue(exchange, graph.getArcCount());
-    Exchange.Reducer reducer = HubBroadcast.createReducer(SuperstepReport.createReducer(1));
+    Exchange.Reducer reducer = HubBroadcast.createReducer(SuperstepReport.createReducer(1, 1));
     long busiestWork = 0;
     long totalWork = 0;
     // The approach to the landmark is sparse and ends abruptly, so its Δ must not carry over.
@@ -89,6 +88,6 @@ final class LaneSearch {
     for (LaneBlock block : blocks) {
       block.relaxBucket(outbox, schedule, keyLimit, report, broadcast);
     }
-    return HubBroadcast.createOperand(report.encode(new Long2LongOpenHashMap(0)), broadcast);
+    return HubBroadcast.createOperand(report.encode(new long[0]), broadcast);
   }
 }

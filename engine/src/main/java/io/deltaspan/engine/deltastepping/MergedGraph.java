@@ -42,7 +42,7 @@ public final class MergedGraph {
     int capacity =
         Math.toIntExact(
             hubSlots.slots().length + cells.stream().mapToLong(SearchGraph::getArcCount).sum());
-    ArcColumns arcs = new ArcColumns(capacity);
+    ArcColumns arcs = new ArcColumns(capacity, cells.getFirst().wordCount);
     for (SearchGraph cell : cells) {
       appendCell(arcs, cell, hubSlots);
     }
@@ -67,14 +67,16 @@ public final class MergedGraph {
       targets[ghost] =
           cellStarts[VertexAddress.getCellIndex(address)] + VertexAddress.getLocalIndex(address);
     }
+    long[] weight = new long[cell.wordCount];
     for (int source = 0; source < firstGhost; source++) {
       if (source >= layout.firstHub() && source < layout.ownedCount()) {
         for (int copy : listHubCopies(hubSlots, layout, source)) {
-          arcs.appendArc(start + source, copy, 0);
+          arcs.appendArc(start + source, copy, new long[cell.wordCount]);
         }
       }
       for (int arc = cell.rowStarts[source]; arc < cell.rowStarts[source + 1]; arc++) {
-        arcs.appendArc(start + source, targets[cell.getTarget(arc)], cell.getWeight(arc));
+        cell.copyWeight(arc, weight);
+        arcs.appendArc(start + source, targets[cell.getTarget(arc)], weight);
       }
     }
   }

@@ -90,7 +90,7 @@ public final class ReplicatedSearch implements WaveSearch {
   }
 
   @Override
-  public void addSeed(int source, int cellIndex, int localIndex, long distance) {
+  public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {
     router.addSeed(source, cellIndex, localIndex, distance);
   }
 
@@ -123,7 +123,8 @@ public final class ReplicatedSearch implements WaveSearch {
   @Override
   public long[] takeDistances(int cellIndex, int source) {
     byte[] column = Objects.requireNonNull(columns.remove(packColumnKey(cellIndex, source)));
-    return DistanceCodec.readDistances(new ByteReader(column));
+    return DistanceCodec.readDistances(
+        new ByteReader(column), format.toDistanceLayout().getWordCount());
   }
 
   /** Returns the scanned arcs, once for the maximum and once for the sum, and the reached arcs. */
@@ -142,9 +143,10 @@ public final class ReplicatedSearch implements WaveSearch {
 
   private long[] searchSource(
       Exchange.Outbox outbox, MergedGraph merged, int source, List<Seed> seeds) {
-    CellDistances state = new CellDistances(merged.graph.getSlotCount());
+    CellDistances state = new CellDistances(format.toDistanceLayout(), merged.graph.getSlotCount());
     for (Seed seed : seeds) {
-      state.offerDistance(merged.findOwner(seed.cellIndex(), seed.localIndex()), seed.distance());
+      state.offerDistance(
+          merged.findOwner(seed.cellIndex(), seed.localIndex()), seed.distance(), 0);
     }
     CellSearch search = new CellSearch(format, merged.graph.getSlotCount());
     search.visitCell(merged.graph, state, WeightFormat.UNREACHABLE, Long.MAX_VALUE);
@@ -153,7 +155,11 @@ public final class ReplicatedSearch implements WaveSearch {
     for (int cell = 0; cell < merged.cellStarts.length - 1; cell++) {
       column.clear();
       DistanceCodec.writeDistances(
-          column, state.distances, merged.cellStarts[cell], merged.cellStarts[cell + 1]);
+          column,
+          state.distances,
+          merged.cellStarts[cell],
+          merged.cellStarts[cell + 1],
+          state.wordCount);
       outbox
           .beginRecord(rankOfCell.applyAsInt(cell, source))
           .putLong(packColumnKey(cell, source))

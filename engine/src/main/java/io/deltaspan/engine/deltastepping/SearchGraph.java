@@ -1,6 +1,7 @@
 package io.deltaspan.engine.deltastepping;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -11,9 +12,11 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
- * The outgoing arcs of one cell in compressed sparse rows, each row in ascending weight order.
+ * The outgoing arcs of one cell in compressed sparse rows, each row by ascending weight key.
  * Immutable, so shared by all sources and waves.
  *
  * <p>A search keeps one distance per <em>slot</em>. The first slots are the local indexes of the
@@ -25,18 +28,40 @@ import java.util.List;
 public final class SearchGraph {
   static final int CHUNK_LENGTH = 64;
 
-  private static final PartSource.Decoder<SearchGraph> DIRECTED = createDecoder(true);
-  private static final PartSource.Decoder<SearchGraph> UNDIRECTED = createDecoder(false);
+  /** A record, because equal decoders share their cache entries. */
+  private record CellDecoder(boolean directed, DistanceLayout arithmetic)
+      implements Function<byte[], SearchGraph> {
+    static final ToLongFunction<SearchGraph> SIZE = SearchGraph::getMemoryBytes;
+
+    @Override
+    public SearchGraph apply(byte[] content) {
+      Cell cell = Cell.decodeArcs(content);
+      long[] weights = arithmetic.convertWeights(cell.weights());
+      return build(
+          cell.layout(),
+          directed,
+          cell.edgeSources(),
+          cell.edgeTargets(),
+          weights,
+          arithmetic.getWordCount());
+    }
+  }
 
   final CellLayout layout;
 
   /** The index of each local vertex's first arc, then the arc count. Ghost rows are omitted. */
   final int[] rowStarts;
 
-  /** Whether a weight needs more than 31 bits. */
-  final boolean wide;
+  /** The words of a weight in its {@link DistanceLayout}. */
+  final int wordCount;
 
-  /** Per arc: target and weight or, if {@link #wide}, target, low and high half of the weight. */
+  /** The bitwise OR of the weights' keys. */
+  final long keyBits;
+
+  /** The ints of an arc: 2 if every weight is one word of at most 31 bits. */
+  final int stride;
+
+  /** Per arc: the target, then the weight as one int or as the low and high half of each word. */
   final int[] arcs;
 
   /** The vertex and the first arc of each chunk slot; both ascending. */
@@ -44,11 +69,13 @@ public final class SearchGraph {
 
   final int[] chunkStarts;
 
-  private SearchGraph(CellLayout layout, int[] rowStarts, boolean wide) {
+  private SearchGraph(CellLayout layout, int[] rowStarts, int wordCount, long keyBits) {
     this.layout = layout;
     this.rowStarts = rowStarts;
-    this.wide = wide;
-    arcs = new int[Math.multiplyExact(getArcCount(), wide ? 3 : 2)];
+    this.wordCount = wordCount;
+    this.keyBits = keyBits;
+    stride = wordCount == 1 && keyBits <= Integer.MAX_VALUE ? 2 : 1 + 2 * wordCount;
+    arcs = new int[Math.multiplyExact(getArcCount(), stride)];
     IntArrayList vertices = new IntArrayList();
     IntArrayList starts = new IntArrayList();
     for (int vertex = 0; vertex < rowStarts.length - 1; vertex++) {
@@ -68,7 +95,9 @@ public final class SearchGraph {
   }
 
   static SearchGraph load(PartSource snapshotParts, SnapshotLayout layout, int cellIndex) {
-    return snapshotParts.getDecoded(cellIndex, layout.directed() ? DIRECTED : UNDIRECTED);
+    CellDecoder decoder =
+        new CellDecoder(layout.directed(), layout.weightFormat().toDistanceLayout());
+    return snapshotParts.getDecoded(cellIndex, new PartSource.Decoder<>(decoder, CellDecoder.SIZE));
   }
 
   /** Returns the search graphs of this worker's cells, in ascending cell order. */
@@ -89,6 +118,22 @@ public final class SearchGraph {
    */
   public static SearchGraph build(
       CellLayout layout, boolean directed, int[] sources, int[] targets, long[] weights) {
+    return build(layout, directed, sources, targets, weights, 1);
+  }
+
+  /** Builds a graph whose {@code weights} are distances of {@code wordCount} words. */
+  public static SearchGraph build(
+      CellLayout layout,
+      boolean directed,
+      int[] sources,
+      int[] targets,
+      long[] weights,
+      int wordCount) {
+    long[] keys = weights;
+    if (wordCount > 1) {
+      keys = new long[sources.length];
+      Arrays.setAll(keys, edge -> weights[edge * wordCount]);
+    }
     int firstGhost = layout.getFirstGhost();
     int[] cursors = new int[layout.getLocalCount() + 1];
     long weightBits = 0;
@@ -96,23 +141,22 @@ public final class SearchGraph {
       if (sources[edge] != targets[edge]) {
         cursors[sources[edge] + 1]++;
         cursors[targets[edge] + 1] += directed ? 0 : 1;
-        weightBits |= weights[edge];
+        weightBits |= keys[edge];
       }
     }
     for (int vertex = 0; vertex < firstGhost; vertex++) {
       cursors[vertex + 1] += cursors[vertex];
     }
     SearchGraph graph =
-        new SearchGraph(
-            layout, Arrays.copyOf(cursors, firstGhost + 1), weightBits > Integer.MAX_VALUE);
-    for (int edge : orderByWeight(directed, sources, weights)) {
+        new SearchGraph(layout, Arrays.copyOf(cursors, firstGhost + 1), wordCount, weightBits);
+    for (int edge : orderByWeight(directed, sources, keys)) {
       int source = sources[edge];
       int target = targets[edge];
       if (source != target && source < firstGhost) {
-        graph.setArc(cursors[source]++, target, weights[edge]);
+        graph.setArc(cursors[source]++, target, weights, edge);
       }
       if (source != target && !directed && target < firstGhost) {
-        graph.setArc(cursors[target]++, source, weights[edge]);
+        graph.setArc(cursors[target]++, source, weights, edge);
       }
     }
     return graph;
@@ -134,7 +178,7 @@ public final class SearchGraph {
 
   /** Returns the bytes that a search of this cell allocates for each source. */
   public long getBytesPerSource() {
-    return CellDistances.estimateBytes(getSlotCount());
+    return CellDistances.estimateBytes(getSlotCount(), wordCount);
   }
 
   int getSlotCount() {
@@ -142,21 +186,30 @@ public final class SearchGraph {
   }
 
   int getTarget(int arc) {
-    return arcs[arc * (wide ? 3 : 2)];
+    return arcs[arc * stride];
   }
 
+  /** Returns the key of the arc's weight, which with one word is the weight. */
   long getWeight(int arc) {
-    return wide
-        ? Integer.toUnsignedLong(arcs[3 * arc + 1]) | (long) arcs[3 * arc + 2] << 32
-        : arcs[2 * arc + 1];
+    return stride == 2 ? arcs[2 * arc + 1] : readWord(arcs, stride * arc + 1);
   }
 
-  private void setArc(int arc, int target, long weight) {
-    int offset = arc * (wide ? 3 : 2);
-    arcs[offset] = target;
-    arcs[offset + 1] = (int) weight;
-    if (wide) {
-      arcs[offset + 2] = (int) (weight >>> 32);
+  void copyWeight(int arc, long[] words) {
+    words[0] = getWeight(arc);
+    for (int word = 1; word < wordCount; word++) {
+      words[word] = readWord(arcs, stride * arc + 1 + 2 * word);
+    }
+  }
+
+  static long readWord(int[] arcs, int offset) {
+    return Integer.toUnsignedLong(arcs[offset]) | (long) arcs[offset + 1] << 32;
+  }
+
+  private void setArc(int arc, int target, long[] weights, int edge) {
+    arcs[arc * stride] = target;
+    for (int half = 0; half < stride - 1; half++) {
+      arcs[arc * stride + 1 + half] =
+          (int) (weights[edge * wordCount + half / 2] >>> (half % 2 * 32));
     }
   }
 
@@ -176,15 +229,5 @@ public final class SearchGraph {
       LongArrays.radixSortIndirect(order, weights, false);
     }
     return order;
-  }
-
-  private static PartSource.Decoder<SearchGraph> createDecoder(boolean directed) {
-    return new PartSource.Decoder<>(
-        content -> {
-          Cell cell = Cell.decodeArcs(content);
-          return build(
-              cell.layout(), directed, cell.edgeSources(), cell.edgeTargets(), cell.weights());
-        },
-        SearchGraph::getMemoryBytes);
   }
 }

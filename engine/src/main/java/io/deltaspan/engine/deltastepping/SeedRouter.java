@@ -8,11 +8,11 @@ import java.util.function.ToIntFunction;
 /** Collects the seeds of a {@link WaveSearch}, and sends each to the worker that starts from it. */
 public final class SeedRouter {
   /** The arguments of {@link WaveSearch#addSeed}. */
-  public record Seed(int source, int cellIndex, int localIndex, long distance) {}
+  public record Seed(int source, int cellIndex, int localIndex, long[] distance) {}
 
   private final List<Seed> seeds = new ArrayList<>();
 
-  public void addSeed(int source, int cellIndex, int localIndex, long distance) {
+  public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {
     seeds.add(new Seed(source, cellIndex, localIndex, distance));
   }
 
@@ -27,7 +27,7 @@ public final class SeedRouter {
                 .putVarLong(seed.source())
                 .putVarLong(seed.cellIndex())
                 .putVarLong(seed.localIndex())
-                .putVarLong(seed.distance());
+                .putPackedLongs(seed.distance(), 0, seed.distance().length);
           }
         },
         (_, records) -> {
@@ -37,7 +37,7 @@ public final class SeedRouter {
                     records.getVarInt(),
                     records.getVarInt(),
                     records.getVarInt(),
-                    records.getVarLong()));
+                    records.getPackedLongs()));
           }
         });
     seeds.clear();

@@ -3,8 +3,6 @@ package io.deltaspan.engine.deltastepping;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.runtime.Exchange;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -25,7 +23,7 @@ final class SuperstepReport {
   private static final int REACHED_ARCS = 5;
   private static final int SOURCE_LENGTH = 6;
 
-  /** The header, the fields of each source, then (hub key, distance) pairs in key order. */
+  /** The header, the fields of each source, then hub keys in order, each with its distance. */
   private final long[] words;
 
   private final int firstHubWord;
@@ -81,19 +79,15 @@ final class SuperstepReport {
     words[BUSIEST_WORK] += scannedArcCount;
   }
 
-  /** Returns the operand of the barrier, with {@code hubDistances} keyed by {@link #packHubKey}. */
-  long[] encode(Long2LongOpenHashMap hubDistances) {
-    long[] keys = hubDistances.keySet().toLongArray();
-    LongArrays.radixSort(keys);
-    long[] operand = Arrays.copyOf(words, firstHubWord + 2 * keys.length);
-    for (int index = 0; index < keys.length; index++) {
-      operand[firstHubWord + 2 * index] = keys[index];
-      operand[firstHubWord + 2 * index + 1] = hubDistances.get(keys[index]);
-    }
+  /** Returns the operand of the barrier, with the {@code hubUpdates} of {@link HubProposals}. */
+  long[] encode(long[] hubUpdates) {
+    long[] operand = Arrays.copyOf(words, firstHubWord + hubUpdates.length);
+    System.arraycopy(hubUpdates, 0, operand, firstHubWord, hubUpdates.length);
     return operand;
   }
 
-  static Exchange.Reducer createReducer(int sourceCount) {
+  /** A hub's distance has {@code wordCount} words. */
+  static Exchange.Reducer createReducer(int sourceCount, int wordCount) {
     int firstHubWord = getSourceOffset(sourceCount);
     return (left, right) -> {
       left[TOTAL_WORK] += right[TOTAL_WORK];
@@ -107,11 +101,13 @@ final class SuperstepReport {
           left[field] += right[field];
         }
       }
-      return right.length == firstHubWord ? left : mergeHubDistances(left, right, firstHubWord);
+      return right.length == firstHubWord
+          ? left
+          : mergeHubDistances(left, right, firstHubWord, 1 + wordCount);
     };
   }
 
-  private static long[] mergeHubDistances(long[] left, long[] right, int firstHubWord) {
+  private static long[] mergeHubDistances(long[] left, long[] right, int firstHubWord, int stride) {
     long[] merged = Arrays.copyOf(left, left.length + right.length - firstHubWord);
     int length = firstHubWord;
     int leftIndex = firstHubWord;
@@ -119,17 +115,17 @@ final class SuperstepReport {
     while (leftIndex < left.length || rightIndex < right.length) {
       long leftKey = leftIndex < left.length ? left[leftIndex] : Long.MAX_VALUE;
       long rightKey = rightIndex < right.length ? right[rightIndex] : Long.MAX_VALUE;
-      long distance = UNREACHABLE;
-      if (leftKey <= rightKey) {
-        distance = left[leftIndex + 1];
-        leftIndex += 2;
-      }
-      if (rightKey <= leftKey) {
-        distance = Math.min(distance, right[rightIndex + 1]);
-        rightIndex += 2;
-      }
-      merged[length++] = Math.min(leftKey, rightKey);
-      merged[length++] = distance;
+      boolean takesLeft =
+          leftKey != rightKey
+              ? leftKey < rightKey
+              : Arrays.compare(
+                      left, leftIndex, leftIndex + stride, right, rightIndex, rightIndex + stride)
+                  < 0;
+      System.arraycopy(
+          takesLeft ? left : right, takesLeft ? leftIndex : rightIndex, merged, length, stride);
+      length += stride;
+      leftIndex += leftKey <= rightKey ? stride : 0;
+      rightIndex += rightKey <= leftKey ? stride : 0;
     }
     return Arrays.copyOf(merged, length);
   }
@@ -167,20 +163,17 @@ final class SuperstepReport {
     return words[getSourceOffset(source) + REPEATED_ARCS];
   }
 
-  int getHubUpdateCount() {
-    return (words.length - firstHubWord) / 2;
+  /** Receives a reduced hub distance, in an array that the next call overwrites. */
+  interface HubConsumer {
+    void acceptDistance(int source, int hubIndex, long[] distance);
   }
 
-  int getHubSource(int update) {
-    return (int) (words[firstHubWord + 2 * update] >>> 32);
-  }
-
-  int getHubIndex(int update) {
-    return (int) words[firstHubWord + 2 * update];
-  }
-
-  long getHubDistance(int update) {
-    return words[firstHubWord + 2 * update + 1];
+  void visitHubUpdates(int wordCount, HubConsumer consumer) {
+    long[] distance = new long[wordCount];
+    for (int offset = firstHubWord; offset < words.length; offset += 1 + wordCount) {
+      System.arraycopy(words, offset + 1, distance, 0, wordCount);
+      consumer.acceptDistance((int) (words[offset] >>> 32), (int) words[offset], distance);
+    }
   }
 
   private static int getSourceOffset(int source) {

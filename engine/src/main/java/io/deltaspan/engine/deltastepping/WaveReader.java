@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping;
 
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.DistanceChecksum;
 import io.deltaspan.format.result.WavePart;
@@ -10,10 +11,12 @@ public final class WaveReader {
   private final PartSource waveParts;
   private final PartSource snapshotParts;
   private final SnapshotLayout layout;
+  private final DistanceLayout arithmetic;
 
   public WaveReader(PartSource waveParts, PartSource snapshotParts, SnapshotLayout layout) {
     this.snapshotParts = snapshotParts;
     this.layout = layout;
+    arithmetic = layout.weightFormat().toDistanceLayout();
     this.waveParts = waveParts;
   }
 
@@ -26,12 +29,29 @@ public final class WaveReader {
    */
   public long[] readDistances(int cellIndex, int sourceIndexInWave) {
     WavePart.Column column = WavePart.readColumn(waveParts, cellIndex, sourceIndexInWave);
-    long[] distances = column.distances();
-    if (distances.length < layout.cellVertexCounts()[cellIndex]) {
-      SearchGraph graph = SearchGraph.load(snapshotParts, layout, cellIndex);
-      distances = BoundaryColumn.restoreDistances(graph, layout.weightFormat(), distances);
+    return roundAndVerify(restoreWords(column, cellIndex), column, cellIndex, sourceIndexInWave);
+  }
+
+  /** Returns the same distances unrounded, in the snapshot's {@link DistanceLayout}. */
+  public long[] readWords(int cellIndex, int sourceIndexInWave) {
+    WavePart.Column column = WavePart.readColumn(waveParts, cellIndex, sourceIndexInWave);
+    long[] words = restoreWords(column, cellIndex);
+    roundAndVerify(words, column, cellIndex, sourceIndexInWave);
+    return words;
+  }
+
+  private long[] restoreWords(WavePart.Column column, int cellIndex) {
+    long[] values = column.distances();
+    if (values.length / arithmetic.getWordCount() >= layout.cellVertexCounts()[cellIndex]) {
+      return values;
     }
-    DistanceChecksum.verifyChecksum(distances, column.checksum(), cellIndex, sourceIndexInWave);
+    SearchGraph graph = SearchGraph.load(snapshotParts, layout, cellIndex);
+    return BoundaryColumn.restoreDistances(graph, layout.weightFormat(), values);
+  }
+
+  private long[] roundAndVerify(long[] words, WavePart.Column column, int cellIndex, int source) {
+    long[] distances = arithmetic.roundDistances(words, words.length / arithmetic.getWordCount());
+    DistanceChecksum.verifyChecksum(distances, column.checksum(), cellIndex, source);
     return distances;
   }
 }

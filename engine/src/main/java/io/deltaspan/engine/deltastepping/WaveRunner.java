@@ -1,6 +1,7 @@
 package io.deltaspan.engine.deltastepping;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.result.DistanceChecksum;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -58,7 +59,13 @@ public final class WaveRunner {
     for (SearchGraph graph : graphs) {
       exchange.checkAborted();
       worker.writePart(
-          graph.layout.cellIndex(), encodeCell(search, graph.layout, sourceAddresses, totals));
+          graph.layout.cellIndex(),
+          encodeCell(
+              search,
+              graph.layout,
+              layout.weightFormat().toDistanceLayout(),
+              sourceAddresses,
+              totals));
     }
     List<SourceTotals> sources = totals.collectTotals(exchange);
     return new WaveOutput(sources, work.add(WorkCounters.collectTraffic(exchange)));
@@ -96,7 +103,7 @@ public final class WaveRunner {
         graphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum(),
         graphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum(),
         graphs.stream()
-            .mapToInt(graph -> BoundaryColumn.countStoredValues(graph.layout))
+            .mapToInt(graph -> graph.wordCount * BoundaryColumn.countStoredValues(graph.layout))
             .max()
             .orElse(0),
         ESTIMATED_NANOS_PER_SLOT * graphs.stream().mapToDouble(SearchGraph::getSlotCount).sum()
@@ -106,15 +113,22 @@ public final class WaveRunner {
   }
 
   private static byte[] encodeCell(
-      DeltaStepping search, CellLayout layout, long[] sourceAddresses, WaveTotals totals) {
+      DeltaStepping search,
+      CellLayout layout,
+      DistanceLayout arithmetic,
+      long[] sourceAddresses,
+      WaveTotals totals) {
     WavePart part = new WavePart(sourceAddresses.length);
     int ownedCount = layout.ownedCount();
     for (int source = 0; source < sourceAddresses.length; source++) {
-      long[] distances = search.takeDistances(layout.cellIndex(), source);
+      long[] words = search.takeDistances(layout.cellIndex(), source);
+      long[] distances = arithmetic.roundDistances(words, ownedCount);
       totals.addDistances(source, distances, ownedCount);
       part.appendColumn(
-          BoundaryColumn.selectStoredValues(layout, distances, sourceAddresses[source]),
+          BoundaryColumn.selectStoredValues(
+              layout, words, arithmetic.getWordCount(), sourceAddresses[source]),
           BoundaryColumn.countStoredValues(layout),
+          arithmetic.getWordCount(),
           DistanceChecksum.computeChecksum(distances, ownedCount),
           WavePart.findMinimum(distances, ownedCount));
     }

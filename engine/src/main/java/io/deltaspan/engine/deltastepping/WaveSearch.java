@@ -14,8 +14,9 @@ public interface WaveSearch {
    *
    * @param cellIndex a cell of this worker
    * @param localIndex an owned vertex or a mirror of that cell, not a ghost
+   * @param distance the words of one distance, which the caller must not change afterwards
    */
-  void addSeed(int source, int cellIndex, int localIndex, long distance);
+  void addSeed(int source, int cellIndex, int localIndex, long[] distance);
 
   /**
    * Collective: runs the search. Returns cluster-wide work counters; the traffic counters are zero
@@ -26,9 +27,9 @@ public interface WaveSearch {
   WorkCounters runSearch(DoubleConsumer progressListener);
 
   /**
-   * Returns the distances of {@code source} in a cell of this worker by local index, and releases
-   * them. Entries below {@link CellLayout#getFirstGhost} are final, mirrors included; any others
-   * are meaningless.
+   * Returns the unrounded distances of {@code source} in a cell of this worker by local index, and
+   * releases them. Entries below {@link CellLayout#getFirstGhost} are final, mirrors included; any
+   * others are meaningless.
    */
   long[] takeDistances(int cellIndex, int source);
 }

@@ -32,7 +32,11 @@ class WaveRunnerTest {
   @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
   void matchesDijkstraOnRandomGraphs(long seed) {
     SplittableRandom random = new SplittableRandom(~seed);
-    TestGraph graph = RandomGraphs.createMixedGraph(seed, seed % 5 == 0 ? 2000 : 200);
+    int maxVertexCount = seed % 5 == 0 ? 2000 : 200;
+    TestGraph graph =
+        seed % 3 == 1
+            ? RandomGraphs.createExactGraph(seed, maxVertexCount)
+            : RandomGraphs.createMixedGraph(seed, maxVertexCount);
     int hubDegree = new int[] {1, 4, 8, 40, NO_HUBS}[random.nextInt(5)];
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(graph, 1 + random.nextInt(9), hubDegree, seed);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
@@ -39,7 +40,11 @@ class WaveSearchTest {
   @MethodSource("listSeeds")
   void matchesDijkstraFromVirtualSource(long randomSeed) {
     SplittableRandom random = new SplittableRandom(~randomSeed);
-    TestGraph graph = RandomGraphs.createGraph(randomSeed, randomSeed % 5 == 0 ? 1500 : 150);
+    int maxVertexCount = randomSeed % 5 == 0 ? 1500 : 150;
+    TestGraph graph =
+        randomSeed % 3 == 0
+            ? RandomGraphs.createExactGraph(randomSeed, maxVertexCount).splitTwoWayRows()
+            : RandomGraphs.createGraph(randomSeed, maxVertexCount);
     int hubDegree = new int[] {1, 5, 30, Integer.MAX_VALUE}[random.nextInt(4)];
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(graph, 1 + random.nextInt(7), hubDegree, randomSeed);
@@ -55,6 +60,7 @@ class WaveSearchTest {
         seeds.stream().map(sourceSeeds -> computeExpected(graph, sourceSeeds)).toList();
     int[] ranks = assigned.rankOfCell();
     WeightFormat format = graph.weightFormat();
+    DistanceLayout arithmetic = format.toDistanceLayout();
     TestWorkers.runWorkers(
         workerCount,
         randomSeed,
@@ -77,23 +83,28 @@ class WaveSearchTest {
             for (int source = 0; source < seeds.size(); source++) {
               for (Seed seed : seeds.get(source)) {
                 if (ranks[seed.cellIndex()] == exchange.getRank()) {
-                  search.addSeed(source, seed.cellIndex(), seed.localIndex(), seed.distance());
+                  search.addSeed(
+                      source,
+                      seed.cellIndex(),
+                      seed.localIndex(),
+                      arithmetic.convertWeights(new long[] {seed.distance()}));
                 }
               }
             }
             search.runSearch(fraction -> assertThat(fraction).isBetween(0.0, 1.0));
             Arrays.stream(ownCells)
-                .forEach(cell -> verifyCell(search, snapshot.getCell(cell), expected));
+                .forEach(cell -> verifyCell(search, arithmetic, snapshot.getCell(cell), expected));
           }
           return ownCells;
         });
   }
 
-  private static void verifyCell(WaveSearch search, Cell cell, List<Map<Long, Long>> expected) {
+  private static void verifyCell(
+      WaveSearch search, DistanceLayout arithmetic, Cell cell, List<Map<Long, Long>> expected) {
     int count = cell.layout().getFirstGhost();
     for (int source = 0; source < expected.size(); source++) {
       long[] actual = search.takeDistances(cell.layout().cellIndex(), source);
-      assertThat(Arrays.copyOf(actual, count))
+      assertThat(Arrays.copyOf(arithmetic.roundDistances(actual, count), count))
           .isEqualTo(
               Arrays.stream(cell.vertexIds(), 0, count).map(expected.get(source)::get).toArray());
     }
@@ -111,6 +122,11 @@ class WaveSearchTest {
             snapshot.layout().weightFormat().float64()
                 ? Double.doubleToLongBits(offset / 3.0)
                 : offset;
+        if (snapshot.layout().weightFormat().exactSums() != null) {
+          // Only the graph's weights are known to fit its words.
+          distance =
+              cell.getEdgeCount() == 0 ? 0 : cell.weights()[(int) offset % cell.getEdgeCount()];
+        }
         seeds.add(new Seed(cell.layout().cellIndex(), index, cell.vertexIds()[index], distance));
       }
     }

@@ -33,7 +33,7 @@ final class WarmUpWave {
    */
   private record ZeroDistances(AssignedLevel top) implements WaveSearch {
     @Override
-    public void addSeed(int source, int cellIndex, int localIndex, long distance) {}
+    public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {}
 
     @Override
     public WorkCounters runSearch(DoubleConsumer progressListener) {

@@ -63,7 +63,7 @@ final class CoreSearch implements LevelSearch {
 
   @Override
   public void addSeed(int source, int member, int coreIndex, long distance) {
-    router.addSeed(source, member, coreIndex, distance);
+    router.addSeed(source, member, coreIndex, new long[] {distance});
   }
 
   @Override
@@ -106,7 +106,7 @@ final class CoreSearch implements LevelSearch {
               .get(seed.cellIndex() - groups.firstMembers()[group]);
       starts
           .computeIfAbsent(new ColumnKey(group, seed.source()), _ -> new ArrayList<>())
-          .add(new UpwardSearch.Start(positions[seed.localIndex()], seed.distance()));
+          .add(new UpwardSearch.Start(positions[seed.localIndex()], seed.distance()[0]));
     }
     return starts;
   }

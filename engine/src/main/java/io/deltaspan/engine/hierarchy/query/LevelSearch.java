@@ -19,7 +19,7 @@ interface LevelSearch {
   record Top(WaveSearch search) implements LevelSearch {
     @Override
     public void addSeed(int source, int member, int coreIndex, long distance) {
-      search.addSeed(source, member, coreIndex, distance);
+      search.addSeed(source, member, coreIndex, new long[] {distance});
     }
 
     @Override

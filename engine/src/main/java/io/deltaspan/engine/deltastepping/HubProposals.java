@@ -1,0 +1,46 @@
+package io.deltaspan.engine.deltastepping;
+
+import io.deltaspan.format.DistanceLayout;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/** The smallest distance per source and hub that one worker has found since the last barrier. */
+final class HubProposals {
+  private final DistanceLayout arithmetic;
+  private final Long2IntOpenHashMap indexOfKey = new Long2IntOpenHashMap();
+  private long[] distances = LongArrays.EMPTY_ARRAY;
+
+  HubProposals(DistanceLayout arithmetic) {
+    this.arithmetic = arithmetic;
+    indexOfKey.defaultReturnValue(-1);
+  }
+
+  void proposeDistance(int source, int hubIndex, long[] candidates, int candidateIndex) {
+    int count = indexOfKey.size();
+    int index = indexOfKey.putIfAbsent(SuperstepReport.packHubKey(source, hubIndex), count);
+    if (index >= 0) {
+      arithmetic.lowerDistance(distances, index, candidates, candidateIndex);
+    } else {
+      distances = LongArrays.grow(distances, (count + 1) * arithmetic.getWordCount());
+      arithmetic.copyDistance(candidates, candidateIndex, distances, count);
+    }
+  }
+
+  /** Removes the proposals, and returns them as the hub updates of a {@link SuperstepReport}. */
+  long[] takeUpdates(SuperstepReport report) {
+    int wordCount = arithmetic.getWordCount();
+    long[] keys = indexOfKey.keySet().toLongArray();
+    LongArrays.radixSort(keys);
+    long[] updates = new long[keys.length * (1 + wordCount)];
+    for (int update = 0; update < keys.length; update++) {
+      int offset = indexOfKey.get(keys[update]) * wordCount;
+      updates[update * (1 + wordCount)] = keys[update];
+      System.arraycopy(distances, offset, updates, update * (1 + wordCount) + 1, wordCount);
+      report.addPendingDistance((int) (keys[update] >>> 32), distances[offset]);
+    }
+    indexOfKey.clear();
+    indexOfKey.trim(1024);
+    distances = LongArrays.EMPTY_ARRAY;
+    return updates;
+  }
+}
