@@ -239,6 +239,8 @@ class ClusterLifecycleTest {
 
   @Test
   void reclaimsSpaceOfCancelledAndDeletedObjects() {
+    // An earlier job could still write the blob with its details.
+    deleteAllJobs();
     Set<Path> filesBefore = listBlobFiles();
     String name = cluster.loadFile(edgesFile, "--undirected", "--wait-for-index");
     Job complete = cluster.runJob("mst", name);
@@ -254,8 +256,17 @@ class ClusterLifecycleTest {
     cluster.run("job", "delete", cancelledId).requireSuccess();
     cluster.run("job", "delete", complete.jobId()).requireSuccess();
     cluster.run("snapshot", "delete", name).requireSuccess();
+    // The load and the index build outlive their snapshot, each with the blob of its details.
+    deleteAllJobs();
     TestCluster.waitUntil(
         "the new blobs are deleted", () -> filesBefore.containsAll(listBlobFiles()));
+  }
+
+  private void deleteAllJobs() {
+    for (Job job : client.listJobs()) {
+      client.cancelJob(job.jobId());
+      client.deleteJob(job.jobId());
+    }
   }
 
   /** Returns the names of the blobs on all nodes, relative to the blob directory. */

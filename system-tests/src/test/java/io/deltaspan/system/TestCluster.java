@@ -139,7 +139,9 @@ final class TestCluster implements AutoCloseable {
         .isEqualTo(
             Files.getPosixFilePermissions(Files.writeString(Path.of("target/umask-probe"), "")));
     assertThat(Files.getPosixFilePermissions(directory))
-        .isEqualTo(Files.getPosixFilePermissions(Path.of("target/clusters")));
+        .isEqualTo(
+            Files.getPosixFilePermissions(
+                Files.createDirectories(Path.of("target/umask-probe-directory"))));
     for (String name : Stream.of(directory.toFile().list()).sorted().toList()) {
       if (name.startsWith("part-")) {
         joiner.appendTable(Files.readAllBytes(directory.resolve(name)));
