@@ -18,6 +18,10 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Partitioning without coordinates](partitioning.md)
 - [The load's time and memory](load-cost.md)
 - [A load in half of the memory](load-memory.md)
+- [Rows with two weights, sectioned parts and the distance layout](edge-schema.md)
+- [Which column has which role](column-roles.md)
+- [Reading the values of a row](row-values.md)
+- [Refusing truncated and stale input](incomplete-input.md)
 
 ## Shortest paths
 
@@ -59,6 +63,12 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [A thousand nodes](thousand-nodes.md)
 - [Finishing a load on 400 machines](large-cluster-timeouts.md)
 - [Runs on separate machines](separate-machines.md)
+- [Voters that count, large catalogs and the last resort](voter-redundancy.md)
+- [Job details outside the catalog](job-details.md)
+- [Placement groups](placement-groups.md)
+- [Idempotency keys, and building an index again](idempotency-and-reindex.md)
+- [A reserve for full disks](full-disks.md)
+- [Upgrading from the first release](upgrades.md)
 
 ## Fault tests
 
@@ -82,3 +92,6 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Resolving vertex ids](vertex-resolution.md)
 - [Named tokens](tokens.md)
 - [Job traces](job-traces.md)
+- [Exports that other tools read correctly](export-encodings.md)
+- [Output files and Python tables](client-files.md)
+- [Bounding what requests take from a node](request-limits.md)
