@@ -1,21 +1,23 @@
 package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.hierarchy.build.CellContractor;
 import io.deltaspan.engine.hierarchy.build.ContractedCell;
 import io.deltaspan.engine.hierarchy.build.ContractionOptions;
 import io.deltaspan.engine.hierarchy.build.SweepCompiler;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.format.index.SweepProgram;
-import io.deltaspan.format.snapshot.Cell;
 
 /**
  * The result of contracting a cell or a group of cells: what remains, and the sweep of the rest.
  */
 public record CellIndex(CoreCell core, SweepProgram program) {
-  private static final int FORMAT_VERSION = 1;
+  private static final String FORMAT_NAME = "cell index";
+  private static final String CELL_COUNT = "cell_count";
+  private static final String SWEEP = "sweep";
 
   /** A cell's decoded part; {@code cellCount} locates the {@link IndexSummary}. */
   public record Part(int cellCount, SweepProgram program) {}
@@ -24,8 +26,13 @@ public record CellIndex(CoreCell core, SweepProgram program) {
       new PartSource.Decoder<>(CellIndex::decodePart, part -> part.program().getMemoryBytes());
 
   public static CellIndex build(
-      Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
-    ContractedCell contracted = CellContractor.contractCell(cell, directed, options, checkAborted);
+      CoreCell cell,
+      DistanceLayout arithmetic,
+      boolean directed,
+      ContractionOptions options,
+      Runnable checkAborted) {
+    ContractedCell contracted =
+        CellContractor.contractCell(cell, arithmetic, directed, options, checkAborted);
     return new CellIndex(
         CoreCell.extract(cell.layout(), contracted),
         SweepCompiler.compileProgram(cell.layout(), directed, contracted));
@@ -33,14 +40,22 @@ public record CellIndex(CoreCell core, SweepProgram program) {
 
   /** Returns a cell's part. It omits the core, which the part of the cell's group replaces. */
   public byte[] encodePart(int cellCount) {
-    ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION).putInt(cellCount);
-    program.write(output);
-    return output.toByteArray();
+    var part = IndexSections.createWriter(program.inArcs().wordCount);
+    part.openSection(CELL_COUNT).putInt(cellCount);
+    program.write(part.openSection(SWEEP));
+    return part.encode();
   }
 
   private static Part decodePart(byte[] content) {
-    ByteReader input = FormatVersion.openPart(content, "cell index", FORMAT_VERSION);
-    return new Part(input.getInt(), SweepProgram.read(input));
+    if (content[0] == 1) {
+      // Version 1 has the sections in a row.
+      ByteReader input = FormatVersion.openPart(content, FORMAT_NAME, 1);
+      return new Part(input.getInt(), SweepProgram.read(input, 1));
+    }
+    IndexSections sections = IndexSections.open(content, FORMAT_NAME);
+    return new Part(
+        sections.part().openSection(CELL_COUNT).getInt(),
+        SweepProgram.read(sections.part().openSection(SWEEP), sections.wordCount()));
   }
 
   /** Returns the part of a cell, from the node's cache when it is there. */

@@ -4,15 +4,36 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.deltastepping.SearchGraph;
 import io.deltaspan.engine.hierarchy.build.ContractedCell;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.Part;
+import io.deltaspan.format.index.IndexSections;
+import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * What remains of a cell after contraction. Its vertices keep their order and are renumbered with
  * <em>core indexes</em>. Boundary vertices come first and always remain, so their core indexes
  * equal their local indexes and ghost addresses stay valid.
+ *
+ * @param weights {@code wordCount} words per edge, as in {@link DistanceLayout}
  */
-public record CoreCell(CellLayout layout, int[] sources, int[] targets, long[] weights) {
+public record CoreCell(
+    CellLayout layout, int[] sources, int[] targets, long[] weights, int wordCount) {
+  private static final String GRAPH = "graph";
+
+  /** Returns a snapshot's cell, of which nothing is contracted yet. */
+  public static CoreCell fromCell(Cell cell, DistanceLayout arithmetic) {
+    return new CoreCell(
+        cell.layout(),
+        cell.edgeSources(),
+        cell.edgeTargets(),
+        arithmetic.convertWeights(cell.weights()),
+        arithmetic.getWordCount());
+  }
+
   static CoreCell extract(CellLayout layout, ContractedCell contracted) {
     int[] coreIndexes = new int[layout.getLocalCount()];
     for (int vertex : contracted.order()) {
@@ -26,42 +47,68 @@ public record CoreCell(CellLayout layout, int[] sources, int[] targets, long[] w
     }
     int contractedCount = contracted.order().length;
     return new CoreCell(
-        new CellLayout(
-            layout.cellIndex(),
-            layout.boundaryCount(),
-            layout.firstHub() - contractedCount,
-            layout.ownedCount() - contractedCount,
-            layout.hubIndexes(),
-            layout.ghostAddresses()),
-        Arrays.stream(contracted.coreSources()).map(vertex -> coreIndexes[vertex]).toArray(),
-        Arrays.stream(contracted.coreTargets()).map(vertex -> coreIndexes[vertex]).toArray(),
-        contracted.coreWeights());
+            new CellLayout(
+                layout.cellIndex(),
+                layout.boundaryCount(),
+                layout.firstHub() - contractedCount,
+                layout.ownedCount() - contractedCount,
+                layout.hubIndexes(),
+                layout.ghostAddresses()),
+            Arrays.stream(contracted.coreSources()).map(vertex -> coreIndexes[vertex]).toArray(),
+            Arrays.stream(contracted.coreTargets()).map(vertex -> coreIndexes[vertex]).toArray(),
+            contracted.coreWeights(),
+            contracted.wordCount())
+        .sortEdges();
+  }
+
+  /** Returns the same graph with its edges in ascending order of their keys. */
+  public CoreCell sortEdges() {
+    int[] order = IntStream.range(0, sources.length).toArray();
+    LongArrays.radixSortIndirect(
+        order, Arrays.stream(order).mapToLong(edge -> weights[edge * wordCount]).toArray(), true);
+    long[] sortedWeights = new long[weights.length];
+    Arrays.setAll(
+        sortedWeights, word -> weights[order[word / wordCount] * wordCount + word % wordCount]);
+    return new CoreCell(
+        layout,
+        Arrays.stream(order).map(edge -> sources[edge]).toArray(),
+        Arrays.stream(order).map(edge -> targets[edge]).toArray(),
+        sortedWeights,
+        wordCount);
   }
 
   public SearchGraph buildGraph(boolean directed) {
-    return SearchGraph.build(layout, directed, sources, targets, weights);
+    return SearchGraph.build(layout, directed, sources, targets, weights, wordCount);
   }
 
   public void write(ByteWriter output) {
     layout.write(output);
-    output.putPackedInts(sources).putPackedInts(targets).putPackedLongs(weights);
+    IndexSections.writeWeights(
+        output.putPackedInts(sources).putPackedInts(targets), weights, wordCount);
   }
 
-  public static CoreCell read(ByteReader input) {
+  public static CoreCell read(ByteReader input, int wordCount) {
     return new CoreCell(
         CellLayout.read(input),
         input.getPackedInts(),
         input.getPackedInts(),
-        input.getPackedLongs());
+        IndexSections.readWeights(input, wordCount),
+        wordCount);
   }
 
-  /** Writes what {@link #readGraph} reads. */
-  void writeGraph(ByteWriter output, boolean directed) {
-    write(output.putByte(directed ? 1 : 0));
+  /** Begins a part with the section that {@link #readGraph(IndexSections)} reads. */
+  Part.Writer writeGraph(boolean directed) {
+    Part.Writer part = IndexSections.createWriter(wordCount);
+    write(part.openSection(GRAPH).putByte(directed ? 1 : 0));
+    return part;
   }
 
-  static SearchGraph readGraph(ByteReader input) {
+  static SearchGraph readGraph(IndexSections sections) {
+    return readGraph(sections.part().openSection(GRAPH), sections.wordCount());
+  }
+
+  static SearchGraph readGraph(ByteReader input, int wordCount) {
     boolean directed = input.getByte() != 0;
-    return read(input).buildGraph(directed);
+    return read(input, wordCount).buildGraph(directed);
   }
 }

@@ -1,10 +1,11 @@
 package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.deltastepping.SearchGraph;
+import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.format.index.SweepProgram;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,14 +13,18 @@ import java.util.List;
 
 /**
  * The sweep of a group: of the cores of consecutive members, merged and contracted again. Its part
- * begins with the graph that remains, for a wave that searches it with distributed Δ-stepping.
+ * also has the graph that remains, for a wave that searches it with distributed Δ-stepping.
  *
  * @param memberPositions per member and core index, the position in {@code program}; mirrors follow
  *     the last position
  */
 public record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
-  private static final int FORMAT_VERSION = 1;
-  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+  private static final String FORMAT_NAME = "group index";
+  private static final String SWEEP = "sweep";
+  private static final String MEMBERS = "members";
+
+  /** Version 1 has the length of the graph, and then the sections in a row. */
+  private static final int VERSION_1_HEADER_BYTES = 1 + Integer.BYTES;
 
   public static final PartSource.Decoder<GroupIndex> DECODER =
       new PartSource.Decoder<>(GroupIndex::decode, GroupIndex::getMemoryBytes);
@@ -43,31 +48,40 @@ public record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
   }
 
   public byte[] encodePart(CoreCell remaining) {
-    ByteWriter graph = new ByteWriter();
-    remaining.writeGraph(graph, program.isDirected());
-    ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION).putInt(graph.getSize());
-    output.putBytes(graph.getArray(), 0, graph.getSize());
-    program.write(output);
-    memberPositions.forEach(output::putPackedInts);
-    return output.toByteArray();
+    Part.Writer part = remaining.writeGraph(program.isDirected());
+    program.write(part.openSection(SWEEP));
+    memberPositions.forEach(part.openSection(MEMBERS)::putPackedInts);
+    return part.encode();
   }
 
   private static SearchGraph decodeRemainingGraph(byte[] content) {
-    return CoreCell.readGraph(new ByteReader(content, HEADER_BYTES, openPart(content).getInt()));
+    return content[0] == 1
+        ? CoreCell.readGraph(
+            new ByteReader(content, VERSION_1_HEADER_BYTES, readGraphLength(content)), 1)
+        : CoreCell.readGraph(IndexSections.open(content, FORMAT_NAME));
   }
 
   private static GroupIndex decode(byte[] content) {
-    int sweepOffset = HEADER_BYTES + openPart(content).getInt();
-    ByteReader input = new ByteReader(content, sweepOffset, content.length - sweepOffset);
-    SweepProgram program = SweepProgram.read(input);
+    if (content[0] == 1) {
+      int sweepOffset = VERSION_1_HEADER_BYTES + readGraphLength(content);
+      ByteReader input = new ByteReader(content, sweepOffset, content.length - sweepOffset);
+      return readSections(input, input, 1);
+    }
+    IndexSections sections = IndexSections.open(content, FORMAT_NAME);
+    Part part = sections.part();
+    return readSections(part.openSection(SWEEP), part.openSection(MEMBERS), sections.wordCount());
+  }
+
+  private static GroupIndex readSections(ByteReader sweep, ByteReader members, int wordCount) {
+    SweepProgram program = SweepProgram.read(sweep, wordCount);
     List<int[]> memberPositions = new ArrayList<>();
-    while (input.hasRemaining()) {
-      memberPositions.add(input.getPackedInts());
+    while (members.hasRemaining()) {
+      memberPositions.add(members.getPackedInts());
     }
     return new GroupIndex(program, memberPositions);
   }
 
-  private static ByteReader openPart(byte[] content) {
-    return FormatVersion.openPart(content, "group index", FORMAT_VERSION);
+  private static int readGraphLength(byte[] content) {
+    return FormatVersion.openPart(content, FORMAT_NAME, 1).getInt();
   }
 }

@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.deltastepping.MergedGraph;
 import io.deltaspan.engine.deltastepping.SearchGraph;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,15 +31,14 @@ public record TopGraphStripes(IndexLevel top) {
   }
 
   public void writeGroup(Worker worker, CoreCell remaining, boolean directed) {
-    ByteWriter output = new ByteWriter();
-    remaining.writeGraph(output, directed);
+    byte[] content = remaining.writeGraph(directed).encode();
     int stripeCount = countStripesPerGroup();
     int firstPart = top.getEndPart() + remaining.layout().cellIndex() * stripeCount;
-    long size = output.getSize();
+    long size = content.length;
     for (int stripe = 0; stripe < stripeCount; stripe++) {
       int from = (int) (size * stripe / stripeCount);
       int to = (int) (size * (stripe + 1) / stripeCount);
-      worker.writePart(firstPart + stripe, Arrays.copyOfRange(output.getArray(), from, to));
+      worker.writePart(firstPart + stripe, Arrays.copyOfRange(content, from, to));
     }
   }
 
@@ -58,8 +58,15 @@ public record TopGraphStripes(IndexLevel top) {
       for (int stripe = first; stripe < first + stripeCount; stripe++) {
         content.putBytes(stripes[stripe], 0, stripes[stripe].length);
       }
-      graphs.add(CoreCell.readGraph(new ByteReader(content.getArray(), 0, content.getSize())));
+      graphs.add(decodeGraph(content.toByteArray()));
     }
     return new MergedGraph(graphs);
+  }
+
+  /** Version 1 is the bare graph, whose first byte is 0 or 1. */
+  private static SearchGraph decodeGraph(byte[] content) {
+    return content[0] <= 1
+        ? CoreCell.readGraph(new ByteReader(content), 1)
+        : CoreCell.readGraph(IndexSections.open(content, "top graph"));
   }
 }

@@ -17,22 +17,32 @@ public final class SweepArcs {
   /** Per arc: the slot of its other endpoint, and its clamped weight. */
   public final int[] arcs;
 
+  /** The largest weight or, with several words, the largest key. */
   public final long maxWeight;
 
-  /** The exact weights, or an empty array if none is clamped. */
+  /** The words of a weight, as in {@link io.deltaspan.format.DistanceLayout}. */
+  public final int wordCount;
+
+  /** The exact weights, or an empty array if {@link #arcs} holds them all. */
   private final long[] wideWeights;
 
   public SweepArcs(int[] starts, int[] slots, long[] weights) {
+    this(starts, slots, weights, 1);
+  }
+
+  public SweepArcs(int[] starts, int[] slots, long[] weightWords, int wordCount) {
     this.starts = starts;
+    this.wordCount = wordCount;
     arcs = new int[Math.multiplyExact(2, slots.length)];
     long largestWeight = 0;
     for (int arc = 0; arc < slots.length; arc++) {
+      long key = weightWords[arc * wordCount];
       arcs[2 * arc] = slots[arc];
-      arcs[2 * arc + 1] = (int) Math.min(weights[arc], MAX_NARROW_WEIGHT);
-      largestWeight = Math.max(largestWeight, weights[arc]);
+      arcs[2 * arc + 1] = (int) Math.min(key, MAX_NARROW_WEIGHT);
+      largestWeight = Math.max(largestWeight, key);
     }
     maxWeight = largestWeight;
-    wideWeights = maxWeight > MAX_NARROW_WEIGHT ? weights : new long[0];
+    wideWeights = maxWeight > MAX_NARROW_WEIGHT || wordCount > 1 ? weightWords : new long[0];
   }
 
   public int getArcCount() {
@@ -43,8 +53,14 @@ public final class SweepArcs {
     return arcs[2 * arc];
   }
 
+  /** Returns the weight or, with several words, its key. */
   public long getWeight(int arc) {
-    return wideWeights.length == 0 ? arcs[2 * arc + 1] : wideWeights[arc];
+    return wideWeights.length == 0 ? arcs[2 * arc + 1] : wideWeights[arc * wordCount];
+  }
+
+  /** Returns the words of all weights, not copied. Requires {@link #wordCount} above 1. */
+  public long[] getWeightWords() {
+    return wideWeights;
   }
 
   long getMemoryBytes() {
@@ -54,14 +70,19 @@ public final class SweepArcs {
   void write(ByteWriter output) {
     output.putPackedColumn(starts.length, row -> row == 0 ? 0 : starts[row] - starts[row - 1]);
     output.putPackedColumn(getArcCount(), this::getSlot);
-    output.putPackedColumn(getArcCount(), this::getWeight);
+    if (wideWeights.length == 0 && wordCount == 1) {
+      output.putPackedColumn(getArcCount(), this::getWeight);
+    } else {
+      IndexSections.writeWeights(output, wideWeights, wordCount);
+    }
   }
 
-  static SweepArcs read(ByteReader input) {
+  static SweepArcs read(ByteReader input, int wordCount) {
     int[] starts = input.getPackedInts();
     for (int row = 1; row < starts.length; row++) {
       starts[row] += starts[row - 1];
     }
-    return new SweepArcs(starts, input.getPackedInts(), input.getPackedLongs());
+    return new SweepArcs(
+        starts, input.getPackedInts(), IndexSections.readWeights(input, wordCount), wordCount);
   }
 }

@@ -75,15 +75,15 @@ public record SweepProgram(
     }
   }
 
-  public static SweepProgram read(ByteReader input) {
+  public static SweepProgram read(ByteReader input, int wordCount) {
     boolean directed = input.getByte() != 0;
     int ownedCoreCount = input.getInt();
     int inputCount = input.getInt();
     int slotCount = input.getInt();
     int[] localIndexes = input.getPackedInts();
     int[] slots = input.getPackedInts();
-    SweepArcs inArcs = SweepArcs.read(input);
-    SweepArcs outArcs = directed ? SweepArcs.read(input) : inArcs;
+    SweepArcs inArcs = SweepArcs.read(input, wordCount);
+    SweepArcs outArcs = directed ? SweepArcs.read(input, wordCount) : inArcs;
     return new SweepProgram(
         ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs);
   }

@@ -13,10 +13,12 @@ final class ArcLists {
   int[] neighbors;
   long[] weights;
   private final int[] capacities;
+  private final ArcWeights encoding;
   private int usedLength;
 
   /** Creates empty lists with room for {@code degrees[v]} arcs of each vertex v. */
-  ArcLists(int[] degrees) {
+  ArcLists(int[] degrees, ArcWeights encoding) {
+    this.encoding = encoding;
     starts = new int[degrees.length];
     sizes = new int[degrees.length];
     capacities = new int[degrees.length];
@@ -41,7 +43,7 @@ final class ArcLists {
     if (arc < 0) {
       append(vertex, neighbor, weight);
     } else {
-      weights[arc] = Math.min(weights[arc], weight);
+      weights[arc] = encoding.selectMinimum(weights[arc], weight);
     }
   }
 

@@ -16,7 +16,10 @@ final class ArcRecorder {
     starts.add(neighbors.size());
   }
 
-  Arcs toArcs() {
-    return new Arcs(starts.toIntArray(), neighbors.toIntArray(), weights.toLongArray());
+  Arcs toArcs(ArcWeights encoding) {
+    return new Arcs(
+        starts.toIntArray(),
+        neighbors.toIntArray(),
+        encoding.decodeWeights(weights.elements(), weights.size()));
   }
 }

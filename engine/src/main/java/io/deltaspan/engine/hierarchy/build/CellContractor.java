@@ -1,8 +1,8 @@
 package io.deltaspan.engine.hierarchy.build;
 
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.engine.hierarchy.CoreCell;
+import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -57,11 +57,15 @@ public final class CellContractor {
   private final boolean[] pending;
 
   private CellContractor(
-      Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
+      CoreCell cell,
+      DistanceLayout arithmetic,
+      boolean directed,
+      ContractionOptions options,
+      Runnable checkAborted) {
     this.options = options;
     this.checkAborted = checkAborted;
     boundaryCount = cell.layout().boundaryCount();
-    graph = new RemainingGraph(cell, directed);
+    graph = new RemainingGraph(cell, arithmetic, directed);
     region = new Region(graph);
     matrix = new DistanceMatrix(graph, region);
     finder = new WitnessFinder(graph, region, matrix);
@@ -72,13 +76,19 @@ public final class CellContractor {
   }
 
   /**
-   * Contracts {@code cell}, whose weights must be fixed point. The result is deterministic.
+   * Contracts {@code cell}, whose {@code arithmetic} must be associative. The result is
+   * deterministic.
    *
    * @param checkAborted called regularly; it ends the contraction by throwing
    */
   public static ContractedCell contractCell(
-      Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
-    CellContractor contractor = new CellContractor(cell, directed, options, checkAborted);
+      CoreCell cell,
+      DistanceLayout arithmetic,
+      boolean directed,
+      ContractionOptions options,
+      Runnable checkAborted) {
+    CellContractor contractor =
+        new CellContractor(cell, arithmetic, directed, options, checkAborted);
     contractor.contractInterior();
     return contractor.buildResult();
   }
@@ -176,20 +186,19 @@ public final class CellContractor {
     long maxAddedCount = (long) removedCount + options.maxEdgeGrowth();
     int addedCount = finder.estimateShortcuts(vertex);
     if (addedCount > maxAddedCount) {
-      addedCount = finder.findShortcuts(vertex, maxAddedCount);
+      addedCount = finder.countShortcuts(vertex, maxAddedCount);
     }
     return addedCount > maxAddedCount ? BLOCKED : 2 * addedCount - removedCount + levels[vertex];
   }
 
   private void contractVertex(int vertex) {
-    finder.findShortcuts(vertex, Long.MAX_VALUE);
+    EdgeList shortcuts = finder.findShortcuts(vertex);
     order.add(vertex);
     priorities[vertex] = CONTRACTED;
     detachArcs(graph.inArcs, vertex, inRecorder);
     if (graph.directed) {
       detachArcs(graph.outArcs, vertex, outRecorder);
     }
-    EdgeList shortcuts = finder.shortcuts;
     for (int index = 0; index < shortcuts.size; index++) {
       graph.putEdge(shortcuts.sources[index], shortcuts.targets[index], shortcuts.weights[index]);
     }
@@ -207,15 +216,14 @@ public final class CellContractor {
 
   private ContractedCell buildResult() {
     EdgeList core = graph.drainEdges();
-    int[] byWeight = IntStream.range(0, core.size).toArray();
-    LongArrays.radixSortIndirect(byWeight, core.weights, 0, core.size, true);
-    Arcs inArcs = inRecorder.toArcs();
+    Arcs inArcs = inRecorder.toArcs(graph.weights);
     return new ContractedCell(
         order.toIntArray(),
         inArcs,
-        graph.directed ? outRecorder.toArcs() : inArcs,
-        Arrays.stream(byWeight).map(edge -> core.sources[edge]).toArray(),
-        Arrays.stream(byWeight).map(edge -> core.targets[edge]).toArray(),
-        Arrays.stream(byWeight).mapToLong(edge -> core.weights[edge]).toArray());
+        graph.directed ? outRecorder.toArcs(graph.weights) : inArcs,
+        Arrays.copyOf(core.sources, core.size),
+        Arrays.copyOf(core.targets, core.size),
+        graph.weights.decodeWeights(core.weights, core.size),
+        graph.weights.arithmetic.getWordCount());
   }
 }

@@ -8,5 +8,5 @@ package io.deltaspan.engine.hierarchy.build;
  * @param sweepCount the Bellman-Ford sweeps over each region; more of them find more witnesses
  */
 public record ContractionOptions(int maxDegree, int maxEdgeGrowth, int sweepCount) {
-  public static final ContractionOptions DEFAULT = new ContractionOptions(48, 2, 3);
+  public static final ContractionOptions DEFAULT = new ContractionOptions(48, 10, 3);
 }

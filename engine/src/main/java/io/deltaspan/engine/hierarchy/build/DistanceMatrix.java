@@ -6,8 +6,9 @@ import java.util.Arrays;
 /**
  * Upper bounds on the distances between the vertices of a {@link Region}, from a fixed number of
  * Bellman-Ford sweeps. Contraction preserves distances, so the bounds stay valid while the graph
- * changes. Entries have 32 bits: large weights are scaled down and rounded up, which can hide a
- * witness but never invent one.
+ * changes. Entries have 32 bits and count <em>units</em>, a power of two chosen per region. Where
+ * the unit is not 1, weights are rounded up, and {@link ExactLengths} decides the comparisons that
+ * fall within {@link #getMargin}.
  */
 final class DistanceMatrix {
   private static final int WIDTH = MinPlusKernel.BLOCK_WIDTH;
@@ -15,36 +16,87 @@ final class DistanceMatrix {
   /** Two entries can be added without overflow. */
   private static final int INFINITY = (1 << 30) - 1;
 
-  /** Scaling leaves the geometric mean of the weights at most this many bits. */
+  /** Scaling leaves the geometric mean of the weights at least this many bits. */
   private static final int MEAN_WEIGHT_BITS = 16;
 
-  private static final int MAX_SHIFT = 33;
+  /** Subject to that, it leaves the largest weight this many bits. */
+  private static final int MAX_WEIGHT_BITS = 26;
+
+  /** Keeps the unit of handles and its reciprocal normal doubles. */
+  private static final int MAX_SHIFT = 1000;
+
+  /** A lower bound saturates here, so that the sum of two is less than a saturated upper bound. */
+  private static final long MAX_LOWER_BOUND = 1L << 60;
+
+  /** The rounding error of a path: a unit per arc, and the relative error of handles. */
+  private static final int MARGIN_UNITS = 16;
+
+  private static final int RELATIVE_MARGIN_BITS = 22;
+
+  /** The arcs of each row, as they were when the bounds were computed. */
+  final int[] arcStarts = new int[Region.MAX_SIZE + 1];
+
+  final long[] arcWeights = new long[Region.MAX_SIZE * Region.MAX_SIZE];
+  final int[] arcUnits = new int[arcWeights.length];
+
+  /** The number of calls of {@link #computeBounds}. */
+  int generation;
 
   private final RemainingGraph graph;
   private final Region region;
   private final int[][] blocks =
       new int[Math.ceilDiv(Region.MAX_SIZE, WIDTH)][Region.MAX_SIZE * WIDTH];
-  private final int[] arcStarts = new int[Region.MAX_SIZE + 1];
-  private final int[] arcOffsets = new int[Region.MAX_SIZE * Region.MAX_SIZE];
-  private final int[] arcWeights = new int[arcOffsets.length];
+  private final int[] arcOffsets = new int[arcWeights.length];
+  private final boolean pooled;
   private int shift;
+  private double inverseUnit;
 
   DistanceMatrix(RemainingGraph graph, Region region) {
     this.graph = graph;
     this.region = region;
+    pooled = graph.weights.pooled;
   }
 
-  /** Returns an upper bound on the distance, or {@code UNREACHABLE}. */
+  /** Returns an upper bound on the distance in units, or {@code UNREACHABLE}. */
   long getBound(int row, int column) {
     int entry = blocks[column / WIDTH][row * WIDTH + (column & (WIDTH - 1))];
-    return entry == INFINITY ? WeightFormat.UNREACHABLE : (long) entry << shift;
+    return entry == INFINITY ? WeightFormat.UNREACHABLE : entry;
+  }
+
+  /** Returns a lower bound on {@code weight} in units. */
+  long scaleDown(long weight) {
+    return pooled
+        ? Math.min(MAX_LOWER_BOUND, (long) (ArcWeights.getLowerBound(weight) * inverseUnit))
+        : weight >> shift;
+  }
+
+  /** Returns an upper bound on {@code weight} in units. */
+  long scaleUp(long weight) {
+    return pooled
+        ? Math.min(4 * MAX_LOWER_BOUND, (long) (ArcWeights.getUpperBound(weight) * inverseUnit))
+            + Long.signum(weight)
+        : -(-weight >> shift);
+  }
+
+  /** Returns by how many units the bounds on two equal lengths of about {@code units} differ. */
+  long getMargin(long units) {
+    return pooled || shift > 0 ? MARGIN_UNITS + (units >> RELATIVE_MARGIN_BITS) : 0;
+  }
+
+  int getTargetRow(int arc) {
+    return arcOffsets[arc] / WIDTH;
   }
 
   /** Recomputes the matrix for the current vertices of the region. */
   void computeBounds(int sweepCount) {
-    shift = selectShift();
+    generation++;
     collectArcs();
     int rowCount = region.size;
+    shift = selectShift(arcStarts[rowCount]);
+    inverseUnit = Math.scalb(1.0, -shift);
+    for (int arc = 0; arc < arcStarts[rowCount]; arc++) {
+      arcUnits[arc] = (int) Math.min(INFINITY, scaleUp(arcWeights[arc]));
+    }
     for (int firstColumn = 0; firstColumn < region.size; firstColumn += WIDTH) {
       int[] block = blocks[firstColumn / WIDTH];
       Arrays.fill(block, 0, rowCount * WIDTH, INFINITY);
@@ -57,22 +109,31 @@ final class DistanceMatrix {
         for (int step = 0; step < rowCount; step++) {
           int row = sweep % 2 == 0 ? step : rowCount - 1 - step;
           MinPlusKernel.relaxRow(
-              block, row * WIDTH, arcOffsets, arcWeights, arcStarts[row], arcStarts[row + 1]);
+              block, row * WIDTH, arcOffsets, arcUnits, arcStarts[row], arcStarts[row + 1]);
         }
       }
     }
   }
 
-  private int selectShift() {
-    ArcLists out = graph.outArcs;
+  private int selectShift(int arcCount) {
+    long maxWeight = 0;
+    for (int arc = 0; arc < arcCount; arc++) {
+      maxWeight = Math.max(maxWeight, arcWeights[arc]);
+    }
     int bitSum = 0;
-    for (int index = 0; index < region.innerCount; index++) {
-      int vertex = region.innerVertices[index];
-      if (out.sizes[vertex] > 0) {
-        bitSum += Long.SIZE - Long.numberOfLeadingZeros(out.weights[out.starts[vertex]]);
+    int sampleCount = 0;
+    for (int row = 0; row < region.size; row++) {
+      if (arcStarts[row] < arcStarts[row + 1] && arcWeights[arcStarts[row]] > 0) {
+        bitSum += graph.weights.countBits(arcWeights[arcStarts[row]]);
+        sampleCount++;
       }
     }
-    return Math.clamp(bitSum / Math.max(1, region.innerCount) - MEAN_WEIGHT_BITS, 0, MAX_SHIFT);
+    return Math.clamp(
+        Math.min(
+            bitSum / Math.max(1, sampleCount) - MEAN_WEIGHT_BITS,
+            graph.weights.countBits(maxWeight) - MAX_WEIGHT_BITS),
+        pooled ? -MAX_SHIFT : 0,
+        MAX_SHIFT);
   }
 
   private void collectArcs() {
@@ -84,7 +145,7 @@ final class DistanceMatrix {
       for (int arc = out.starts[vertex], end = arc + out.sizes[vertex]; arc < end; arc++) {
         int targetRow = rows[out.neighbors[arc]];
         arcOffsets[arcCount] = targetRow * WIDTH;
-        arcWeights[arcCount] = scaleWeight(out.weights[arc]);
+        arcWeights[arcCount] = out.weights[arc];
         arcCount += ~targetRow >>> 31;
       }
       if (graph.directed && graph.terminal[vertex]) {
@@ -100,13 +161,9 @@ final class DistanceMatrix {
       int arc = graph.inArcs.findArc(region.vertices[row], terminal);
       if (arc >= 0) {
         arcOffsets[arcCount] = row * WIDTH;
-        arcWeights[arcCount++] = scaleWeight(graph.inArcs.weights[arc]);
+        arcWeights[arcCount++] = graph.inArcs.weights[arc];
       }
     }
     return arcCount;
-  }
-
-  private int scaleWeight(long weight) {
-    return (int) Math.min(INFINITY, -(-weight >> shift));
   }
 }

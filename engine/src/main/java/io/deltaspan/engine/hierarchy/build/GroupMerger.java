@@ -1,13 +1,11 @@
 package io.deltaspan.engine.hierarchy.build;
 
 import io.deltaspan.engine.hierarchy.CoreCell;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,7 +15,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Merges the cores of one group's cells into a single {@link Cell}, whose cell index is the
+ * Merges the cores of one group's cells into a single {@link CoreCell}, whose cell index is the
  * group's. An edge between two members becomes an ordinary edge, so most boundary vertices become
  * interior.
  */
@@ -77,33 +75,28 @@ final class GroupMerger {
   }
 
   /** Returns the merged cell, once {@code addressesByCell} also has the ghosts' addresses. */
-  Cell mergeCells(Map<Integer, long[]> addressesByCell, boolean directed) {
+  CoreCell mergeCells(Map<Integer, long[]> addressesByCell, boolean directed) {
     long[] ghostAddresses = numberGhosts(addressesByCell);
     IntArrayList sources = new IntArrayList();
     IntArrayList targets = new IntArrayList();
     LongArrayList weights = new LongArrayList();
+    int wordCount = members.getFirst().wordCount();
     for (int member = 0; member < members.size(); member++) {
       CoreCell core = members.get(member);
       for (int edge = 0; edge < core.sources().length; edge++) {
         if (!isSecondCopy(core, edge, directed)) {
           sources.add(localIndexes.get(member)[core.sources()[edge]]);
           targets.add(localIndexes.get(member)[core.targets()[edge]]);
-          weights.add(core.weights()[edge]);
+          weights.addElements(weights.size(), core.weights(), edge * wordCount, wordCount);
         }
       }
     }
-    int[] order = IntStream.range(0, weights.size()).toArray();
-    LongArrays.radixSortIndirect(order, weights.toLongArray(), true);
     CellLayout layout =
         new CellLayout(
             group, boundaryCount, firstHub, ownedCount, hubIndexes.toIntArray(), ghostAddresses);
-    return new Cell(
-        layout,
-        new long[layout.getLocalCount()],
-        Arrays.stream(order).map(sources::getInt).toArray(),
-        Arrays.stream(order).map(targets::getInt).toArray(),
-        Arrays.stream(order).mapToLong(weights::getLong).toArray(),
-        new long[order.length]);
+    return new CoreCell(
+            layout, sources.toIntArray(), targets.toIntArray(), weights.toLongArray(), wordCount)
+        .sortEdges();
   }
 
   private boolean isMember(int cellIndex) {

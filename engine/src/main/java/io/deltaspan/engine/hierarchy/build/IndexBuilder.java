@@ -11,6 +11,7 @@ import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.index.SweepProgram;
@@ -56,6 +57,7 @@ public final class IndexBuilder {
   private final Exchange exchange;
   private final AssignedSnapshot snapshot;
   private final boolean directed;
+  private final DistanceLayout arithmetic;
   private final IndexCache cache;
   private final Map<Integer, SweepProgram> warmUpPrograms = new TreeMap<>();
   private final List<AssignedLevel> assignedLevels = new ArrayList<>();
@@ -67,6 +69,7 @@ public final class IndexBuilder {
     this.snapshot = snapshot;
     exchange = worker.getExchange();
     directed = snapshot.layout().directed();
+    arithmetic = snapshot.layout().weightFormat().toDistanceLayout();
   }
 
   /**
@@ -104,8 +107,7 @@ public final class IndexBuilder {
     for (int cellIndex : cellIndexes) {
       // Bypasses the cache: indexed jobs do not read the cell again.
       Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
-      CellIndex index =
-          CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
+      CellIndex index = contractGraph(CoreCell.fromCell(cell, arithmetic));
       int cellCount = snapshot.layout().countCells();
       worker.writePart(cellIndex, index.encodePart(cellCount));
       cache.putDecoded(
@@ -118,6 +120,11 @@ public final class IndexBuilder {
       worker.reportProgress("contract", CELL_PROGRESS_SHARE * cores.size() / cellIndexes.length);
     }
     return cores;
+  }
+
+  private CellIndex contractGraph(CoreCell graph) {
+    return CellIndex.build(
+        graph, arithmetic, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
   }
 
   private IndexOutput contractLevels(List<CoreCell> cores) {
@@ -200,9 +207,8 @@ public final class IndexBuilder {
     AssignedLevel assigned = new AssignedLevel(groups, owners, new TreeMap<>());
     List<CoreCell> remainingCores = new ArrayList<>();
     for (GroupMerger merger : mergers) {
-      Cell cell = merger.mergeCells(addressesByMember, directed);
-      CellIndex index =
-          CellIndex.build(cell, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
+      CoreCell cell = merger.mergeCells(addressesByMember, directed);
+      CellIndex index = contractGraph(cell);
       assigned
           .ownGroups()
           .put(
@@ -244,7 +250,7 @@ public final class IndexBuilder {
                 core -> core.write(outbox.beginRecord(rankOfCell[core.layout().cellIndex()]))),
         (_, records) -> {
           while (records.hasRemaining()) {
-            CoreCell core = CoreCell.read(records);
+            CoreCell core = CoreCell.read(records, arithmetic.getWordCount());
             members.put(core.layout().cellIndex(), core);
           }
         });

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.hierarchy.build;
 
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.engine.hierarchy.CoreCell;
+import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
@@ -18,6 +19,7 @@ final class RemainingGraph {
   static final int MAX_LIST_SIZE = 256;
 
   final boolean directed;
+  final ArcWeights weights;
   final int vertexCount;
   final boolean[] terminal;
   final ArcLists outArcs;
@@ -31,11 +33,12 @@ final class RemainingGraph {
   private final EdgeList fixedEdges = new EdgeList();
   private final Long2IntOpenHashMap fixedIndexes = new Long2IntOpenHashMap();
 
-  RemainingGraph(Cell cell, boolean directed) {
+  RemainingGraph(CoreCell cell, DistanceLayout arithmetic, boolean directed) {
+    weights = new ArcWeights(arithmetic);
     this.directed = directed;
     vertexCount = cell.layout().getFirstGhost();
-    int[] sources = cell.edgeSources();
-    int[] targets = cell.edgeTargets();
+    int[] sources = cell.sources();
+    int[] targets = cell.targets();
     int[] outDegrees = new int[vertexCount];
     int[] inDegrees = directed ? new int[vertexCount] : outDegrees;
     for (int edge = 0; edge < sources.length; edge++) {
@@ -53,15 +56,15 @@ final class RemainingGraph {
         inDegrees[vertex] = 0;
       }
     }
-    outArcs = new ArcLists(outDegrees);
-    inArcs = directed ? new ArcLists(inDegrees) : outArcs;
+    outArcs = new ArcLists(outDegrees, weights);
+    inArcs = directed ? new ArcLists(inDegrees, weights) : outArcs;
     directions = directed ? new ArcLists[] {outArcs, inArcs} : new ArcLists[] {outArcs};
     fixedIndexes.defaultReturnValue(-1);
     for (int edge = 0; edge < sources.length; edge++) {
       if (Math.max(sources[edge], targets[edge]) >= vertexCount) {
-        putFixedEdge(sources[edge], targets[edge], cell.weights()[edge]);
+        putFixedEdge(sources[edge], targets[edge], weights.encodeWeight(cell.weights(), edge));
       } else if (sources[edge] != targets[edge]) {
-        putEdge(sources[edge], targets[edge], cell.weights()[edge]);
+        putEdge(sources[edge], targets[edge], weights.encodeWeight(cell.weights(), edge));
       }
     }
   }
@@ -147,7 +150,7 @@ final class RemainingGraph {
     if (index < 0) {
       fixedEdges.add(source, target, weight);
     } else {
-      fixedEdges.weights[index] = Math.min(fixedEdges.weights[index], weight);
+      fixedEdges.weights[index] = weights.selectMinimum(fixedEdges.weights[index], weight);
     }
   }
 

@@ -138,16 +138,22 @@ public final class SweepCompiler {
   private SweepArcs renumberArcs(Arcs arcs, int ownedCoreCount) {
     int[] starts = new int[order.size() + 1];
     int[] slots = new int[arcs.starts()[contracted.order().length]];
-    long[] weights = new long[slots.length];
+    int wordCount = contracted.wordCount();
+    long[] weights = new long[slots.length * wordCount];
     int count = 0;
     for (int position = ownedCoreCount; position < order.size(); position++) {
       int rank = ranks[order.getInt(position)];
       for (int arc = arcs.starts()[rank]; arc < arcs.starts()[rank + 1]; arc++) {
-        slots[count] = slotOfVertex[arcs.neighbors()[arc]];
-        weights[count++] = arcs.weights()[arc];
+        slots[count++] = slotOfVertex[arcs.neighbors()[arc]];
       }
+      System.arraycopy(
+          arcs.weights(),
+          arcs.starts()[rank] * wordCount,
+          weights,
+          starts[position] * wordCount,
+          (count - starts[position]) * wordCount);
       starts[position + 1] = count;
     }
-    return new SweepArcs(starts, slots, weights);
+    return new SweepArcs(starts, slots, weights, wordCount);
   }
 }

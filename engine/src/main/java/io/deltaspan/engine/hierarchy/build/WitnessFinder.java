@@ -9,19 +9,30 @@ import io.deltaspan.format.DistanceLayout;
  * <p>A strictly shorter path is always a witness, wherever it leads. A path of equal length is one
  * only if it starts with another arc of positive weight: its remainder is then strictly shorter, so
  * by induction on the distance it survives, and two equal paths cannot delete each other.
+ *
+ * <p>The same rule prunes arcs, in directed graphs too. If an arc of weight w has a witness that
+ * starts with another arc of positive weight, the distance from that arc's end to the target is
+ * below w. No shortest path between those two uses the pruned arc, so its removal changes no
+ * distance. Arcs are removed one at a time, and the first arc is one that still exists, so the
+ * matrix is valid for the next test. An arc of weight zero never has a witness.
  */
 final class WitnessFinder {
-  /** The result of the last {@link #findShortcuts}. */
-  final EdgeList shortcuts = new EdgeList();
-
   private final RemainingGraph graph;
   private final int[] indexes;
   private final DistanceMatrix matrix;
+  private final ExactLengths exactLengths;
+  private final EdgeList shortcuts = new EdgeList();
+
+  /** Per out-arc of the vertex under test: its matrix column, and its weight in units. */
+  private final int[] outColumns = new int[Region.MAX_SIZE];
+
+  private final long[] outUnits = new long[Region.MAX_SIZE];
 
   WitnessFinder(RemainingGraph graph, Region region, DistanceMatrix matrix) {
     this.graph = graph;
     this.indexes = region.indexes;
     this.matrix = matrix;
+    exactLengths = new ExactLengths(matrix, graph.weights);
   }
 
   /** Removes the arcs of {@code vertex} that have a witness. */
@@ -33,7 +44,8 @@ final class WitnessFinder {
         int source = lists == graph.outArcs ? vertex : neighbor;
         int target = lists == graph.outArcs ? neighbor : vertex;
         long weight = lists.weights[arc];
-        if (matrix.getBound(indexes[source], indexes[target]) < weight) {
+        if (matrix.getBound(indexes[source], indexes[target]) < matrix.scaleDown(weight)
+            || hasDetour(source, target, target, weight, 0)) {
           graph.removeArc(lists, vertex, neighbor);
         }
       }
@@ -43,45 +55,51 @@ final class WitnessFinder {
   /** Returns the number of neighbor pairs of {@code vertex} without a strictly shorter path. */
   int estimateShortcuts(int vertex) {
     ArcLists in = graph.inArcs;
-    ArcLists out = graph.outArcs;
-    int outEnd = out.starts[vertex] + out.sizes[vertex];
+    int outCount = scaleOutArcs(vertex);
     int count = 0;
-    for (int inArc = in.starts[vertex], inEnd = inArc + in.sizes[vertex]; inArc < inEnd; inArc++) {
-      int row = indexes[in.neighbors[inArc]];
-      long inWeight = in.weights[inArc];
-      for (int outArc = graph.directed ? out.starts[vertex] : inArc + 1;
-          outArc < outEnd;
-          outArc++) {
-        long weight = inWeight + out.weights[outArc];
-        count += (int) (~(matrix.getBound(row, indexes[out.neighbors[outArc]]) - weight) >>> 63);
+    for (int inIndex = 0; inIndex < in.sizes[vertex]; inIndex++) {
+      int row = indexes[in.neighbors[in.starts[vertex] + inIndex]];
+      long inUnits = matrix.scaleDown(in.weights[in.starts[vertex] + inIndex]);
+      for (int outIndex = graph.directed ? 0 : inIndex + 1; outIndex < outCount; outIndex++) {
+        long units = inUnits + outUnits[outIndex];
+        count += (int) (~(matrix.getBound(row, outColumns[outIndex]) - units) >>> 63);
       }
     }
     return count;
   }
 
-  /**
-   * Fills {@link #shortcuts} and returns the number of edges that they add. The list is incomplete
-   * if that number exceeds {@code maxNewCount}.
-   */
-  int findShortcuts(int vertex, long maxNewCount) {
+  /** Returns the number of edges that the shortcuts add, or any number above {@code maxCount}. */
+  int countShortcuts(int vertex, long maxCount) {
+    return scanPairs(vertex, maxCount, false);
+  }
+
+  /** Returns the shortcuts that replace {@code vertex}, in a list that the next call reuses. */
+  EdgeList findShortcuts(int vertex) {
+    shortcuts.size = 0;
+    scanPairs(vertex, Long.MAX_VALUE, true);
+    return shortcuts;
+  }
+
+  private int scanPairs(int vertex, long maxNewCount, boolean collect) {
     ArcLists in = graph.inArcs;
     ArcLists out = graph.outArcs;
-    int outEnd = out.starts[vertex] + out.sizes[vertex];
+    int outCount = scaleOutArcs(vertex);
     int newCount = 0;
-    shortcuts.size = 0;
-    for (int inArc = in.starts[vertex], inEnd = inArc + in.sizes[vertex];
-        inArc < inEnd && newCount <= maxNewCount;
-        inArc++) {
-      int source = in.neighbors[inArc];
-      for (int outArc = graph.directed ? out.starts[vertex] : inArc + 1;
-          outArc < outEnd;
-          outArc++) {
-        int target = out.neighbors[outArc];
-        long weight = DistanceLayout.FIXED_POINT.add(in.weights[inArc], out.weights[outArc]);
-        if (matrix.getBound(indexes[source], indexes[target]) >= weight
-            && source != target
-            && !hasWitness(source, target, vertex, weight)) {
-          shortcuts.add(source, target, weight);
+    for (int inIndex = 0; inIndex < in.sizes[vertex] && newCount <= maxNewCount; inIndex++) {
+      int source = in.neighbors[in.starts[vertex] + inIndex];
+      long inWeight = in.weights[in.starts[vertex] + inIndex];
+      long inUnits = matrix.scaleDown(inWeight);
+      for (int outIndex = graph.directed ? 0 : inIndex + 1; outIndex < outCount; outIndex++) {
+        long units = DistanceLayout.FIXED_POINT.add(inUnits, outUnits[outIndex]);
+        if (matrix.getBound(indexes[source], outColumns[outIndex]) < units) {
+          continue;
+        }
+        int target = out.neighbors[out.starts[vertex] + outIndex];
+        long outWeight = out.weights[out.starts[vertex] + outIndex];
+        if (source != target && !hasWitness(source, target, vertex, inWeight, outWeight, units)) {
+          if (collect) {
+            shortcuts.add(source, target, graph.weights.addWeights(inWeight, outWeight));
+          }
           newCount +=
               graph.terminal[source] && graph.terminal[target] && graph.hasFixedEdge(source, target)
                   ? 0
@@ -92,30 +110,47 @@ final class WitnessFinder {
     return newCount;
   }
 
-  private boolean hasWitness(int source, int target, int avoided, long maxDistance) {
-    if (!graph.directed && graph.terminal[source]) {
-      return matrix.getBound(indexes[target], indexes[source]) < maxDistance
-          || hasDetour(target, source, avoided, maxDistance);
+  private int scaleOutArcs(int vertex) {
+    ArcLists out = graph.outArcs;
+    for (int index = 0; index < out.sizes[vertex]; index++) {
+      outColumns[index] = indexes[out.neighbors[out.starts[vertex] + index]];
+      outUnits[index] = matrix.scaleDown(out.weights[out.starts[vertex] + index]);
     }
-    return hasDetour(source, target, avoided, maxDistance);
+    return out.sizes[vertex];
+  }
+
+  private boolean hasWitness(
+      int source, int target, int avoided, long first, long second, long units) {
+    if (!graph.directed && graph.terminal[source]) {
+      return matrix.getBound(indexes[target], indexes[source]) < units
+          || hasDetour(target, source, avoided, first, second);
+    }
+    return hasDetour(source, target, avoided, first, second);
   }
 
   /**
-   * Tests for a path of at most {@code maxDistance} whose first arc does not lead to {@code
-   * avoided}.
+   * Tests for a path of at most {@code first} plus {@code second} whose first arc does not lead to
+   * {@code avoided}.
    */
-  private boolean hasDetour(int source, int target, int avoided, long maxDistance) {
+  private boolean hasDetour(int source, int target, int avoided, long first, long second) {
     ArcLists out = graph.outArcs;
     int column = indexes[target];
+    long maxUnits =
+        DistanceLayout.FIXED_POINT.add(matrix.scaleDown(first), matrix.scaleDown(second));
+    long margin = matrix.getMargin(maxUnits);
     for (int arc = out.starts[source], end = arc + out.sizes[source]; arc < end; arc++) {
       int neighbor = out.neighbors[arc];
-      long weight = out.weights[arc];
       int row = indexes[neighbor];
-      if (row >= 0
-          && matrix.getBound(row, column) <= maxDistance - weight
-          && neighbor != avoided
-          && (weight > 0 || neighbor == target)) {
-        return true;
+      if (row >= 0) {
+        long weight = out.weights[arc];
+        long bound = matrix.getBound(row, column);
+        long maxBound = maxUnits - matrix.scaleUp(weight);
+        if (bound - margin <= maxBound
+            && neighbor != avoided
+            && (weight > 0 || neighbor == target)
+            && (bound <= maxBound || exactLengths.isAtMost(weight, row, column, first, second))) {
+          return true;
+        }
       }
     }
     return false;

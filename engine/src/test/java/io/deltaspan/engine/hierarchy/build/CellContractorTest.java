@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
@@ -63,8 +64,7 @@ class CellContractorTest {
         int interiorCount = cell.layout().firstHub() - cell.layout().boundaryCount();
         assertThat(contracted.order().length).isGreaterThan(interiorCount * 9 / 10);
         assertThat(contracted.coreWeights().length).isLessThan(cell.getEdgeCount() / 3);
-        assertThat(
-                CellContractor.contractCell(cell, directed, ContractionOptions.DEFAULT, () -> {}))
+        assertThat(contractCell(cell, directed, ContractionOptions.DEFAULT, () -> {}))
             .usingRecursiveComparison()
             .isEqualTo(contracted);
       }
@@ -94,9 +94,15 @@ class CellContractorTest {
         () -> {
           throw new IllegalStateException("aborted");
         };
-    assertThatThrownBy(
-            () -> CellContractor.contractCell(cell, false, ContractionOptions.DEFAULT, abort))
+    assertThatThrownBy(() -> contractCell(cell, false, ContractionOptions.DEFAULT, abort))
         .hasMessage("aborted");
+  }
+
+  private static ContractedCell contractCell(
+      Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
+    DistanceLayout arithmetic = DistanceLayout.FIXED_POINT;
+    return CellContractor.contractCell(
+        CoreCell.fromCell(cell, arithmetic), arithmetic, directed, options, checkAborted);
   }
 
   /** Returns a square grid whose streets alternate in direction. */
@@ -140,7 +146,7 @@ class CellContractorTest {
 
   private static ContractedCell checkCell(
       Cell cell, boolean directed, ContractionOptions options, long seed) {
-    ContractedCell contracted = CellContractor.contractCell(cell, directed, options, () -> {});
+    ContractedCell contracted = contractCell(cell, directed, options, () -> {});
     checkStructure(cell.layout(), contracted, directed);
     int localCount = cell.layout().getLocalCount();
     SequentialDijkstra original =
@@ -188,7 +194,6 @@ class CellContractorTest {
                   directed || source < target ? List.of(source, target) : List.of(target, source)))
           .isTrue();
     }
-    assertThat(contracted.coreWeights()).isSorted();
   }
 
   /** Adds a loop at each vertex, so that the oracle's indexes are the local indexes. */

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.build.ContractionOptions;
 import io.deltaspan.engine.hierarchy.query.CellSweeper;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.UpwardSearch;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -55,7 +57,13 @@ class VectorBoxingTest {
     static void main() {
       Cell cell = createGrid();
       Supplier<CellIndex> builder =
-          () -> CellIndex.build(cell, false, ContractionOptions.DEFAULT, () -> {});
+          () ->
+              CellIndex.build(
+                  CoreCell.fromCell(cell, DistanceLayout.FIXED_POINT),
+                  DistanceLayout.FIXED_POINT,
+                  false,
+                  ContractionOptions.DEFAULT,
+                  () -> {});
       System.out.println(measureAllocation(2, builder));
       SweepProgram program = builder.get().program();
       // One wide pass and one narrow pass.

@@ -1,0 +1,105 @@
+package io.deltaspan.engine.hierarchy.build;
+
+import io.deltaspan.format.DistanceLayout;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/**
+ * Represents each weight of a contraction as one long, whatever its {@link DistanceLayout}. A
+ * weight of one word is itself. One of several words is a <em>handle</em>: the leading bits of the
+ * nearest double, then the index of its words in a pool. Most tests need only the leading bits. In
+ * both cases exactly the weight zero is 0.
+ */
+final class ArcWeights {
+  private static final int INDEX_BITS = 28;
+  private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
+  private static final long MAX_DOUBLE_BITS = Double.doubleToRawLongBits(Double.MAX_VALUE);
+
+  final DistanceLayout arithmetic;
+  final boolean pooled;
+  private final long[] sum;
+
+  /** The first distance is zero. */
+  private long[] pool;
+
+  private int pooledCount = 1;
+
+  ArcWeights(DistanceLayout arithmetic) {
+    this.arithmetic = arithmetic;
+    pooled = arithmetic.getWordCount() > 1;
+    sum = new long[arithmetic.getWordCount()];
+    pool = new long[sum.length];
+  }
+
+  long encodeWeight(long[] distances, int index) {
+    if (!pooled) {
+      return distances[index];
+    }
+    long bits = Math.min(arithmetic.roundDistance(distances, index), MAX_DOUBLE_BITS);
+    if (bits == 0) {
+      return 0;
+    }
+    if (pooledCount > INDEX_MASK) {
+      throw new IllegalStateException("a cell has more than " + INDEX_MASK + " exact weights");
+    }
+    pool = LongArrays.grow(pool, Math.multiplyExact(pooledCount + 1, sum.length));
+    arithmetic.copyDistance(distances, index, pool, pooledCount);
+    return (bits & ~INDEX_MASK) | pooledCount++;
+  }
+
+  /** Returns the words of the first {@code count} weights. */
+  long[] decodeWeights(long[] weights, int count) {
+    if (!pooled) {
+      return LongArrays.copy(weights, 0, count);
+    }
+    long[] distances = new long[Math.multiplyExact(count, sum.length)];
+    for (int index = 0; index < count; index++) {
+      arithmetic.copyDistance(pool, getIndex(weights[index]), distances, index);
+    }
+    return distances;
+  }
+
+  long addWeights(long left, long right) {
+    if (!pooled) {
+      return arithmetic.add(left, right);
+    }
+    arithmetic.addDistances(pool, getIndex(left), pool, getIndex(right), sum, 0);
+    return encodeWeight(sum, 0);
+  }
+
+  /** Stores in {@code output}, which may be {@code distances}, a distance plus {@code weight}. */
+  void extendDistance(long[] distances, int index, long weight, long[] output) {
+    if (pooled) {
+      arithmetic.addDistances(distances, index, pool, getIndex(weight), output, 0);
+    } else {
+      output[0] = arithmetic.add(distances[index], weight);
+    }
+  }
+
+  long selectMinimum(long left, long right) {
+    if (!pooled || (left ^ right) > INDEX_MASK) {
+      return Math.min(left, right);
+    }
+    return arithmetic.compareDistances(pool, getIndex(left), pool, getIndex(right)) <= 0
+        ? left
+        : right;
+  }
+
+  /** Returns about the binary logarithm of a positive weight. */
+  int countBits(long weight) {
+    return pooled
+        ? Math.getExponent(Double.longBitsToDouble(weight)) + 1
+        : Long.SIZE - Long.numberOfLeadingZeros(weight);
+  }
+
+  static double getLowerBound(long handle) {
+    return Double.longBitsToDouble(Math.max(0, (handle & ~INDEX_MASK) - 1));
+  }
+
+  static double getUpperBound(long handle) {
+    return Double.longBitsToDouble((handle | INDEX_MASK) + 1);
+  }
+
+  private static int getIndex(long handle) {
+    return (int) (handle & INDEX_MASK);
+  }
+}
