@@ -72,8 +72,8 @@ class WrongResultTest {
   }
 
   /**
-   * Replaces part 0 of the latest artifact by a function of part 0 of all artifacts, oldest first.
-   * The restart also empties the nodes' caches of decoded parts.
+   * Replaces part 0 of the latest output by a function of part 0 of all outputs, oldest first. The
+   * restart also empties the nodes' caches of decoded parts.
    */
   private void replaceLatestPart(Function<List<byte[]>, byte[]> replacement) {
     cluster.getLauncher().kill();
@@ -89,6 +89,10 @@ class WrongResultTest {
         }
       }
     }
+    // A job's details are an artifact of one part; a step's output has its manifest too.
+    parts
+        .keySet()
+        .removeIf(id -> stores.stream().noneMatch(store -> store.containsBlob(new BlobId(id, 1))));
     BlobId part = new BlobId(parts.lastKey(), 0);
     byte[] content = replacement.apply(List.copyOf(parts.values()));
     List<BlobStore> replicas = stores.stream().filter(store -> store.containsBlob(part)).toList();
