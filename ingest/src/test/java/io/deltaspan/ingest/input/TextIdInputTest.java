@@ -157,11 +157,31 @@ class TextIdInputTest extends LoadFixture {
         .hasSize(5);
   }
 
+  @Test
+  void takesNoSpreadsheetErrorForAComment() {
+    assertThat(loadAs("auto", "u;v;w\n1;2;5\n#NV;3;4\n").error()).contains("line 3: source '#NV'");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"1.23457E+11", "1.2E+08", "1E+12", "1.23457e+11", "-1.234568e+11"})
+  @ValueSource(strings = {"-7", "", "1.5"})
+  void namesTheOptionThatIgnoresBadEdgeIds(String id) {
+    assertThat(loadAs("auto", "id,u,v,w\n" + id + ",1,2,5\n").error()).contains("edge_id=-");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1.23457E+11",
+        "1.2E+08",
+        "1E+12",
+        "1.23457e+11",
+        "-1.234568e+11",
+        "1,23457E+11",
+        "1.23457E+011"
+      })
   void refusesRoundedIdWithEveryIdType(String id) {
     for (String idType : List.of("auto", "integer", "text")) {
-      assertThat(loadAs(idType, "u,v,length\n1," + id + ",5\n" + id + ",4,6\n").error())
+      assertThat(loadAs(idType, "u;v;length\n1;" + id + ";5\n" + id + ";4;6\n").error())
           .contains("line 2: target '" + id + "' is a rounded number")
           .doesNotContain("--id-type");
     }

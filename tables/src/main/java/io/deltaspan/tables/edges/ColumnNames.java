@@ -21,6 +21,7 @@ final class ColumnNames {
               + "((edge|link|arc|route|travel|drive|driving|transit|freeflow)?"
               + "((weight|cost|length|distance|dist|time|duration)"
               + ("(" + UNIT + "|m|mi|nm|feet|ms|s|secs?|mins?|h|hrs?)?|" + UNIT + ")")
+              + "|(total|road|trip|sea|air|nautical)(distance|km|miles)"
               + "|weights|w|wt|len|value|mileage)"
               + FORWARD);
 

@@ -26,6 +26,11 @@ public record FileLayout(
     List<String> notes) {
   public static final long UNDECLARED = -1;
 
+  /** The layout of an empty file. */
+  static final FileLayout DEFAULT =
+      createEdgeList(
+          Separator.COMMA, ColumnResolver.DEFAULT_ROLES, List.of(), false, 0, 0, List.of());
+
   /** The file format, which may state whether the graph is directed. */
   public enum Dialect {
     EDGE_LIST,

@@ -43,9 +43,13 @@ public final class IdSpellings {
               "^\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}$",
               id -> id.toLowerCase(Locale.ROOT)));
 
-  /** How a spreadsheet, and printf's %g and %e, abbreviate a long integer. R's 1e+05 is exact. */
+  /**
+   * How a spreadsheet in any locale, and printf's %g and %e, abbreviate a long integer. LibreOffice
+   * writes three digits of exponent. R's 1e+05 is exact.
+   */
   private static final Pattern ABBREVIATED =
-      Pattern.compile("-?[1-9]((\\.[0-9]+E|\\.[0-9]{5,}e)\\+[0-9]{2}|E\\+(1[1-9]|[2-9][0-9]))");
+      Pattern.compile(
+          "-?[1-9](([.,][0-9]+E|[.,][0-9]{5,}e)\\+0?[0-9]{2}|E\\+0?(1[1-9]|[2-9][0-9]))");
 
   private IdSpellings() {}
 
@@ -76,11 +80,11 @@ public final class IdSpellings {
 
   /** Returns whether the id is a number such as 1.23457E+11, whose last digits are lost. */
   static boolean isRounded(byte[] bytes, int start, int end) {
-    if (end - start < "1E+11".length() || bytes[end - 3] != '+') {
+    if (end - start < "1E+11".length() || (bytes[end - 3] != '+' && bytes[end - 4] != '+')) {
       return false;
     }
     String id = new String(bytes, start, end - start, StandardCharsets.US_ASCII);
-    return ABBREVIATED.matcher(id).matches() && new BigDecimal(id).scale() < 0;
+    return ABBREVIATED.matcher(id).matches() && new BigDecimal(id.replace(',', '.')).scale() < 0;
   }
 
   private static String printInteger(String id) {

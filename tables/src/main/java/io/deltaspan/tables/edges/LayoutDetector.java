@@ -63,8 +63,7 @@ public record LayoutDetector(
       return detectMatrix(head, banner.get(), first.orElse(banner.get()));
     }
     if (head.getContent().isEmpty()) {
-      return FileLayout.createEdgeList(
-          Separator.COMMA, ColumnResolver.DEFAULT_ROLES, List.of(), false, 0, 0, List.of());
+      return FileLayout.DEFAULT;
     }
     refuseMisplacedProblemLine(head);
     return first

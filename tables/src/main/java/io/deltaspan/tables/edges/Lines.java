@@ -5,7 +5,8 @@ import java.util.regex.Pattern;
 
 /** Finds lines in bytes. A line ends with LF, CRLF or CR. */
 public final class Lines {
-  private static final Pattern COMMENT_PREFIX = Pattern.compile("^(#(?!N/A|[A-Z/0]+[!?])#*|%+|//)");
+  private static final Pattern COMMENT_PREFIX =
+      Pattern.compile("^(#(?!N/A|NV\\b|[A-Z/0]+[!?])#*|%+|//)");
 
   private Lines() {}
 

@@ -75,33 +75,29 @@ public final class NumberParser {
 
   /** Parses an id that must be an integer. */
   static long parseId(String field, ColumnRole role) {
-    if (field.isEmpty()) {
-      throw new InvalidRowException(role.getName() + " is empty");
-    }
     if (role == ColumnRole.EDGE_ID
         && !field.startsWith("-")
         && PRINTED_DOUBLE.matcher(field).matches()) {
       return findPrintedDoubleId(field).orElseThrow();
     }
-    String subject = role.getName() + " " + quoteText(field);
-    String limitation =
-        role == ColumnRole.EDGE_ID
-            ? "; to number the edges by row, ignore the column with --columns edge_id=-"
-            : "";
+    String cause;
     if (!DIGITS.matcher(field).matches()) {
-      throw new InvalidRowException(
-          subject
-              + " is not a non-negative integer"
-              + (isNumeric(field) ? " in plain digits" : limitation));
+      cause = "is not a non-negative integer" + (isNumeric(field) ? " in plain digits" : "");
+    } else if (field.length() > 1 && field.charAt(0) == '0') {
+      cause = "has a leading zero, so it is text";
+    } else {
+      try {
+        return Long.parseLong(field);
+      } catch (NumberFormatException _) {
+        cause = "exceeds the largest id, " + Long.MAX_VALUE;
+      }
     }
-    if (field.length() > 1 && field.charAt(0) == '0') {
-      throw new InvalidRowException(subject + " has a leading zero, so it is text" + limitation);
-    }
-    try {
-      return Long.parseLong(field);
-    } catch (NumberFormatException _) {
-      throw new InvalidRowException(subject + " exceeds the largest id, " + Long.MAX_VALUE);
-    }
+    throw new InvalidRowException(
+        role.getName()
+            + (field.isEmpty() ? " is empty" : " " + quoteText(field) + " " + cause)
+            + (role == ColumnRole.EDGE_ID
+                ? "; to number the edges by row, ignore the column with --columns edge_id=-"
+                : ""));
   }
 
   /**

@@ -324,10 +324,7 @@ public final class ParquetReader implements AutoCloseable {
 
     /** Appends the values of a column in {@code slice}, up to the first that is no vertex id. */
     private ParsedChunk appendIds(Slice slice, int index, List<String> ids) {
-      FileLayout layout =
-          FileLayout.createEdgeList(
-              Separator.COMMA, ColumnResolver.DEFAULT_ROLES, List.of(), false, 0, 0, List.of());
-      ParsedChunk output = new ParsedChunk(layout, ValueOptions.DEFAULT, 0);
+      ParsedChunk output = new ParsedChunk(FileLayout.DEFAULT, ValueOptions.DEFAULT, 0);
       output.setLineCount(slice.rowCount());
       int rowCount =
           translateFailures(

@@ -2,6 +2,7 @@ package io.deltaspan.tables.edges;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -132,10 +133,15 @@ final class TextTable implements Table {
    * Throws if the head is the whole file, and its last row sums the ids in column {@code index}.
    */
   void refuseTotalRow(int index) {
-    if (!head.isWholeFile()
-        || head.getContent().isEmpty()
-        || !separator.splitLeniently(head.getContent().getLast().text()).stream()
-            .anyMatch(TOTAL_LABEL.asMatchPredicate())) {
+    Optional<HeadLine> total =
+        head.getLines().reversed().stream()
+            .filter(HeadLine::hasContent)
+            .findFirst()
+            .filter(
+                line ->
+                    separator.splitLeniently(line.text()).stream()
+                        .anyMatch(TOTAL_LABEL.asMatchPredicate()));
+    if (!head.isWholeFile() || total.isEmpty()) {
       return;
     }
     List<Long> ids =
@@ -146,7 +152,7 @@ final class TextTable implements Table {
             .toList();
     if (ids.size() > 2 && ids.stream().mapToLong(Long::longValue).sum() == 2 * ids.getLast()) {
       throw head.createError(
-          head.getContent().getLast(),
+          total.get(),
           "the row is a total, whose vertex id is the sum of those above it; remove the row");
     }
   }

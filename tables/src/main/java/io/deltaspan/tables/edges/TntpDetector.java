@@ -79,6 +79,15 @@ record TntpDetector(FileHead head, ColumnResolver columns) {
     return Optional.empty();
   }
 
+  /** Lets {@code --columns weight=length} name the column "Length (ft)" of older networks. */
+  private String dropUnit(String name) {
+    String bareName = name.replaceFirst("\\s*\\(.*\\)$", "");
+    return columns.getOption().listNames().stream()
+            .allMatch(entry -> ColumnNames.findColumns(List.of(bareName), entry).isEmpty())
+        ? name
+        : bareName;
+  }
+
   /** Returns a name, which may be empty, for each field of {@code firstRow}. */
   private List<String> findHeader(HeadLine firstRow) {
     int fieldCount = Separator.TNTP.splitRecord(firstRow.text()).size();
@@ -95,7 +104,8 @@ record TntpDetector(FileHead head, ColumnResolver columns) {
                 fields -> fields.size() <= fieldCount && ColumnResolver.recognizesEndpoints(fields))
             .findFirst()
             .orElse(STANDARD_HEADER);
-    return Stream.concat(names.stream(), Collections.nCopies(fieldCount, "").stream())
+    return Stream.concat(
+            names.stream().map(this::dropUnit), Collections.nCopies(fieldCount, "").stream())
         .limit(fieldCount)
         .toList();
   }

@@ -77,6 +77,14 @@ class IdListTest {
   }
 
   @Test
+  void refusesTheTotalRowOfALongList() throws IOException {
+    String text = "name,vertex\n" + "a,7\n".repeat(500) + "Total,3500\n\n";
+    Path file = Files.writeString(directory.resolve("ids"), text);
+    assertThatThrownBy(() -> readIds(file, () -> false))
+        .hasMessageContaining("line 502: the row is a total");
+  }
+
+  @Test
   void takesNoTextIdForAHeaderOrAComment() throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), "NLRTM\n7\n");
     assertThat(readIds(file, () -> true)).containsExactly("NLRTM", "7");
@@ -121,7 +129,6 @@ class IdListTest {
         "stop,junction~17,5 | out of 'stop', 'junction'",
         "node,note~1,7,~2,8, | the header has 2 names, but the rows have 3 fields",
         "name,vertex~a, | line 2: the vertex id is empty",
-        "name,vertex~a,7~b,8~Total,15 | line 4: the row is a total",
         "vertex | contains no vertex ids",
       })
   void refusesAmbiguousLists(String text, String cause) throws IOException {

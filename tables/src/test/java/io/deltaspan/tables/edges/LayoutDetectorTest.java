@@ -78,6 +78,7 @@ class LayoutDetectorTest {
           a 1 2 3 ! -,target,source,weight ! itsw
           4 3 1/1 2 5/2 3 4/3 4 1/1 3 2 ! ! stw
           <NUMBER OF LINKS> 1/~\tInit node \tTerm node \tCapacity \tLength \tFree Flow Time\t;/1 2 3 4 5 6; ! weight=length ! stiwii
+          <NUMBER OF LINKS> 1/~\tTail\tHead\tCapacity\tLength (ft)\tFree Flow Time (min)\t;/1 2 3 4 5; ! weight=length ! stiwi
           <NUMBER OF LINKS> 1/~ A B/\t1\t2\t3\t4\t5\t; ! weight=free_flow_time ! stiiw
           """)
   void assignsRoles(String head, String columns, String expected) {
@@ -113,6 +114,7 @@ class LayoutDetectorTest {
       textBlock =
           """
           source,target,weight,distance_miles ! ! 'weight', 'distance_miles' could be the weight
+          source,target,weight,road_miles ! ! 'weight', 'road_miles' could be the weight
           source,origin,target,weight ! ! choose one with --columns source=NAME
           edge_id,id,u,v,w ! ! edge_id=NAME, or none with edge_id=-
           u,v,w,oneway,directed ! ! 'oneway', 'directed' could be the direction
