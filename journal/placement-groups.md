@@ -40,6 +40,9 @@ and old disks, and checks after each event that every named copy exists.
 | A target restarts or loses a copy during the move | The move starts again; existing copies are only verified |
 | A step started before the move ended | Surplus copies stay until it ends. With one copy per part it would otherwise fail with `DATA_LOST` |
 
+`lost_count` first fell to 0 whenever a holder listed its copies again, because a node without a valid inventory was assumed to have them.
+A system test caught it once under load. That count now uses each node's latest inventory; the planner still uses only valid ones.
+
 ## Converting released catalogs
 Voters hold images from different positions of the old log, and must reach the same tables, because new entries are
 relative to them. Extending a table while replaying would not do that: the groups would come from an artifact that a

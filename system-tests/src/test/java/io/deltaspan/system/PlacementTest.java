@@ -49,7 +49,10 @@ class PlacementTest {
         Files.delete(Path.of(node.dataDirectory(), "blobs", blob.getKey()));
       }
       TestCluster.waitUntil("the loss is reported", () -> cluster.getStatus().lostCount() == 1);
-      assertThat(cluster.run("cluster", "status").output()).contains("parts have no copy left");
+      // The attempt at a repair makes the holders list their copies again.
+      for (int poll = 0; poll < 50; poll++) {
+        assertThat(cluster.run("cluster", "status").output()).contains("parts have no copy left");
+      }
       HttpRequest.Builder metrics = cluster.createRequest("GET", "/v1/metrics/cluster", "");
       assertThat(cluster.sendAsRoot(metrics, HttpResponse.BodyHandlers.ofString()).body())
           .contains("deltaspan_lost_parts 1", "deltaspan_misplaced_parts 0");

@@ -109,6 +109,11 @@ final class InventoryCollector {
     return createView(members, this::isValid);
   }
 
+  /** Like {@link #getView}, but with each live node's latest inventory even if it is invalid. */
+  ReplicaView getLatestView(Map<Integer, Member> members) {
+    return createView(members, (_, _) -> true);
+  }
+
   /** Like {@link #getView}, but without inventories for which a newer one was requested. */
   ReplicaView getFreshView() {
     return createView(membership.getMembers(), this::isFresh);

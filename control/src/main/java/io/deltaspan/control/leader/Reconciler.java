@@ -122,9 +122,19 @@ final class Reconciler {
 
   ReplicaHealth countParts(Map<Integer, Member> members) {
     return callWithFixedTables(
-        () ->
-            ReplicaCounter.countParts(
-                context.catalog().getPlacements(), inventories.getView(members)));
+        () -> {
+          Placements placements = context.catalog().getPlacements();
+          ReplicaView view = inventories.getView(members);
+          ReplicaHealth health = ReplicaCounter.countParts(placements, view);
+          if (view.isComplete()) {
+            return health;
+          }
+          // A part that is known to be lost stays so while its holders list their copies again.
+          ReplicaHealth latest =
+              ReplicaCounter.countParts(placements, inventories.getLatestView(members));
+          return new ReplicaHealth(
+              health.underReplicatedCount(), latest.lostCount(), health.misplacedCount());
+        });
   }
 
   private void reconcileGroups(IntPredicate isParticipant) {
