@@ -15,6 +15,8 @@ public final class ExactSum {
 
   private final long[] highWords;
 
+  private BigInteger partialSums = BigInteger.ZERO;
+
   public ExactSum(WeightFormat format) {
     this.format = format;
     lowWords = new long[format.float64() ? 2048 : 1];
@@ -30,8 +32,18 @@ public final class ExactSum {
     }
   }
 
+  /** Adds a sum in the unit of {@link #toInteger}. */
+  public void add(BigInteger sum) {
+    partialSums = partialSums.add(sum);
+  }
+
   public BigDecimal toDecimal() {
-    BigInteger total = BigInteger.ZERO;
+    return new BigDecimal(toInteger()).multiply(format.toExactDecimal(1)).stripTrailingZeros();
+  }
+
+  /** Returns the sum in units of the encoded value 1: of the last decimal, or of 2^-1074. */
+  public BigInteger toInteger() {
+    BigInteger total = partialSums;
     for (int exponent = 0; exponent < lowWords.length; exponent++) {
       if ((lowWords[exponent] | highWords[exponent]) != 0) {
         byte[] magnitude =
@@ -42,6 +54,6 @@ public final class ExactSum {
         total = total.add(new BigInteger(1, magnitude).shiftLeft(Math.max(0, exponent - 1)));
       }
     }
-    return new BigDecimal(total).multiply(format.toExactDecimal(1)).stripTrailingZeros();
+    return total;
   }
 }

@@ -7,6 +7,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.runtime.DecimalSums;
 import io.deltaspan.runtime.Exchange;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,14 +20,11 @@ public final class WaveTotals {
   private final long[] maxDistances;
   private final ExactSum[] sums;
 
-  /** The share of each fixed-point sum that is counted in units of 2^32. */
-  private final long[] highSums;
-
   public WaveTotals(WeightFormat format, int sourceCount) {
     this.format = format;
     reachedCounts = new long[sourceCount];
     maxDistances = new long[sourceCount];
-    highSums = new long[sourceCount];
+
     sums = new ExactSum[sourceCount];
     Arrays.setAll(sums, _ -> new ExactSum(format));
   }
@@ -44,7 +42,8 @@ public final class WaveTotals {
       }
     }
     boolean sumIsExact = !format.float64() && maxDistance <= Long.MAX_VALUE / Math.max(1, count);
-    addAggregate(source, reachedCount, maxDistance, 0, sumIsExact ? wrappingSum : 0);
+    addAggregate(
+        source, reachedCount, maxDistance, BigInteger.valueOf(sumIsExact ? wrappingSum : 0));
     for (int index = 0; !sumIsExact && index < count; index++) {
       if (distances[index] < WeightFormat.OVERFLOW) {
         sums[source].add(distances[index]);
@@ -52,13 +51,11 @@ public final class WaveTotals {
     }
   }
 
-  /** Adds fixed-point distances whose sum is {@code highSum * 2^32 + lowSum}, both non-negative. */
-  public void addAggregate(
-      int source, long reachedCount, long maxDistance, long highSum, long lowSum) {
+  /** Adds distances whose {@code sum} is in the unit of {@link ExactSum#toInteger}. */
+  public void addAggregate(int source, long reachedCount, long maxDistance, BigInteger sum) {
     reachedCounts[source] += reachedCount;
     maxDistances[source] = Math.max(maxDistances[source], maxDistance);
-    highSums[source] += highSum;
-    sums[source].add(lowSum);
+    sums[source].add(sum);
   }
 
   /**
@@ -78,7 +75,7 @@ public final class WaveTotals {
     long[] counts = exchange.allReduce(reachedCounts, Exchange.Reducer.SUM);
     List<BigDecimal> distanceSums =
         DecimalSums.sumAcrossWorkers(
-            exchange, IntStream.range(0, sums.length).mapToObj(this::getLocalSum).toList());
+            exchange, Arrays.stream(sums).map(ExactSum::toDecimal).toList());
     return IntStream.range(0, sums.length)
         .mapToObj(
             source ->
@@ -87,10 +84,5 @@ public final class WaveTotals {
                     largestDistances[source],
                     distanceSums.get(source).stripTrailingZeros()))
         .toList();
-  }
-
-  private BigDecimal getLocalSum(int source) {
-    BigDecimal highSum = BigDecimal.valueOf(highSums[source], format.decimalCount());
-    return sums[source].toDecimal().add(highSum.multiply(BigDecimal.valueOf(1L << 32)));
   }
 }

@@ -46,6 +46,7 @@ public record AssignedLevel(
                 CellSweeper.estimateBytes(program)
                     + 8L
                         * GroupOwners.BLOCK_WIDTH
+                        * program.inArcs().wordCount
                         * (program.getPositionCount() + program.inputCount()))
         .max()
         .orElse(0);
@@ -54,7 +55,7 @@ public record AssignedLevel(
   /** Returns the mean memory per source of the distances that arrive from the next level. */
   public long estimateBytesPerSource() {
     return ownGroups.values().stream()
-            .mapToLong(group -> WavePart.getMaxColumnBytes(group.program().inputCount()))
+            .mapToLong(group -> WavePart.getMaxColumnBytes(group.program().countInputWords()))
             .sum()
         / owners.countWorkersPerGroup();
   }

@@ -1,9 +1,12 @@
 package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.testing.TestGraph;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
 
 /** Grids and weights for the tests of the index. */
 public final class GridGraphs {
@@ -31,6 +34,13 @@ public final class GridGraphs {
       }
     }
     return TestGraph.fromTriples(directed, triples.toLongArray());
+  }
+
+  /** Returns the graph with doubles from {@code weights}, which are added exactly. */
+  public static TestGraph drawExactWeights(TestGraph graph, DoubleSupplier weights) {
+    TestGraph copy = scaleWeights(graph, 0, new SplittableRandom(0));
+    Arrays.setAll(copy.edges().weights(), _ -> Double.doubleToLongBits(weights.getAsDouble()));
+    return new TestGraph(copy.edges(), graph.directed(), WeightFormat.FLOAT64).withExactSums();
   }
 
   /** Returns the graph with integer weights of 0 to 7 times {@code unit}. */

@@ -20,26 +20,32 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares indexed waves with sequential Dijkstra where the index has its rare branches. */
 class IndexPropertyTest {
-  private static final int WEIGHT_STYLE_COUNT = 6;
+  private static final int INTEGER_STYLE_COUNT = 6;
+  private static final int EXACT_STYLE_COUNT = 6;
 
-  /** Six seeds by default, one per weight style, since these graphs are large. */
-  static LongStream listSeeds() {
-    return TestSnapshots.listSeeds().filter(seed -> seed % 25 == 0);
+  /** Six seeds by default, since these graphs are large: one per integer and per exact style. */
+  static Stream<Arguments> listSeeds() {
+    return TestSnapshots.listSeeds()
+        .filter(seed -> seed % 25 == 0)
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
   }
 
   /** A strip has small separators, so every level shrinks it, with or without hubs. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void matchesDijkstraThroughManyLevels(long seed) {
+  void matchesDijkstraThroughManyLevels(long seed, boolean exact) {
     SplittableRandom random = new SplittableRandom(seed);
     TestGraph strip = createGrid(random.nextInt(6, 9), 600, random.nextBoolean(), random);
-    TestGraph graph = drawWeights(addHubs(strip, random.nextInt(4), random), seed, random);
+    TestGraph graph = drawWeights(addHubs(strip, random.nextInt(4), random), seed, exact, random);
     TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(16, 16));
     IndexedJobs jobs = buildIndex(graph, snapshot, random.nextInt(32, 40), SMALL_BUDGET_BYTES);
     assertThat(jobs.countLevels()).isGreaterThanOrEqualTo(3);
@@ -51,10 +57,10 @@ class IndexPropertyTest {
   /** The first level leaves thousands of arcs in many groups, and every hub has mirrors. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void matchesDijkstraWithDistributedTopSearch(long seed) {
+  void matchesDijkstraWithDistributedTopSearch(long seed, boolean exact) {
     SplittableRandom random = new SplittableRandom(~seed);
     TestGraph grid = createGrid(random.nextInt(70, 110), random.nextBoolean(), random);
-    TestGraph graph = drawWeights(addHubs(grid, random.nextInt(40), random), seed, random);
+    TestGraph graph = drawWeights(addHubs(grid, random.nextInt(40), random), seed, exact, random);
     TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(16, 200));
     IndexedJobs jobs = buildIndex(graph, snapshot, 4, SMALL_BUDGET_BYTES);
     IndexLevel first =
@@ -139,12 +145,16 @@ class IndexPropertyTest {
     return TestGraph.fromTriples(graph.directed(), triples.toLongArray());
   }
 
-  private static TestGraph drawWeights(TestGraph graph, long seed, SplittableRandom random) {
+  private static TestGraph drawWeights(
+      TestGraph graph, long seed, boolean exact, SplittableRandom random) {
+    if (exact) {
+      return GridGraphs.drawExactWeights(graph, () -> drawDouble(seed, random));
+    }
     long[] weights = graph.edges().weights();
     Arrays.setAll(
         weights,
         _ ->
-            switch ((int) (seed % WEIGHT_STYLE_COUNT)) {
+            switch ((int) (seed % INTEGER_STYLE_COUNT)) {
               case 0 -> random.nextInt(2);
               case 1 -> random.nextLong(1000, 2000);
               case 2 -> random.nextLong(1L << 27);
@@ -154,6 +164,18 @@ class IndexPropertyTest {
               default -> random.nextInt(3000) == 0 ? OVERFLOW / 8 : random.nextLong(1L << 22);
             });
     return graph;
+  }
+
+  /** Ties and zeros, near ties, travel times, and then two words of over 104 bits, and three. */
+  private static double drawDouble(long seed, SplittableRandom random) {
+    return switch ((int) (seed % EXACT_STYLE_COUNT)) {
+      case 0 -> random.nextInt(3) / 10.0;
+      case 1 -> random.nextInt(1, 3) + random.nextInt(3) * Math.ulp(2.0);
+      case 2 -> random.nextInt(25, 1000) / 7.0;
+      case 3 -> Math.pow(10, random.nextDouble(-3, 4));
+      case 4 -> random.nextInt(20) == 0 ? 1e-9 : random.nextDouble(2e4, 4e4);
+      default -> random.nextInt(3) == 0 ? random.nextInt(3) * 1e-20 : random.nextInt(1, 4) / 3.0;
+    };
   }
 
   private static LongArrayList listTriples(TestGraph graph, boolean reversed) {

@@ -16,7 +16,9 @@ import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.hierarchy.query.IndexedWaveReader;
 import io.deltaspan.engine.hierarchy.query.IndexedWaveRunner;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WordScale;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.WorkCounters;
@@ -24,10 +26,15 @@ import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds an index, runs waves on it, and compares all results with sequential Dijkstra. */
 public record IndexedJobs(
@@ -95,15 +102,50 @@ public record IndexedJobs(
           graph.weightFormat(), waveOutput.sources().get(source), expected[source]);
     }
     long[] addresses = findAddresses(snapshot, oracle.getVertexIds());
+    IndexedWaveReader reader =
+        new IndexedWaveReader(wave, index, graph.weightFormat().toDistanceLayout());
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
       verifyCell(
-          new IndexedWaveReader(wave, index),
+          reader,
           WavePart.readMinima(wave, cellIndex, expected.length),
           cellIndex,
           addresses,
           expected);
     }
+    WordScale scale = graph.weightFormat().exactSums();
+    if (scale != null) {
+      verifyWords(reader, scale, addresses, oracle.computeExactDistances(sourceIds[0]));
+    }
     return waveOutput.counters();
+  }
+
+  /** Checks the unrounded distances of the first source. */
+  private static void verifyWords(
+      IndexedWaveReader reader,
+      WordScale scale,
+      long[] addresses,
+      @Nullable BigDecimal[] expected) {
+    Map<Integer, long[]> wordsByCell = new HashMap<>();
+    BigDecimal power = BigDecimal.TWO.pow(Math.abs(scale.unitExponent()));
+    for (int vertex = 0; vertex < addresses.length; vertex++) {
+      long[] words =
+          wordsByCell.computeIfAbsent(
+              VertexAddress.getCellIndex(addresses[vertex]), cell -> reader.readWords(cell, 0));
+      int offset = VertexAddress.getLocalIndex(addresses[vertex]) * scale.wordCount();
+      BigDecimal distance = expected[vertex];
+      if (distance == null) {
+        assertThat(words[offset]).isEqualTo(WeightFormat.UNREACHABLE);
+        continue;
+      }
+      BigInteger units =
+          (scale.unitExponent() < 0 ? distance.multiply(power) : distance.divide(power))
+              .toBigIntegerExact();
+      for (int word = scale.wordCount() - 1; word > 0; word--) {
+        assertThat(words[offset + word]).isEqualTo(units.longValue() & DistanceLayout.WORD_MASK);
+        units = units.shiftRight(DistanceLayout.WORD_BITS);
+      }
+      assertThat(words[offset]).isEqualTo(units.longValueExact());
+    }
   }
 
   /** Checks the scalar read of each source, and the SIMD read of all sources in reverse order. */

@@ -37,6 +37,11 @@ public record SweepProgram(
     return slots.length;
   }
 
+  /** Returns the length of one source's distances to the core vertices and mirrors. */
+  public int countInputWords() {
+    return inputCount * inArcs.wordCount;
+  }
+
   public long getMemoryBytes() {
     return 8L * slots.length
         + inArcs.getMemoryBytes()

@@ -34,7 +34,10 @@ final class StoredWave {
     indexedReader =
         detail.indexArtifactId() == 0
             ? null
-            : new IndexedWaveReader(parts, artifacts.openArtifact(detail.indexArtifactId()));
+            : new IndexedWaveReader(
+                parts,
+                artifacts.openArtifact(detail.indexArtifactId()),
+                layout.weightFormat().toDistanceLayout());
   }
 
   /** Returns each source's smallest distance in the cell. */

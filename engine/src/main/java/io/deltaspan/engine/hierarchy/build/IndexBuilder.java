@@ -90,7 +90,7 @@ public final class IndexBuilder {
    * @throws IllegalArgumentException if the snapshot has float64 weights
    */
   public static IndexOutput buildIndex(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
-    if (!snapshot.layout().weightFormat().toDistanceLayout().isFixedPoint()) {
+    if (!snapshot.layout().weightFormat().toDistanceLayout().isAssociative()) {
       throw new IllegalArgumentException("a snapshot with float64 weights cannot be indexed");
     }
     IndexBuilder builder = new IndexBuilder(worker, snapshot, cache);

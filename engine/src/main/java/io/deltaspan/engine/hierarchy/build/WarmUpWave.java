@@ -8,6 +8,7 @@ import io.deltaspan.engine.hierarchy.query.CellSweeper;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.UpwardSearch;
 import io.deltaspan.engine.hierarchy.query.WaveSweep;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.DiscardingWorker;
@@ -42,7 +43,7 @@ final class WarmUpWave {
 
     @Override
     public long[] takeDistances(int cellIndex, int source) {
-      return new long[top.getGroup(cellIndex).program().inputCount()];
+      return new long[top.getGroup(cellIndex).program().countInputWords()];
     }
   }
 
@@ -68,22 +69,24 @@ final class WarmUpWave {
       sweep.sweepSources(
           new ZeroDistances(levels.getLast()), Arrays.copyOf(sourceAddresses, width));
     }
+    DistanceLayout layout = snapshot.layout().weightFormat().toDistanceLayout();
     programsByCell
         .values()
-        .forEach(program -> sweepWidestPass(program, worker.getMemoryBudgetBytes()));
+        .forEach(program -> sweepWidestPass(layout, program, worker.getMemoryBudgetBytes()));
   }
 
-  private static void sweepWidestPass(SweepProgram program, long memoryBudgetBytes) {
+  private static void sweepWidestPass(
+      DistanceLayout layout, SweepProgram program, long memoryBudgetBytes) {
     int width = CellSweeper.choosePassWidth(program, memoryBudgetBytes);
-    DistanceRows zeros = new DistanceRows();
+    DistanceRows zeros = new DistanceRows(layout);
     zeros.resize(program.inputCount(), width);
-    new CellSweeper()
+    new CellSweeper(layout)
         .sweepRows(
             program,
             zeros,
             Collections.nCopies(width, UpwardSearch.EMPTY),
             new int[0],
-            new DistanceRows());
+            new DistanceRows(layout));
   }
 
   /** Returns each worker's first cell that owns a vertex. */

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.deltastepping.WaveTotals;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.WavePart;
@@ -23,7 +24,8 @@ final class CellPhase {
   private final UpwardSearch[] upwardSearches;
 
   private final CellSweeper sweeper;
-  private final DistanceRows coreRows = new DistanceRows();
+  private final DistanceLayout layout;
+  private final DistanceRows coreRows;
   private final WaveTotals totals;
   private final SweepWork work = new SweepWork();
 
@@ -39,6 +41,8 @@ final class CellPhase {
     exchange = worker.getExchange();
     this.cellRows = cellRows;
     this.sweeper = sweeper;
+    layout = sweeper.getLayout();
+    coreRows = new DistanceRows(layout);
     this.sourceAddresses = sourceAddresses;
     totals = new WaveTotals(format, sourceAddresses.length);
   }
@@ -72,16 +76,13 @@ final class CellPhase {
                           : UpwardSearch.EMPTY)
               .toList();
       List<SweepSummary> summaries =
-          sweeper.sweepRows(program, coreRows, searches, new int[0], new DistanceRows());
+          sweeper.sweepRows(program, coreRows, searches, new int[0], new DistanceRows(layout));
       for (int index = 0; index < summaries.size(); index++) {
         SweepSummary summary = summaries.get(index);
         totals.addAggregate(
-            first + index,
-            summary.reachedCount(),
-            summary.maxDistance(),
-            summary.highSum(),
-            summary.lowSum());
-        StoredColumn.appendColumn(part, new SweepInput(new long[0], searches.get(index)), summary);
+            first + index, summary.reachedCount(), summary.maxDistance(), summary.sum());
+        StoredColumn.appendColumn(
+            layout, part, new SweepInput(new long[0], searches.get(index)), summary);
       }
     }
     work.addSweep(program, sourceAddresses.length);

@@ -4,7 +4,9 @@ import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.simd.IntLaneSweep;
 import io.deltaspan.engine.hierarchy.simd.LaneSweep;
 import io.deltaspan.engine.hierarchy.simd.LongLaneSweep;
+import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
 import io.deltaspan.engine.hierarchy.simd.WideIntLaneSweep;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sweeps a cell for any number of sources, each in the narrowest arithmetic that is exact for it:
- * 32-bit lanes, then 64-bit lanes, then the scalar sweep. An instance belongs to one thread.
+ * 32-bit lanes, then 64-bit lanes, then the scalar sweep; for two words, pairs of doubles and then
+ * the scalar sweep. An instance belongs to one thread.
  */
 public final class CellSweeper {
   /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
@@ -24,11 +27,21 @@ public final class CellSweeper {
   /** Wide rows may take this fraction of a worker's memory, as no estimate includes them. */
   private static final int WIDE_MEMORY_DIVISOR = 8;
 
-  private final List<LaneSweep> laneSweeps = createLaneSweeps();
+  private final DistanceLayout layout;
+  private final List<LaneSweep> laneSweeps;
 
-  private static List<LaneSweep> createLaneSweeps() {
-    if (!HAS_VECTOR_INTRINSICS) {
-      return List.of();
+  public CellSweeper(DistanceLayout layout) {
+    this.layout = layout;
+    laneSweeps = HAS_VECTOR_INTRINSICS ? createLaneSweeps(layout) : List.of();
+  }
+
+  DistanceLayout getLayout() {
+    return layout;
+  }
+
+  private static List<LaneSweep> createLaneSweeps(DistanceLayout layout) {
+    if (!layout.isFixedPoint()) {
+      return PairLaneSweep.isApplicable(layout) ? List.of(new PairLaneSweep(layout)) : List.of();
     }
     return WideIntLaneSweep.IS_SUPPORTED
         ? List.of(new WideIntLaneSweep(), new IntLaneSweep(), new LongLaneSweep())
@@ -40,6 +53,7 @@ public final class CellSweeper {
     long wideBytes =
         WideIntLaneSweep.LANE_COUNT * (4L * program.slotCount() + 8L * program.inputCount());
     return HAS_VECTOR_INTRINSICS
+            && program.inArcs().wordCount == 1
             && WideIntLaneSweep.IS_SUPPORTED
             && WIDE_MEMORY_DIVISOR * wideBytes <= memoryBudgetBytes
         ? WideIntLaneSweep.LANE_COUNT
@@ -48,8 +62,9 @@ public final class CellSweeper {
 
   /** Returns an upper bound on the bytes that sweeps of {@code program} allocate. */
   public static long estimateBytes(SweepProgram program) {
-    return 2L * Integer.BYTES * IntLaneSweep.LANE_COUNT * program.slotCount()
-        + 8L * program.getPositionCount();
+    return program.inArcs().wordCount
+        * (2L * Integer.BYTES * IntLaneSweep.LANE_COUNT * program.slotCount()
+            + 8L * program.getPositionCount());
   }
 
   /**
@@ -74,8 +89,9 @@ public final class CellSweeper {
         sweep.sweepSources(task, Arrays.copyOfRange(pending, first, end));
       }
     }
+
     for (int source : task.listPendingSources()) {
-      ScalarSweep.sweepSource(task, source);
+      ScalarSweep.sweepSource(layout, task, source);
     }
     return Arrays.stream(summaries).map(Objects::requireNonNull).toList();
   }
@@ -84,8 +100,8 @@ public final class CellSweeper {
   List<SweepResult> sweepCell(
       SweepProgram program, List<SweepInput> inputs, int[] targetPositions) {
     List<SweepResult> results = new ArrayList<>();
-    DistanceRows coreRows = new DistanceRows();
-    DistanceRows targetRows = new DistanceRows();
+    DistanceRows coreRows = new DistanceRows(layout);
+    DistanceRows targetRows = new DistanceRows(layout);
     for (int first = 0; first < inputs.size(); first += GroupOwners.BLOCK_WIDTH) {
       List<SweepInput> block =
           inputs.subList(first, Math.min(inputs.size(), first + GroupOwners.BLOCK_WIDTH));

@@ -5,6 +5,7 @@ import io.deltaspan.engine.deltastepping.SeedRouter;
 import io.deltaspan.engine.deltastepping.SeedRouter.Seed;
 import io.deltaspan.engine.hierarchy.AssignedLevel;
 import io.deltaspan.engine.hierarchy.GroupOwners;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.WavePart;
@@ -37,6 +38,7 @@ final class CoreSearch implements LevelSearch {
   private final LevelSearch upperSearch;
   private final int sourceCount;
   private final CellSweeper sweeper;
+  private final DistanceLayout layout;
   private final SeedRouter router = new SeedRouter();
   private final Map<ColumnKey, UpwardSearch> upwardSearches = new HashMap<>();
   private final MemberRows memberRows = new MemberRows();
@@ -58,12 +60,13 @@ final class CoreSearch implements LevelSearch {
     this.level = level;
     this.upperSearch = upperSearch;
     this.sweeper = sweeper;
+    layout = sweeper.getLayout();
     this.sourceCount = sourceCount;
   }
 
   @Override
-  public void addSeed(int source, int member, int coreIndex, long distance) {
-    router.addSeed(source, member, coreIndex, new long[] {distance});
+  public void addSeed(int source, int member, int coreIndex, long[] distance) {
+    router.addSeed(source, member, coreIndex, distance);
   }
 
   @Override
@@ -72,8 +75,8 @@ final class CoreSearch implements LevelSearch {
         .forEach(
             (key, starts) -> {
               UpwardSearch search =
-                  UpwardSearch.runSearch(level.getGroup(key.group()).program(), starts);
-              search.addSeeds(upperSearch, key.source(), key.group());
+                  UpwardSearch.runSearch(layout, level.getGroup(key.group()).program(), starts);
+              search.addSeeds(layout, upperSearch, key.source(), key.group());
               upwardSearches.put(key, search.dropCoreDistances());
             });
     WorkCounters work = upperSearch.runSearch(progressListener);
@@ -106,15 +109,15 @@ final class CoreSearch implements LevelSearch {
               .get(seed.cellIndex() - groups.firstMembers()[group]);
       starts
           .computeIfAbsent(new ColumnKey(group, seed.source()), _ -> new ArrayList<>())
-          .add(new UpwardSearch.Start(positions[seed.localIndex()], seed.distance()[0]));
+          .add(new UpwardSearch.Start(positions[seed.localIndex()], seed.distance()));
     }
     return starts;
   }
 
   /** Sends the members' distances and, on the first level, writes the groups' parts of the wave. */
   private long[] sweepGroups(Exchange.Outbox outbox) {
-    DistanceRows coreRows = new DistanceRows();
-    DistanceRows groupRows = new DistanceRows();
+    DistanceRows coreRows = new DistanceRows(layout);
+    DistanceRows groupRows = new DistanceRows(layout);
     SweepWork work = new SweepWork();
     for (int group : level.ownGroups().keySet()) {
       SweepProgram program = level.getGroup(group).program();
@@ -159,7 +162,7 @@ final class CoreSearch implements LevelSearch {
         sweeper.sweepRows(program, coreRows, searches, positions, groupRows);
     for (int source = 0; part != null && source < width; source++) {
       SweepInput input = new SweepInput(coreRows.copyColumn(source), searches.get(source));
-      StoredColumn.appendColumn(part, input, summaries.get(source));
+      StoredColumn.appendColumn(layout, part, input, summaries.get(source));
     }
   }
 

@@ -6,6 +6,7 @@ import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceChecksum;
@@ -38,23 +39,31 @@ public final class IndexedWaveReader {
 
   private final PartSource waveParts;
   private final PartSource indexParts;
+  private final DistanceLayout layout;
 
-  public IndexedWaveReader(PartSource waveParts, PartSource indexParts) {
+  public IndexedWaveReader(PartSource waveParts, PartSource indexParts, DistanceLayout layout) {
+    this.layout = layout;
     this.waveParts = waveParts;
     this.indexParts = indexParts;
   }
 
   /** Returns the distances of the cell's owned vertices by local index. */
   public long[] readDistances(int cellIndex, int sourceIndexInWave) {
+    return roundDistances(readWords(cellIndex, sourceIndexInWave));
+  }
+
+  /** Returns the same distances unrounded, in the words of the {@link DistanceLayout}. */
+  public long[] readWords(int cellIndex, int sourceIndexInWave) {
     CellIndex.Part cell = CellIndex.loadPart(indexParts, cellIndex);
     int[] sources = {sourceIndexInWave};
     long[] coreDistances =
-        readCoreDistances(new CellSweeper(), cellIndex, cell.cellCount(), sources)[0];
+        readCoreDistances(new CellSweeper(layout), cellIndex, cell.cellCount(), sources)[0];
     WavePart.Column column = WavePart.readColumn(waveParts, cellIndex, sourceIndexInWave);
     SweepInput input =
-        new SweepInput(coreDistances, StoredColumn.decodeSearch(column.distances(), 0));
-    long[] distances = ScalarSweep.computeDistances(cell.program(), input);
-    DistanceChecksum.verifyChecksum(distances, column.checksum(), cellIndex, sourceIndexInWave);
+        new SweepInput(coreDistances, StoredColumn.decodeSearch(layout, column.distances(), 0));
+    long[] distances = ScalarSweep.computeDistances(layout, cell.program(), input);
+    DistanceChecksum.verifyChecksum(
+        roundDistances(distances), column.checksum(), cellIndex, sourceIndexInWave);
     return distances;
   }
 
@@ -65,7 +74,7 @@ public final class IndexedWaveReader {
   public long[][] readDistances(int cellIndex, int[] sourceIndexesInWave, int[] localIndexes) {
     CellIndex.Part cell = CellIndex.loadPart(indexParts, cellIndex);
     SweepProgram program = cell.program();
-    CellSweeper sweeper = new CellSweeper();
+    CellSweeper sweeper = new CellSweeper(layout);
     long[][] coreDistances =
         readCoreDistances(sweeper, cellIndex, cell.cellCount(), sourceIndexesInWave);
     List<WavePart.Column> columns = readColumns(cellIndex, sourceIndexesInWave);
@@ -75,7 +84,7 @@ public final class IndexedWaveReader {
                 row ->
                     new SweepInput(
                         coreDistances[row],
-                        StoredColumn.decodeSearch(columns.get(row).distances(), 0)))
+                        StoredColumn.decodeSearch(layout, columns.get(row).distances(), 0)))
             .toList();
     int[] positionOfVertex = program.computePositions();
     int[] positions = new int[localIndexes.length];
@@ -113,11 +122,15 @@ public final class IndexedWaveReader {
       }
       distances[row] = result.targetDistances();
     }
-    return distances;
+    return Arrays.stream(distances).map(this::roundDistances).toArray(long[][]::new);
+  }
+
+  private long[] roundDistances(long[] words) {
+    return layout.roundDistances(words, words.length / layout.getWordCount());
   }
 
   /** Ignores the seeds of {@code inputs}, so the rows that have any are upper bounds. */
-  private static long[][] sweepRestricted(
+  private long[][] sweepRestricted(
       CellSweeper sweeper, SweepProgram program, List<SweepInput> inputs, int[] positions) {
     RestrictedSweep sweep = RestrictedSweep.create(program, positions);
     List<SweepInput> coreInputs =
@@ -153,7 +166,9 @@ public final class IndexedWaveReader {
     List<SweepInput> inputs =
         columns.stream()
             .map(WavePart.Column::distances)
-            .map(column -> new SweepInput(column, StoredColumn.decodeSearch(column, coreCount)))
+            .map(
+                column ->
+                    new SweepInput(column, StoredColumn.decodeSearch(layout, column, coreCount)))
             .toList();
     int[] positions =
         group.memberPositions().get(cellIndex - level.groups().firstMembers()[groupIndex]);
@@ -171,7 +186,7 @@ public final class IndexedWaveReader {
   }
 
   /** Sweeps with {@code positions} as targets; they may be in any order, and may be mirrors. */
-  private static List<SweepResult> sweepTargets(
+  private List<SweepResult> sweepTargets(
       CellSweeper sweeper, SweepProgram program, List<SweepInput> inputs, int[] positions) {
     int[] targets = sortIndexes(positions, program.getPositionCount() + program.inputCount());
     int[] ascending = new int[positions.length];
@@ -184,12 +199,15 @@ public final class IndexedWaveReader {
     List<SweepResult> results = new ArrayList<>(sweeper.sweepCell(program, inputs, owned));
     for (int row = 0; row < results.size(); row++) {
       SweepResult result = results.get(row);
-      long[] distances = new long[targets.length];
+      long[] distances = new long[targets.length * layout.getWordCount()];
       for (int index = 0; index < targets.length; index++) {
-        distances[targets[index]] =
-            index < owned.length
-                ? result.targetDistances()[index]
-                : inputs.get(row).coreDistances()[program.getCoreIndex(ascending[index])];
+        if (index < owned.length) {
+          layout.copyDistance(result.targetDistances(), index, distances, targets[index]);
+        } else {
+          int coreIndex = program.getCoreIndex(ascending[index]);
+          layout.copyDistance(
+              inputs.get(row).coreDistances(), coreIndex, distances, targets[index]);
+        }
       }
       results.set(row, new SweepResult(result.summary(), distances));
     }

@@ -43,6 +43,11 @@ public final class IndexedWaveRunner {
   private static final double ESTIMATED_NANOS_PER_TOP_ARC = 40;
   private static final double ESTIMATED_NANOS_PER_SWEEP_ARC = 0.25;
 
+  /** The cost of a sweep of two words, and of a scalar sweep of more, relative to 32-bit lanes. */
+  private static final int PAIR_COST_FACTOR = 4;
+
+  private static final int SCALAR_COST_FACTOR = 40;
+
   /** One worker needs about 1 s for a search of a graph of this size. */
   private static final long MAX_REPLICATED_BYTES = 256 << 20;
 
@@ -138,7 +143,7 @@ public final class IndexedWaveRunner {
             .mapToLong(
                 program ->
                     CellSweeper.estimateBytes(program)
-                        + 8L * GroupOwners.BLOCK_WIDTH * program.inputCount())
+                        + 8L * GroupOwners.BLOCK_WIDTH * program.countInputWords())
             .max()
             .orElse(0);
     return programsByCell.values().stream().mapToLong(SweepProgram::getMemoryBytes).sum()
@@ -154,19 +159,25 @@ public final class IndexedWaveRunner {
     IndexLevel top = summary.levels.get(levels.size() - 1);
     int workerCount = exchange.getWorkerCount();
     int searcherCount = replicated ? ReplicatedSearch.countSearchers(workerCount) : workerCount;
+    int costFactor =
+        switch (snapshot.layout().weightFormat().toDistanceLayout().getWordCount()) {
+          case 1 -> 1;
+          case 2 -> PAIR_COST_FACTOR;
+          default -> SCALAR_COST_FACTOR;
+        };
     return new WaveWidth(
         estimateFixedBytes() + (replicated ? 2 * top.remainingBytes() : 0),
         distributedGraphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum()
             + levels.stream().mapToLong(AssignedLevel::estimateBytesPerSource).sum()
             + programs.stream()
-                .mapToLong(program -> WavePart.getMaxColumnBytes(program.inputCount()))
+                .mapToLong(program -> WavePart.getMaxColumnBytes(program.countInputWords()))
                 .sum(),
         levels.getFirst().ownGroups().values().stream()
-            .mapToInt(group -> group.program().inputCount())
+            .mapToInt(group -> group.program().countInputWords())
             .max()
             .orElse(0),
         ESTIMATED_NANOS_PER_TOP_ARC * (double) top.remainingArcCount() / searcherCount
-            + ESTIMATED_NANOS_PER_SWEEP_ARC * (double) sweepArcCount,
+            + ESTIMATED_NANOS_PER_SWEEP_ARC * costFactor * (double) sweepArcCount,
         Math.max(GroupOwners.BLOCK_WIDTH, replicated ? workerCount : 0),
         GroupOwners.BLOCK_WIDTH);
   }

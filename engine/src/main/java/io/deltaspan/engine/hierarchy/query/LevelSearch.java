@@ -7,7 +7,7 @@ import java.util.function.DoubleConsumer;
 /** A {@link WaveSearch} of the graph that a level leaves, which yields blocks of sources. */
 interface LevelSearch {
   /** See {@link WaveSearch#addSeed}. */
-  void addSeed(int source, int member, int coreIndex, long distance);
+  void addSeed(int source, int member, int coreIndex, long[] distance);
 
   /** See {@link WaveSearch#runSearch}. */
   WorkCounters runSearch(DoubleConsumer progressListener);
@@ -18,8 +18,8 @@ interface LevelSearch {
   /** The search of the top graph, which yields one source at a time. */
   record Top(WaveSearch search) implements LevelSearch {
     @Override
-    public void addSeed(int source, int member, int coreIndex, long distance) {
-      search.addSeed(source, member, coreIndex, new long[] {distance});
+    public void addSeed(int source, int member, int coreIndex, long[] distance) {
+      search.addSeed(source, member, coreIndex, distance);
     }
 
     @Override

@@ -25,6 +25,7 @@ record RestrictedSweep(SweepProgram program, int[] targetPositions) {
     int[] retained = selectPositions(whole, targetPositions);
     int coreCount = whole.ownedCoreCount();
     SweepArcs wholeArcs = whole.inArcs();
+    int wordCount = wholeArcs.wordCount;
     int[] newSlots = IntStream.range(0, whole.slotCount()).toArray();
     int[] slots = IntStream.range(0, retained.length).toArray();
     int[] starts = new int[retained.length + 1];
@@ -34,13 +35,18 @@ record RestrictedSweep(SweepProgram program, int[] targetPositions) {
       int position = retained[index];
       for (int arc = wholeArcs.starts[position]; arc < wholeArcs.starts[position + 1]; arc++) {
         arcSlots.add(newSlots[wholeArcs.getSlot(arc)]);
-        weights.add(wholeArcs.getWeight(arc));
+        if (wordCount == 1) {
+          weights.add(wholeArcs.getWeight(arc));
+        } else {
+          weights.addElements(
+              weights.size(), wholeArcs.getWeightWords(), arc * wordCount, wordCount);
+        }
       }
       starts[index + 1] = arcSlots.size();
       slots[index] = whole.inputCount() + index - coreCount;
       newSlots[whole.slots()[position]] = slots[index];
     }
-    SweepArcs arcs = new SweepArcs(starts, arcSlots.toIntArray(), weights.toLongArray());
+    SweepArcs arcs = new SweepArcs(starts, arcSlots.toIntArray(), weights.toLongArray(), wordCount);
     return new RestrictedSweep(
         new SweepProgram(
             coreCount,

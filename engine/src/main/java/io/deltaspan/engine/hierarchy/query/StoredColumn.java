@@ -1,33 +1,40 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.result.WavePart;
 import java.util.Arrays;
 
 /**
  * What the {@link WavePart} of a cell or group holds of one source: the core's distances (in a
- * group only), then the positions of the upward search, then their distances.
+ * group only), then the positions of the upward search, then their distances. A position is stored
+ * as the first word of a distance.
  */
 final class StoredColumn {
   private StoredColumn() {}
 
-  static void appendColumn(WavePart part, SweepInput input, SweepSummary summary) {
-    int coreCount = input.coreDistances().length;
+  static void appendColumn(
+      DistanceLayout layout, WavePart part, SweepInput input, SweepSummary summary) {
+    int wordCount = layout.getWordCount();
+    int firstPosition = input.coreDistances().length;
     UpwardSearch search = input.upwardSearch();
-    int count = search.positions().length;
-    long[] column = Arrays.copyOf(input.coreDistances(), coreCount + 2 * count);
-    for (int index = 0; index < count; index++) {
-      column[coreCount + index] = search.positions()[index];
-      column[coreCount + count + index] = search.distances()[index];
+    int length = search.distances().length;
+    long[] column = Arrays.copyOf(input.coreDistances(), firstPosition + 2 * length);
+    for (int index = 0; index < search.positions().length; index++) {
+      column[firstPosition + index * wordCount] = search.positions()[index];
     }
-    part.appendColumn(column, column.length, summary.checksum(), summary.minDistance());
+    System.arraycopy(search.distances(), 0, column, firstPosition + length, length);
+    part.appendColumn(
+        column, column.length / wordCount, wordCount, summary.checksum(), summary.minDistance());
   }
 
   /** Returns the stored upward search, without the distances of its core vertices. */
-  static UpwardSearch decodeSearch(long[] column, int coreCount) {
-    int firstDistance = coreCount + (column.length - coreCount) / 2;
+  static UpwardSearch decodeSearch(DistanceLayout layout, long[] column, int coreCount) {
+    int wordCount = layout.getWordCount();
+    int[] positions = new int[(column.length / wordCount - coreCount) / 2];
+    Arrays.setAll(positions, index -> Math.toIntExact(column[(coreCount + index) * wordCount]));
     return new UpwardSearch(
-        Arrays.stream(column, coreCount, firstDistance).mapToInt(Math::toIntExact).toArray(),
-        Arrays.copyOfRange(column, firstDistance, column.length),
+        positions,
+        Arrays.copyOfRange(column, (coreCount + positions.length) * wordCount, column.length),
         new long[0]);
   }
 }

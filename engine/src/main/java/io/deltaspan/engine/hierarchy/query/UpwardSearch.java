@@ -23,50 +23,51 @@ import java.util.List;
  */
 public record UpwardSearch(int[] positions, long[] distances, long[] coreDistances) {
   /** An initial distance. Mirrors count as the positions after the last one. */
-  record Start(int position, long distance) {}
+  record Start(int position, long[] distance) {}
 
   public static final UpwardSearch EMPTY = new UpwardSearch(new int[0], new long[0], new long[0]);
 
   /** Searches from an owned vertex. */
-  static UpwardSearch runSearch(SweepProgram program, int sourceLocalIndex) {
+  static UpwardSearch runSearch(DistanceLayout layout, SweepProgram program, int sourceLocalIndex) {
     int position = IntArrayList.wrap(program.localIndexes()).indexOf(sourceLocalIndex);
-    return runSearch(program, List.of(new Start(position, 0)));
+    return runSearch(
+        layout, program, List.of(new Start(position, new long[layout.getWordCount()])));
   }
 
   /** Searches from several vertices at once. */
-  static UpwardSearch runSearch(SweepProgram program, List<Start> starts) {
+  static UpwardSearch runSearch(DistanceLayout layout, SweepProgram program, List<Start> starts) {
     int[] slots = program.slots();
-    long[] values = new long[program.slotCount()];
-    Arrays.fill(values, UNREACHABLE);
+    int wordCount = layout.getWordCount();
+    long[] values = layout.createDistances(program.slotCount());
     List<Start> pending = new ArrayList<>();
     for (Start start : starts) {
       if (start.position() >= program.ownedCoreCount() && start.position() < slots.length) {
         pending.add(start);
       } else {
-        int slot = program.getCoreIndex(start.position());
-        values[slot] = Math.min(values[slot], start.distance());
+        layout.lowerDistance(values, program.getCoreIndex(start.position()), start.distance(), 0);
       }
     }
     pending.sort(Comparator.comparingInt(Start::position));
     IntArrayList positions = new IntArrayList();
     LongArrayList distances = new LongArrayList();
     int position = pending.isEmpty() ? -1 : pending.getLast().position();
+    long[] unreachable = layout.createDistances(1);
     while (position >= program.ownedCoreCount()) {
-      long distance = values[slots[position]];
+      long[] distance = layout.getDistance(values, slots[position]);
       while (!pending.isEmpty() && pending.getLast().position() == position) {
-        distance = Math.min(distance, pending.removeLast().distance());
+        layout.lowerDistance(distance, 0, pending.removeLast().distance(), 0);
       }
-      values[slots[position]] = UNREACHABLE;
+      layout.copyDistance(unreachable, 0, values, slots[position]);
       positions.add(position);
-      distances.add(distance);
-      relaxArcs(program.outArcs(), position, distance, values);
+      distances.addElements(distances.size(), distance);
+      relaxArcs(layout, program.outArcs(), position, distance, values);
       int floor = pending.isEmpty() ? program.ownedCoreCount() - 1 : pending.getLast().position();
-      position = findReachedPosition(slots, values, position - 1, floor);
+      position = findReachedPosition(slots, values, wordCount, position - 1, floor);
     }
     return new UpwardSearch(
         positions.toIntArray(),
         distances.toLongArray(),
-        Arrays.copyOf(values, program.inputCount()));
+        Arrays.copyOf(values, program.inputCount() * wordCount));
   }
 
   /** Returns this search with only what a sweep needs. */
@@ -75,28 +76,37 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
   }
 
   /** Starts {@code source} in the search of the next level where this search ends. */
-  void addSeeds(LevelSearch search, int source, int cellIndex) {
-    for (int coreIndex = 0; coreIndex < coreDistances.length; coreIndex++) {
-      if (coreDistances[coreIndex] != UNREACHABLE) {
-        search.addSeed(source, cellIndex, coreIndex, coreDistances[coreIndex]);
+  void addSeeds(DistanceLayout layout, LevelSearch search, int source, int cellIndex) {
+    int wordCount = layout.getWordCount();
+    for (int coreIndex = 0; coreIndex * wordCount < coreDistances.length; coreIndex++) {
+      if (coreDistances[coreIndex * wordCount] != UNREACHABLE) {
+        search.addSeed(source, cellIndex, coreIndex, layout.getDistance(coreDistances, coreIndex));
       }
     }
   }
 
   /** Returns the last position up to {@code from} that is reached, but at least {@code floor}. */
-  private static int findReachedPosition(int[] slots, long[] values, int from, int floor) {
+  private static int findReachedPosition(
+      int[] slots, long[] values, int wordCount, int from, int floor) {
     int position = from;
-    while (position > floor && values[slots[position]] == UNREACHABLE) {
+    while (position > floor && values[slots[position] * wordCount] == UNREACHABLE) {
       position--;
     }
     return position;
   }
 
-  private static void relaxArcs(SweepArcs arcs, int position, long distance, long[] values) {
+  private static void relaxArcs(
+      DistanceLayout layout, SweepArcs arcs, int position, long[] distance, long[] values) {
+    long[] sum = new long[distance.length];
     for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
       int slot = arcs.getSlot(arc);
-      values[slot] =
-          Math.min(values[slot], DistanceLayout.FIXED_POINT.add(distance, arcs.getWeight(arc)));
+      long key = layout.add(distance[0], arcs.getWeight(arc));
+      if (sum.length == 1) {
+        values[slot] = Math.min(values[slot], key);
+      } else if (key <= values[slot * sum.length]) {
+        layout.addDistances(distance, 0, arcs.getWeightWords(), arc, sum, 0);
+        layout.lowerDistance(values, slot, sum, 0);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import io.deltaspan.engine.deltastepping.WaveSearch;
 import io.deltaspan.engine.deltastepping.WaveTotals;
 import io.deltaspan.engine.hierarchy.AssignedLevel;
 import io.deltaspan.engine.hierarchy.GroupOwners;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.WorkCounters;
@@ -31,7 +32,8 @@ public record WaveSweep(
   /** Collective: computes the distances, and writes the parts of the wave. */
   public Result sweepSources(WaveSearch topSearch, long[] sourceAddresses) {
     int width = sourceAddresses.length;
-    CellSweeper sweeper = new CellSweeper();
+    DistanceLayout layout = snapshot.layout().weightFormat().toDistanceLayout();
+    CellSweeper sweeper = new CellSweeper(layout);
     LevelSearch upper = new LevelSearch.Top(topSearch);
     for (int level = levels.size() - 1; level > 0; level--) {
       GroupOwners members = levels.get(level - 1).owners();
@@ -51,8 +53,8 @@ public record WaveSweep(
       SweepProgram program = programsByCell.get(cell);
       if (program != null) {
         int localIndex = VertexAddress.getLocalIndex(sourceAddresses[source]);
-        upwardSearches[source] = UpwardSearch.runSearch(program, localIndex);
-        upwardSearches[source].addSeeds(search, source, cell);
+        upwardSearches[source] = UpwardSearch.runSearch(layout, program, localIndex);
+        upwardSearches[source].addSeeds(layout, search, source, cell);
       }
     }
     WorkCounters work =

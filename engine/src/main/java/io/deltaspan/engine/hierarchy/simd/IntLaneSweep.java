@@ -12,7 +12,7 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The sweep in 32-bit lanes, whose base is the source's smallest distance in the cell. */
-public sealed class IntLaneSweep extends LaneSweep permits WideIntLaneSweep {
+public sealed class IntLaneSweep extends OffsetLaneSweep permits WideIntLaneSweep {
   static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
 
   /**

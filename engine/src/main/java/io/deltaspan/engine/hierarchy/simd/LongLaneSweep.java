@@ -13,7 +13,7 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The sweep in 64-bit lanes, whose base is 0. */
-public final class LongLaneSweep extends LaneSweep {
+public final class LongLaneSweep extends OffsetLaneSweep {
   private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
 
   /** Prevents boxing, as in {@link IntLaneSweep}. */

@@ -18,6 +18,7 @@ import io.deltaspan.engine.deltastepping.SourceTotals;
 import io.deltaspan.engine.deltastepping.WaveRequest;
 import io.deltaspan.engine.hierarchy.IndexedJobs;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
@@ -40,6 +41,17 @@ class IndexedWaveRunnerTest {
     TestGraph original = RandomGraphs.createMixedGraph(seed, seed % 5 == 0 ? 1500 : 200);
     TestGraph graph =
         original.weightFormat().float64() ? scaleWeights(original, 1, random) : original;
+    verifyRandomJob(graph, seed, random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
+  void matchesExactDijkstraOnRandomGraphs(long seed) {
+    TestGraph graph = RandomGraphs.createExactGraph(seed, seed % 5 == 0 ? 600 : 120);
+    verifyRandomJob(graph, seed, new SplittableRandom(~seed));
+  }
+
+  private static void verifyRandomJob(TestGraph graph, long seed, SplittableRandom random) {
     int hubDegree = new int[] {4, 8, 40, NO_HUBS}[random.nextInt(4)];
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(
@@ -99,7 +111,9 @@ class IndexedWaveRunnerTest {
         1, 0, wave, worker -> IndexedWaveRunner.runWave(worker, assigned, index, request));
     int[] sources = IntStream.range(0, 12).toArray();
     int[] targets = {3, 50, 90, 110};
-    long[][] expected = new IndexedWaveReader(wave, index).readDistances(0, sources, targets);
+    long[][] expected =
+        new IndexedWaveReader(wave, index, DistanceLayout.FIXED_POINT)
+            .readDistances(0, sources, targets);
     int detectedCount = 0;
     for (int trial = 0; trial < 2000; trial++) {
       MemoryArtifact damaged = new MemoryArtifact();
@@ -109,7 +123,9 @@ class IndexedWaveRunnerTest {
       byte[] content = damaged.readPart(trial % 2 == 0 ? 0 : snapshot.layout().countCells());
       content[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(7));
       try {
-        assertThat(new IndexedWaveReader(damaged, index).readDistances(0, sources, targets))
+        assertThat(
+                new IndexedWaveReader(damaged, index, DistanceLayout.FIXED_POINT)
+                    .readDistances(0, sources, targets))
             .as("trial %d", trial)
             .isDeepEqualTo(expected);
       } catch (RuntimeException _) {
@@ -180,7 +196,7 @@ class IndexedWaveRunnerTest {
         0,
         wave,
         worker -> IndexedWaveRunner.runWave(worker, snapshot.assignCells(1), index, request));
-    IndexedWaveReader reader = new IndexedWaveReader(wave, otherIndex);
+    IndexedWaveReader reader = new IndexedWaveReader(wave, otherIndex, DistanceLayout.FIXED_POINT);
     assertThatThrownBy(() -> reader.readDistances(0, 0)).hasMessageContaining("checksum");
     assertThatThrownBy(() -> reader.readDistances(0, new int[] {0, 1, 2}, new int[] {0}))
         .hasMessageContaining("checksum");

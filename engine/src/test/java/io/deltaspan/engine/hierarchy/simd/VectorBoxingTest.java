@@ -10,6 +10,8 @@ import io.deltaspan.engine.hierarchy.query.CellSweeper;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.UpwardSearch;
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WordScale;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -48,6 +50,7 @@ class VectorBoxingTest {
     long[] allocatedBytes = output.lines().mapToLong(Long::parseLong).toArray();
     assertThat(allocatedBytes[0]).as("bytes of a contraction").isLessThan(20_000_000);
     assertThat(allocatedBytes[1]).as("bytes of a sweep").isLessThan(200_000);
+    assertThat(allocatedBytes[2]).as("bytes of a sweep of two words").isLessThan(200_000);
   }
 
   /** Prints the bytes that a compiled contraction and a compiled sweep allocate. */
@@ -55,27 +58,30 @@ class VectorBoxingTest {
     private AllocationProbe() {}
 
     static void main() {
-      Cell cell = createGrid();
-      Supplier<CellIndex> builder =
-          () ->
-              CellIndex.build(
-                  CoreCell.fromCell(cell, DistanceLayout.FIXED_POINT),
-                  DistanceLayout.FIXED_POINT,
-                  false,
-                  ContractionOptions.DEFAULT,
-                  () -> {});
-      System.out.println(measureAllocation(2, builder));
-      SweepProgram program = builder.get().program();
+      System.out.println(measureAllocation(2, () -> buildProgram(DistanceLayout.FIXED_POINT)));
       // One wide pass and one narrow pass.
-      int width = WideIntLaneSweep.LANE_COUNT + IntLaneSweep.LANE_COUNT;
-      DistanceRows zeros = new DistanceRows();
+      System.out.println(
+          measureSweep(
+              DistanceLayout.FIXED_POINT, WideIntLaneSweep.LANE_COUNT + IntLaneSweep.LANE_COUNT));
+      // The grid's weights then are subnormal doubles.
+      System.out.println(
+          measureSweep(new WeightFormat(true, 0, new WordScale(2, -1074)).toDistanceLayout(), 64));
+    }
+
+    private static SweepProgram buildProgram(DistanceLayout layout) {
+      CoreCell cell = CoreCell.fromCell(createGrid(), layout);
+      return CellIndex.build(cell, layout, false, ContractionOptions.DEFAULT, () -> {}).program();
+    }
+
+    private static long measureSweep(DistanceLayout layout, int width) {
+      SweepProgram program = buildProgram(layout);
+      DistanceRows zeros = new DistanceRows(layout);
       zeros.resize(program.inputCount(), width);
       List<UpwardSearch> searches = Collections.nCopies(width, UpwardSearch.EMPTY);
-      CellSweeper sweeper = new CellSweeper();
-      System.out.println(
-          measureAllocation(
-              100,
-              () -> sweeper.sweepRows(program, zeros, searches, new int[0], new DistanceRows())));
+      CellSweeper sweeper = new CellSweeper(layout);
+      return measureAllocation(
+          100,
+          () -> sweeper.sweepRows(program, zeros, searches, new int[0], new DistanceRows(layout)));
     }
 
     private static long measureAllocation(int warmUpCount, Supplier<?> task) {
