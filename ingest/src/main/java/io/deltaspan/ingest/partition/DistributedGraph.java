@@ -83,7 +83,7 @@ record DistributedGraph(int[] offsets, ArcArray arcs, BitSet longArcs) {
           }
         });
     mergeParallelArcs(offsets, cursors, arcs);
-    return new DistributedGraph(offsets, arcs, LongArcs.findLongArcs(exchange, offsets, arcs));
+    return LongArcs.markLongArcs(exchange, offsets, arcs, false);
   }
 
   static long packArc(long target, int weight) {
@@ -149,6 +149,13 @@ record DistributedGraph(int[] offsets, ArcArray arcs, BitSet longArcs) {
   /** Returns the number of this worker's vertices that have arcs. */
   long countConnectedVertices() {
     return selectConnected().count();
+  }
+
+  /** Returns the arcs of a coarse graph that stand for at least one arc that is not long. */
+  long countAdjacentArcs() {
+    return IntStream.range(0, getArcCount())
+        .filter(arc -> (arcs.getArc(arc) >>> WEIGHT_BITS & MAX_LENGTH_CLASS) == 0)
+        .count();
   }
 
   long sumConnectedLoads(int[] loads) {

@@ -13,8 +13,8 @@ import java.util.BitSet;
  * spread by hash and every arc costs a message. One {@link Coarsening} shrinks the graph by a
  * factor of about 100. Once a graph is small enough, {@link RecursiveBisection} cuts it, and the
  * {@link BorderRefiner} then straightens the borders on each level. If a contraction leaves most of
- * the arcs, the graph has no locality, and its clusters are packed into cells as they are, like the
- * small components and the vertices whose only neighbors are hubs.
+ * the arcs, not counting {@link LongArcs}, the graph has no locality, and its clusters are packed
+ * into cells as they are, like the small components and the vertices whose only neighbors are hubs.
  */
 final class Partitioner {
   /** The load per seed is this many mean vertices, within the bounds on the seeds per cell. */
@@ -37,6 +37,9 @@ final class Partitioner {
   private static final double MAX_KEPT_ARC_SHARE = 0.5;
 
   private static final int MAX_CLUSTER_DEGREE = 48;
+
+  /** A large coarse graph with a smaller share of adjacent clusters loses its single long arcs. */
+  private static final double MIN_ADJACENT_SHARE = 0.85;
 
   /** Up to 7 parallel input edges count toward a cut. */
   private static final int INPUT_WEIGHT_BITS = 3;
@@ -128,24 +131,36 @@ final class Partitioner {
   }
 
   private Level partitionLevel(DistributedGraph graph, int[] loads, long finerArcCount) {
+    boolean finest = finerArcCount == NO_FINER_LEVEL;
     long[] totals =
         exchange.allReduce(
             new long[] {
-              graph.countConnectedVertices(), graph.getArcCount(), graph.sumConnectedLoads(loads)
+              graph.countConnectedVertices(),
+              graph.getArcCount(),
+              graph.sumConnectedLoads(loads),
+              finest ? 0 : graph.countAdjacentArcs()
             },
             Exchange.Reducer.SUM);
     long vertexCount = totals[0];
     long arcCount = totals[1];
-    boolean finest = finerArcCount == NO_FINER_LEVEL;
+    long adjacentArcCount = totals[3];
     long cellCount = plan.cellCount();
-    boolean fewArcs =
-        arcCount <= Math.max(memory.getMaxGatheredArcs(), GATHERED_ARCS_PER_CELL * cellCount);
-    boolean gatherable = fewArcs && vertexCount <= GATHERED_VERTICES_PER_CELL * cellCount;
+    long maxArcCount = Math.max(memory.getMaxGatheredArcs(), GATHERED_ARCS_PER_CELL * cellCount);
     boolean withoutLocality =
         !finest
-            && !fewArcs
-            && (arcCount > MAX_KEPT_ARC_SHARE * finerArcCount
-                || arcCount > MAX_CLUSTER_DEGREE * vertexCount);
+            && arcCount > maxArcCount
+            && (adjacentArcCount > MAX_KEPT_ARC_SHARE * finerArcCount
+                || adjacentArcCount > MAX_CLUSTER_DEGREE * vertexCount);
+    if (!finest
+        && !withoutLocality
+        && arcCount > maxArcCount
+        && adjacentArcCount < MIN_ADJACENT_SHARE * arcCount) {
+      // No contraction merges links between random clusters, and they hide the borders.
+      graph = LongArcs.markLongArcs(exchange, graph.offsets(), graph.arcs(), true);
+      arcCount = Reductions.sumValue(exchange, graph.getArcCount());
+    }
+    boolean gatherable =
+        arcCount <= maxArcCount && vertexCount <= GATHERED_VERTICES_PER_CELL * cellCount;
     double meanLoad = (double) totals[2] / Math.max(1, vertexCount);
     boolean contractible =
         !withoutLocality && meanLoad * MIN_CONTRACTED_VERTICES_PER_CELL <= plan.maxCellLoad();

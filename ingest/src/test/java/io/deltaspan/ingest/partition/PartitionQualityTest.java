@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
@@ -13,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionQualityTest {
@@ -53,6 +55,21 @@ class PartitionQualityTest {
       shape.addEdge(5003L * (link % 20), random.nextInt(320 * 320), 20_000);
     }
     assertThat(loadGraph(shape, 9000).layout().boundaryVertexCount()).isLessThan(3840 + 800);
+  }
+
+  /** The small budget lowers the number of arcs that one worker gathers. */
+  @ParameterizedTest
+  @CsvSource({"skips, 0.3", "express, 0.135", "flights, 0.035"})
+  void manyLongEdgesDoNotHideLocality(String model, double maxBoundaryShare) {
+    GraphGenerator generator = GraphGenerator.create(model, 18, 7);
+    TestGraph graph =
+        TestGraph.concatenateBatches(
+            IntStream.range(0, generator.getBlockCount())
+                .mapToObj(generator::generateBlock)
+                .toList());
+    PartitionOptions options = new PartitionOptions(PartitionOptions.AUTOMATIC, 70_000);
+    assertThat(LoadedSnapshot.loadGraph(graph, 4, 0, options, 12 << 20).getBoundaryShare())
+        .isLessThan(maxBoundaryShare);
   }
 
   /** The larger cells take two levels of contraction. */
