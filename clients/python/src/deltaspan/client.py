@@ -101,7 +101,8 @@ class Client(TokenMethods):
                 in order, as for ``--columns``. Common names are recognized without it; a role
                 with the name ``None`` gets no column.
             id_type: ``auto`` gives integer ids if all ids are plain digits, even in strings.
-            weight_type: ``auto`` keeps weights exact where it can.
+            weight_type: ``auto`` keeps weights exact where it can, and adds other floats like
+                ``math.fsum``. ``float64`` rounds after every addition.
             weight_decimals: Rounds weights to this many decimals.
             decimal_separator: The decimal mark of weights in text; the other separates thousands.
             default_weight: The weight of rows that have none, and of data without a weight column.

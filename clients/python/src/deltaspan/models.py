@@ -28,6 +28,7 @@ class Snapshot(Model):
     directed: bool
     id_type: IdType
     weight_type: WeightType
+    exact_sums: bool = False
     cell_count: int
     size_bytes: int
     index_state: str

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param directed may be absent only if the format states it
  * @param columns the {@code --columns} option
- * @param weightType auto (the default) or float64
+ * @param weightType auto (the default), or float64 for doubles that every addition rounds
  * @param weightDecimals rounds weights to this many decimals
  * @param idType auto (the default), integer or text
  * @param decimalSeparator the decimal mark of weights in text, a point or a comma

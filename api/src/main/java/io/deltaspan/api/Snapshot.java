@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idType integer or text
  * @param weightType integer, decimal or float64
+ * @param exactSums true if float64 weights are added exactly and rounded once; else absent
  * @param indexState none, building, ready, failed, or unused if a plain search is as fast
  * @param sizeBytes size of one replica, without the index
  * @param user who loaded it
@@ -20,6 +21,7 @@ public record Snapshot(
     boolean directed,
     String idType,
     String weightType,
+    @Nullable Boolean exactSums,
     int cellCount,
     int hubCount,
     long boundaryVertexCount,

@@ -92,7 +92,9 @@ final class AnswerChecker {
             "running Dijkstra's algorithm",
             () ->
                 sample.parallelStream()
-                    .flatMap(source -> recordDistances(dijkstra, source, targetIndexes))
+                    .flatMap(
+                        source ->
+                            recordDistances(dijkstra, graph.weightFormat(), source, targetIndexes))
                     .toList());
     forestSummary = forest.join();
   }
@@ -114,14 +116,14 @@ final class AnswerChecker {
 
   private static Job.Summary summarizeForest(TestGraph graph) {
     SequentialKruskal.Forest forest = SequentialKruskal.computeForest(graph);
-    String weight = forest.totalWeight().toPlainString();
+    String weight = graph.weightFormat().formatSum(forest.totalWeight());
     return new Job.Summary(
         null, (long) forest.edgeIds().length, weight, forest.componentCount(), null, null);
   }
 
   /** Records the summary of {@code source}, and returns its distances to the targets. */
   private Stream<Distance> recordDistances(
-      SequentialDijkstra dijkstra, String source, int[] targetIndexes) {
+      SequentialDijkstra dijkstra, WeightFormat format, String source, int[] targetIndexes) {
     long[] distances = dijkstra.computeDistances(Long.parseLong(source));
     long reachedCount = 0;
     long maximum = 0;
@@ -130,13 +132,17 @@ final class AnswerChecker {
       if (distance != WeightFormat.UNREACHABLE) {
         reachedCount++;
         maximum = Math.max(maximum, distance);
-        sum.addInteger(distance);
+        if (format.float64()) {
+          sum.addDouble(Double.longBitsToDouble(distance));
+        } else {
+          sum.addInteger(distance);
+        }
       }
     }
     summariesBySource.put(
         source,
         new Job.SourceSummary(
-            source, reachedCount, Long.toString(maximum), sum.getValue().toPlainString()));
+            source, reachedCount, format.format(maximum), format.formatSum(sum.getValue())));
     return IntStream.of(targetIndexes)
         .mapToObj(
             vertex ->
@@ -145,7 +151,7 @@ final class AnswerChecker {
                     Long.toString(dijkstra.getVertexIds()[vertex]),
                     distances[vertex] == WeightFormat.UNREACHABLE
                         ? null
-                        : Long.toString(distances[vertex])));
+                        : format.format(distances[vertex])));
   }
 
   private <T> List<T> drawSample(List<T> population, int count) {

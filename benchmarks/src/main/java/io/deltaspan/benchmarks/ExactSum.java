@@ -17,6 +17,11 @@ final class ExactSum {
     }
   }
 
+  void addDouble(double value) {
+    count++;
+    remainder = remainder.add(new BigDecimal(value));
+  }
+
   void addDecimal(String value) {
     count++;
     remainder = remainder.add(new BigDecimal(value));

@@ -9,10 +9,12 @@ import io.deltaspan.api.ShortestPath;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
+import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -200,7 +202,9 @@ record ResultReadTimer(
   }
 
   private static Distance selectNearer(Distance earlier, Distance later) {
-    return Long.parseLong(later.distance()) < Long.parseLong(earlier.distance()) ? later : earlier;
+    return new BigDecimal(later.distance()).compareTo(new BigDecimal(earlier.distance())) < 0
+        ? later
+        : earlier;
   }
 
   private double exportFile(ExportRequest request, Path file) {
@@ -221,7 +225,9 @@ record ResultReadTimer(
     return new Distance(
         String.valueOf(row.getValue(0)),
         String.valueOf(row.getValue(1)),
-        Objects.toString(row.getValue(2), null));
+        row.getValue(2) instanceof Double distance
+            ? WeightFormat.FLOAT64.format(Double.doubleToLongBits(distance))
+            : Objects.toString(row.getValue(2), null));
   }
 
   private static double measureSeconds(Runnable action) {

@@ -132,7 +132,9 @@ final class Workload {
             .parallel()
             .mapToObj(generator::generateBlock)
             .toList();
-    return new TestGraph(
-        TestGraph.concatenateBatches(blocks).edges(), false, generator.getWeightFormat());
+    TestGraph graph =
+        new TestGraph(
+            TestGraph.concatenateBatches(blocks).edges(), false, generator.getWeightFormat());
+    return graph.weightFormat().float64() ? graph.withExactSums() : graph;
   }
 }

@@ -52,7 +52,10 @@ final class LoadCommand extends BaseCommand implements Runnable {
           "The columns, in order (edge_id,source,target,weight) or as ROLE=NAME. Further roles are reverse_weight and direction; ROLE=- uses no column.")
   @Nullable List<String> columns;
 
-  @Option(names = "--weight-type", paramLabel = "TYPE", description = "auto (default) or float64.")
+  @Option(
+      names = "--weight-type",
+      paramLabel = "TYPE",
+      description = "auto (default), or float64 to round after every addition.")
   @Nullable String weightType;
 
   @Option(

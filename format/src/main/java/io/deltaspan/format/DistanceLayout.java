@@ -69,11 +69,6 @@ public final class DistanceLayout {
     return !roundsEachSum;
   }
 
-  /** Returns the smallest key of no distance. */
-  public long getLimit() {
-    return roundsEachSum ? INFINITY_BITS : OVERFLOW;
-  }
-
   /**
    * Adds two keys of at most {@link WeightFormat#OVERFLOW}, saturating there. With several words,
    * the key of the whole sum may be larger by 1.
@@ -108,6 +103,23 @@ public final class DistanceLayout {
     return fromDouble(Math.scalb(Double.longBitsToDouble(encoded), -keyExponent));
   }
 
+  /** Returns a lower bound on the keys of the distances that round to at least {@code rounded}. */
+  public long toMinKey(long rounded) {
+    return wordCount == 1 || rounded >= OVERFLOW ? rounded : toKey(Math.max(0, rounded - 1));
+  }
+
+  /** Returns whether the words are those of a distance that a job can store. */
+  public boolean isDistance(long[] distances, int index) {
+    long lowerBits = 0;
+    for (int word = 1; word < wordCount; word++) {
+      lowerBits |= distances[index * wordCount + word];
+    }
+    long limit = roundsEachSum ? INFINITY_BITS : OVERFLOW;
+    return Long.compareUnsigned(distances[index * wordCount], limit) < 0
+        && lowerBits >>> WORD_BITS == 0
+        && roundDistance(distances, index) < OVERFLOW;
+  }
+
   /** Returns {@code count} distances that are {@link WeightFormat#UNREACHABLE}. */
   public long[] createDistances(int count) {
     long[] distances = new long[Math.multiplyExact(count, wordCount)];
@@ -124,6 +136,15 @@ public final class DistanceLayout {
   /** Returns a copy of one distance. */
   public long[] getDistance(long[] distances, int index) {
     return Arrays.copyOfRange(distances, index * wordCount, (index + 1) * wordCount);
+  }
+
+  /** Returns a copy of the distances at {@code indexes}. */
+  public long[] selectDistances(long[] distances, int[] indexes) {
+    long[] selected = new long[Math.multiplyExact(indexes.length, wordCount)];
+    for (int index = 0; index < indexes.length; index++) {
+      copyDistance(distances, indexes[index], selected, index);
+    }
+    return selected;
   }
 
   public void copyDistance(long[] input, int inputIndex, long[] output, int outputIndex) {

@@ -4,6 +4,8 @@ import static io.deltaspan.format.DistanceLayout.MIN_UNIT_EXPONENT;
 import static io.deltaspan.format.DistanceLayout.WORD_BITS;
 
 import java.math.BigInteger;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /**
  * The range of bits that exact sums of a graph's doubles need: from the lowest set bit of any
@@ -69,6 +71,22 @@ public record WeightSpan(long[] counts) {
     return new WordScale(
         1 + lowerWordCount,
         MIN_UNIT_EXPONENT + (lowerWordCount == 1 ? Math.max(0, unitBit) : unitBit));
+  }
+
+  /** Returns the smallest positive weight, rounded down to a power of two. */
+  public double estimateMinWeight() {
+    return listMagnitudes().min().orElse(0);
+  }
+
+  /** Returns the largest weight, rounded down to a power of two. */
+  public double estimateMaxWeight() {
+    return listMagnitudes().max().orElse(0);
+  }
+
+  private DoubleStream listMagnitudes() {
+    return IntStream.range(0, BIT_COUNT)
+        .filter(bit -> counts[BIT_COUNT + bit] > 0)
+        .mapToDouble(bit -> Math.scalb(1.0, MIN_UNIT_EXPONENT + bit));
   }
 
   private int findLowestBit() {

@@ -48,17 +48,23 @@ class EdgeCasesTest {
         .containsExactly(expectedDistance);
   }
 
-  @Test
-  void sumsFloat64LeftToRight() {
-    String name = cluster.loadText("0,1,0.1\n1,2,0.2\n", "--directed", "--weight-type=float64");
+  @ParameterizedTest
+  @CsvSource({"float64, 0.6000000000000001", "auto, 0.6"})
+  void roundsEachSumOnlyWithWeightTypeFloat64(String weightType, String expectedDistance) {
+    String rows = "0,1,0.1\n1,2,0.2\n2,3,0.3\n3,4,0.12345678901234566\n";
+    String name = cluster.loadText(rows, "--directed", "--weight-type=" + weightType);
     Job job = cluster.runJob("sssp", name, "--source=0");
     assertThat(cluster.run("distance", job.jobId(), 0, 2).listLines())
         .containsExactly("0.30000000000000004");
+    assertThat(cluster.run("distance", job.jobId(), 0, 3).listLines())
+        .containsExactly(expectedDistance);
   }
 
-  @Test
-  void failsJobWhoseDistanceOverflows() {
-    String name = cluster.loadText("0,1,1e308\n1,2,1e308\n", "--directed", "--weight-type=float64");
+  @ParameterizedTest
+  @CsvSource({"float64", "auto"})
+  void failsJobWhoseDistanceOverflows(String weightType) {
+    String name =
+        cluster.loadText("0,1,1e308\n1,2,1e308\n", "--directed", "--weight-type=" + weightType);
     CommandResult result = cluster.run("sssp", name, "--source=0", "--json");
     result.requireFailure(1, "failed");
     assertThat(result.output()).contains("DISTANCE_OVERFLOW").doesNotContain("summary");

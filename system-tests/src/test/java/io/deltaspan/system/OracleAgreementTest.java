@@ -9,11 +9,14 @@ import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
@@ -25,12 +28,36 @@ class OracleAgreementTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void matchesOraclesOnRandomGraph(long seed) throws IOException {
     TestGraph graph = RandomGraphs.createGraph(seed, seed % 3 == 0 ? 40_000 : 2000);
+    assertOracleAgreement(graph, seed);
+  }
+
+  /** Takes graphs of each word count up to 3 and beyond, whose weights are no short decimals. */
+  @ParameterizedTest
+  @CsvSource({"2, 2, 30000", "2, 2, 1000", "3, 3, 3000", "4, 99, 1000"})
+  void addsFullPrecisionWeightsExactly(int minWordCount, int maxWordCount, int maxVertexCount)
+      throws IOException {
+    TestGraph graph =
+        LongStream.iterate(maxVertexCount, seed -> seed + 1)
+            .mapToObj(seed -> RandomGraphs.createExactGraph(seed, maxVertexCount))
+            .filter(each -> each.weightFormat().toDistanceLayout().getWordCount() >= minWordCount)
+            .filter(each -> each.weightFormat().toDistanceLayout().getWordCount() <= maxWordCount)
+            .filter(
+                each ->
+                    Arrays.stream(each.edges().weights())
+                        .anyMatch(weight -> each.weightFormat().format(weight).length() > 18))
+            .findFirst()
+            .orElseThrow();
+    assertOracleAgreement(graph, maxVertexCount);
+  }
+
+  private void assertOracleAgreement(TestGraph graph, long seed) throws IOException {
     String name = cluster.loadGraph(graph);
     long[] vertexIds = graph.listVertexIds();
     Snapshot snapshot = cluster.run("snapshot", "show", name, "--json").decodeJson(Snapshot.class);
     assertThat(snapshot.vertexCount()).isEqualTo(vertexIds.length);
     assertThat(snapshot.edgeCount()).isEqualTo(graph.edges().getEdgeCount());
     assertThat(snapshot.directed()).isEqualTo(graph.directed());
+    assertThat(snapshot.exactSums() != null).isEqualTo(graph.weightFormat().exactSums() != null);
 
     List<String> sources =
         new SplittableRandom(seed)

@@ -9,6 +9,7 @@ import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.Polling;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
 import io.deltaspan.testing.TestGraph;
@@ -112,7 +113,8 @@ final class TestCluster implements AutoCloseable {
     return loadFile(
         file,
         graph.directed() ? "--directed" : "--undirected",
-        "--weight-type=" + (graph.weightFormat().float64() ? "float64" : "auto"));
+        "--weight-type="
+            + (graph.weightFormat().equals(WeightFormat.FLOAT64) ? "float64" : "auto"));
   }
 
   /** Writes a file outside the import directory. */

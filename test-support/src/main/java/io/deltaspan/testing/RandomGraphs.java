@@ -41,9 +41,13 @@ public final class RandomGraphs {
 
   /**
    * Returns {@link #createGraph}, half of the time with negative ids among the others and, if it is
-   * directed, with forward, backward and two-way rows.
+   * directed, with forward, backward and two-way rows. For one seed in four, returns {@link
+   * #createExactGraph}.
    */
   public static TestGraph createMixedGraph(long seed, int maxVertexCount) {
+    if (new SplittableRandom(3 * seed + 1).nextInt(4) == 0) {
+      return createExactGraph(seed, maxVertexCount);
+    }
     TestGraph graph = createGraph(seed, maxVertexCount);
     SplittableRandom random = new SplittableRandom(~seed);
     if (random.nextBoolean()) {

@@ -1,11 +1,14 @@
 package io.deltaspan.testing;
 
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WordScale;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * parallel; each search is sequential. Thread-safe.
  */
 public final class SequentialDijkstra {
-  private final boolean float64;
+  private final WeightFormat format;
   private final @Nullable ExactDijkstra exactSearch;
   private final long[] vertexIds;
   private final int[] arcStarts;
@@ -24,7 +27,7 @@ public final class SequentialDijkstra {
 
   public SequentialDijkstra(TestGraph input) {
     TestGraph graph = input.splitTwoWayRows();
-    float64 = graph.weightFormat().float64();
+    format = graph.weightFormat();
     vertexIds = graph.listVertexIds();
     int[] sources = findIndexes(vertexIds, graph.edges().sources());
     int[] targets = findIndexes(vertexIds, graph.edges().targets());
@@ -49,8 +52,7 @@ public final class SequentialDijkstra {
     arcStarts = starts;
     arcTargets = heads;
     arcWeights = weights;
-    exactSearch =
-        graph.weightFormat().exactSums() == null ? null : new ExactDijkstra(starts, heads, weights);
+    exactSearch = format.exactSums() == null ? null : new ExactDijkstra(starts, heads, weights);
   }
 
   /** Visits all edges in parallel, and those with the same tail on one thread, in order. */
@@ -116,10 +118,40 @@ public final class SequentialDijkstra {
     return distances;
   }
 
-  /** Returns the unrounded distances of a graph with exact sums; null where unreachable. */
+  /** Returns the distances as exact numbers, without a final rounding; null where unreachable. */
   public @Nullable BigDecimal[] computeExactDistances(long sourceId) {
-    return Objects.requireNonNull(exactSearch)
-        .computeExact(Arrays.binarySearch(vertexIds, sourceId));
+    return exactSearch != null
+        ? exactSearch.computeExact(Arrays.binarySearch(vertexIds, sourceId))
+        : Arrays.stream(computeDistances(sourceId))
+            .mapToObj(
+                distance ->
+                    distance == WeightFormat.UNREACHABLE ? null : format.toExactDecimal(distance))
+            .toArray(BigDecimal[]::new);
+  }
+
+  /** Returns the distances in the engine's {@link DistanceLayout}, as a job would store them. */
+  public long[] computeWords(long sourceId) {
+    WordScale scale = format.exactSums();
+    if (scale == null) {
+      return computeDistances(sourceId);
+    }
+    long[] words = format.toDistanceLayout().createDistances(vertexIds.length);
+    @Nullable BigDecimal[] distances = computeExactDistances(sourceId);
+    BigDecimal unit = scale.unitExponent() < 0 ? new BigDecimal("0.5") : BigDecimal.TWO;
+    unit = unit.pow(Math.abs(scale.unitExponent()));
+    for (int vertex = 0; vertex < distances.length; vertex++) {
+      BigDecimal distance = distances[vertex];
+      BigInteger rest =
+          distance == null
+              ? null
+              : distance.divide(unit, 0, RoundingMode.UNNECESSARY).toBigInteger();
+      for (int word = scale.wordCount() - 1; rest != null && word >= 0; word--) {
+        words[vertex * scale.wordCount() + word] =
+            word == 0 ? rest.longValueExact() : rest.longValue() & DistanceLayout.WORD_MASK;
+        rest = rest.shiftRight(DistanceLayout.WORD_BITS);
+      }
+    }
+    return words;
   }
 
   private void listArcs(IntArrayList vertices, IntArrayList arcs) {
@@ -151,7 +183,7 @@ public final class SequentialDijkstra {
   }
 
   long addWeight(long distance, long weight) {
-    if (float64) {
+    if (format.float64()) {
       double sum = Double.longBitsToDouble(distance) + Double.longBitsToDouble(weight);
       return Double.isFinite(sum) ? Double.doubleToLongBits(sum) : WeightFormat.OVERFLOW;
     }

@@ -2,6 +2,7 @@ package io.deltaspan.testing;
 
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The oracle of routes. It builds the whole tree of parent edges forwards, by hop counts among
@@ -26,18 +28,29 @@ public final class SequentialPaths {
   public SequentialPaths(TestGraph graph, long sourceId) {
     SequentialDijkstra dijkstra = new SequentialDijkstra(graph);
     long[] distances = dijkstra.computeDistances(sourceId);
+    @Nullable BigDecimal[] exactDistances = dijkstra.computeExactDistances(sourceId);
+    WeightFormat format = graph.weightFormat();
     Map<Long, List<Step>> levelSteps = new HashMap<>();
     EdgeBatch edges = graph.splitTwoWayRows().edges();
     for (int row = 0; row < edges.getEdgeCount(); row++) {
       for (int side = 0; side < (graph.directed() ? 1 : 2); side++) {
         long tail = side == 0 ? edges.sources()[row] : edges.targets()[row];
         long head = side == 0 ? edges.targets()[row] : edges.sources()[row];
-        long before = distances[Arrays.binarySearch(dijkstra.getVertexIds(), tail)];
-        long after = distances[Arrays.binarySearch(dijkstra.getVertexIds(), head)];
-        Step step = new Step(edges.edgeIds()[row], tail, head, edges.weights()[row], after);
-        if (before != WeightFormat.UNREACHABLE
-            && dijkstra.addWeight(before, step.weight()) == after) {
-          if (before < after) {
+        int tailIndex = Arrays.binarySearch(dijkstra.getVertexIds(), tail);
+        int headIndex = Arrays.binarySearch(dijkstra.getVertexIds(), head);
+        BigDecimal before = exactDistances[tailIndex];
+        BigDecimal after = exactDistances[headIndex];
+        if (before == null || after == null) {
+          continue;
+        }
+        Step step =
+            new Step(edges.edgeIds()[row], tail, head, edges.weights()[row], distances[headIndex]);
+        boolean tight =
+            format.exactSums() == null
+                ? dijkstra.addWeight(distances[tailIndex], step.weight()) == step.distance()
+                : before.add(format.toExactDecimal(step.weight())).compareTo(after) == 0;
+        if (tight) {
+          if (before.compareTo(after) < 0) {
             parentSteps.merge(head, step, SequentialPaths::selectLowerEdgeId);
           } else {
             levelSteps.computeIfAbsent(tail, _ -> new ArrayList<>()).add(step);

@@ -12,14 +12,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cell's share of a {@link PathTracer}'s search. It returns the <em>candidates</em> of a
  * vertex: its incoming arcs in this cell that the search may use. Those are the descending tight
  * arc of lowest edge id or, without one, all level tight arcs; and the arcs from other cells'
  * vertices, whose distances the cell does not know, unless their edge id loses to that descending
- * arc. The caller's {@code minHubDistance}, a lower bound on the distances of all hubs, excludes
- * the arcs from mirrors that are too heavy to be tight.
+ * arc. The caller's {@code minHubKey}, a lower bound on the keys of all hubs, excludes the arcs
+ * from mirrors that are too heavy to be tight.
  */
 public final class CellTracer {
   /** Bounds the vertices that one call returns without being asked for them. */
@@ -37,29 +38,31 @@ public final class CellTracer {
 
   /** One source's stored distances in one cell. */
   public interface Distances {
-    /** Returns the smallest distance without decoding the cell. */
+    /** Returns the smallest distance, rounded, without decoding the cell. */
     long getMinimum();
 
-    /** Returns the distances of the owned vertices; repeated calls are cheap. */
+    /** Returns the unrounded distances of the owned vertices; repeated calls are cheap. */
     long[] readDistances();
   }
 
   private final SnapshotLayout snapshot;
+  private final DistanceLayout arithmetic;
   private final IncomingEdges edges;
   private final CellLayout layout;
   private final Distances distances;
-  private final long minDistance;
-  private final long minHubDistance;
+  private final long minKey;
+  private final long minHubKey;
   private final List<PathArc> arcs = new ArrayList<>();
 
   private CellTracer(
-      SnapshotLayout snapshot, IncomingEdges edges, Distances distances, long minHubDistance) {
-    this.minHubDistance = minHubDistance;
+      SnapshotLayout snapshot, IncomingEdges edges, Distances distances, long minHubKey) {
+    this.minHubKey = minHubKey;
     this.snapshot = snapshot;
     this.edges = edges;
     this.distances = distances;
     layout = edges.cell().layout();
-    minDistance = distances.getMinimum();
+    arithmetic = snapshot.weightFormat().toDistanceLayout();
+    minKey = arithmetic.toMinKey(distances.getMinimum());
   }
 
   /**
@@ -96,18 +99,19 @@ public final class CellTracer {
       int cellIndex,
       Distances distances,
       int[] localIndexes,
-      long minHubDistance) {
+      long minHubKey) {
     IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), false);
-    CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubDistance);
+    CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubKey);
     long[] values = distances.readDistances();
     IntArrayList queue = new IntArrayList(localIndexes);
     IntOpenHashSet queued = new IntOpenHashSet(localIndexes);
     for (int index = 0; index < queue.size(); index++) {
       int firstArc = tracer.arcs.size();
-      tracer.addCandidates(queue.getInt(index), values[queue.getInt(index)]);
+      tracer.addCandidates(
+          queue.getInt(index), tracer.arithmetic.getDistance(values, queue.getInt(index)));
       for (PathArc arc : tracer.arcs.subList(firstArc, tracer.arcs.size())) {
         int tail = VertexAddress.getLocalIndex(arc.tail());
-        if (arc.tailDistance() != PathArc.UNKNOWN
+        if (arc.tailDistance() != null
             && tail < tracer.layout.firstHub()
             && queue.size() < localIndexes.length + MAX_PREFETCH_COUNT
             && queued.add(tail)) {
@@ -128,10 +132,10 @@ public final class CellTracer {
       int cellIndex,
       Distances distances,
       int[] hubIndexes,
-      long distance,
-      long minHubDistance) {
+      long[] distance,
+      long minHubKey) {
     IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), true);
-    CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubDistance);
+    CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubKey);
     CellLayout layout = tracer.layout;
     int ownedHubCount = layout.ownedCount() - layout.firstHub();
     int[] localHubs = layout.hubIndexes();
@@ -147,27 +151,26 @@ public final class CellTracer {
     return tracer.arcs;
   }
 
-  private void addCandidates(int head, long headDistance) {
-    DistanceLayout arithmetic = snapshot.weightFormat().toDistanceLayout();
+  private void addCandidates(int head, long[] headDistance) {
+    long headKey = headDistance[0];
     List<PathArc> candidates = new ArrayList<>();
     for (int index = edges.starts()[head]; index < edges.starts()[head + 1]; index++) {
       int edge = edges.edgeIndexes()[index];
       int tail = edges.getTail(edge, head);
       long weight = edges.cell().weights()[edge];
-      if (weight > headDistance) {
+      long weightKey = arithmetic.toKey(weight);
+      if (weightKey > headKey) {
         break;
       }
       if (tail == head) {
         continue;
       }
       if (tail >= layout.ownedCount()) {
-        if (tail >= layout.getFirstGhost()
-            || arithmetic.add(minHubDistance, weight) <= headDistance) {
-          candidates.add(createArc(edge, tail, head, PathArc.UNKNOWN));
+        if (tail >= layout.getFirstGhost() || arithmetic.add(minHubKey, weightKey) <= headKey) {
+          candidates.add(createArc(edge, tail, head, null));
         }
-      } else if (minDistance <= headDistance
-          && arithmetic.add(minDistance, weight) <= headDistance) {
-        long tailDistance = distances.readDistances()[tail];
+      } else if (minKey <= headKey && arithmetic.add(minKey, weightKey) <= headKey) {
+        long[] tailDistance = arithmetic.getDistance(distances.readDistances(), tail);
         if (PathTracer.isTight(arithmetic, tailDistance, weight, headDistance)) {
           candidates.add(createArc(edge, tail, head, tailDistance));
         }
@@ -175,14 +178,13 @@ public final class CellTracer {
     }
     PathArc descending = PathTracer.findDescendingArc(candidates, headDistance);
     if (descending != null) {
-      candidates.removeIf(
-          arc -> arc.tailDistance() != PathArc.UNKNOWN || arc.edgeId() > descending.edgeId());
+      candidates.removeIf(arc -> arc.tailDistance() != null || arc.edgeId() > descending.edgeId());
       candidates.add(descending);
     }
     arcs.addAll(candidates);
   }
 
-  private PathArc createArc(int edge, int tail, int head, long tailDistance) {
+  private PathArc createArc(int edge, int tail, int head, long @Nullable [] tailDistance) {
     Cell cell = edges.cell();
     return new PathArc(
         getAddress(tail),

@@ -3,19 +3,20 @@ package io.deltaspan.engine.path;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An edge in the direction of travel. Vertices are {@link VertexAddress}es.
  *
  * @param tailId the tail's value in {@link Cell#vertexIds}
- * @param tailDistance {@link #UNKNOWN} if the cell that stores the edge does not own the tail
+ * @param tailDistance unrounded words, or null if the cell that stores the edge does not own the
+ *     tail
  */
 public record PathArc(
-    long tail, long head, long edgeId, long weight, long tailId, long tailDistance) {
-  static final long UNKNOWN = -1;
-
-  PathArc withTailDistance(long distance) {
+    long tail, long head, long edgeId, long weight, long tailId, long @Nullable [] tailDistance) {
+  PathArc withTailDistance(long[] distance) {
     return new PathArc(tail, head, edgeId, weight, tailId, distance);
   }
 
@@ -23,7 +24,10 @@ public record PathArc(
     ByteWriter output = new ByteWriter();
     for (PathArc arc : arcs) {
       output.putLong(arc.tail).putLong(arc.head).putLong(arc.edgeId);
-      output.putLong(arc.weight).putLong(arc.tailId).putLong(arc.tailDistance);
+      output.putLong(arc.weight).putLong(arc.tailId);
+      long[] words = arc.tailDistance == null ? new long[0] : arc.tailDistance;
+      output.putByte(words.length);
+      Arrays.stream(words).forEach(output::putLong);
     }
     return output.toByteArray();
   }
@@ -38,8 +42,14 @@ public record PathArc(
               input.getLong(),
               input.getLong(),
               input.getLong(),
-              input.getLong()));
+              readDistance(input)));
     }
     return arcs;
+  }
+
+  private static long @Nullable [] readDistance(ByteReader input) {
+    long[] words = new long[input.getByte()];
+    Arrays.setAll(words, _ -> input.getLong());
+    return words.length == 0 ? null : words;
   }
 }

@@ -8,7 +8,6 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,13 +27,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Recovers a shortest path from stored distances, by walking back from its last vertex.
  *
- * <p>An arc is <em>tight</em> if its tail's distance plus its weight is its head's distance. A
- * tight arc is <em>descending</em> if the tail's distance is smaller, and <em>level</em> if it is
- * equal: its weight is zero, or is lost in the rounding of a float64 sum. A vertex with a
- * descending arc is entered by the one of lowest edge id. From any other, a breadth-first search
- * over level arcs, lower edge ids first, finds the nearest vertex that has one or is the source.
- * The distance then falls, so the walk ends even on zero-weight cycles. The rule refers only to
- * distances and edge ids, so the path does not depend on cells, hubs, Δ or the index.
+ * <p>An arc is <em>tight</em> if its tail's distance plus its weight is its head's distance, before
+ * any final rounding. A tight arc is <em>descending</em> if the tail's distance is smaller, and
+ * <em>level</em> if it is equal: its weight is zero, or is lost in the rounding of a float64 sum. A
+ * vertex with a descending arc is entered by the one of lowest edge id. From any other, a
+ * breadth-first search over level arcs, lower edge ids first, finds the nearest vertex that has one
+ * or is the source. The distance then falls, so the walk ends even on zero-weight cycles. The rule
+ * refers only to distances and edge ids, so the path does not depend on cells, hubs, Δ or the
+ * index.
  *
  * <p>The arcs come from the cells ({@link CellTracer}), which return the whole stretch of a route
  * inside them at once. The walk therefore costs two round trips per cell, not per edge: one for the
@@ -47,7 +48,9 @@ import org.jspecify.annotations.Nullable;
  * (journal/routes.md).
  */
 public final class PathTracer {
-  /** The path's length, {@code UNREACHABLE} without one, and its arcs from the source on. */
+  /**
+   * The path's rounded length, {@code UNREACHABLE} without one, and its arcs from the source on.
+   */
   public record Route(long distance, List<PathArc> arcs) {}
 
   private static final Comparator<PathArc> BY_EDGE_ID = Comparator.comparingLong(PathArc::edgeId);
@@ -61,6 +64,7 @@ public final class PathTracer {
   private static final long NOT_READ = -1;
 
   private final SnapshotLayout layout;
+  private final DistanceLayout arithmetic;
   private final PathCells cells;
   private final long source;
   private final long maxArcCount;
@@ -68,30 +72,32 @@ public final class PathTracer {
       new Long2ObjectOpenHashMap<>();
   private long arcCount;
   private int batchHubLimit = MIN_BATCH_HUB_COUNT;
-  private long minHubDistance = NOT_READ;
+  private long minHubKey = NOT_READ;
 
   /** A search that needs to hold more than {@code maxArcCount} arcs is refused. */
   public PathTracer(SnapshotLayout layout, PathCells cells, long source, long maxArcCount) {
     this.layout = layout;
+    arithmetic = layout.weightFormat().toDistanceLayout();
     this.cells = cells;
     this.source = source;
     this.maxArcCount = maxArcCount;
   }
 
   public Route traceRoute(long target) {
-    long length = readDistances(LongStream.of(target)).get(target);
+    long[] distance = readDistances(LongStream.of(target)).get(target);
+    long length = arithmetic.roundDistance(distance, 0);
     List<PathArc> reversed = new ArrayList<>();
     long vertex = target;
-    for (long distance = length; length != WeightFormat.UNREACHABLE && vertex != source; ) {
+    while (length != WeightFormat.UNREACHABLE && vertex != source) {
       reversed.addAll(findDescent(vertex, distance));
       vertex = reversed.getLast().tail();
-      distance = reversed.getLast().tailDistance();
+      distance = Objects.requireNonNull(reversed.getLast().tailDistance());
     }
     return new Route(length, reversed.reversed());
   }
 
   /** Returns the arcs, last first, from the source or from a smaller distance to {@code start}. */
-  private List<PathArc> findDescent(long start, long distance) {
+  private List<PathArc> findDescent(long start, long[] distance) {
     Long2ObjectOpenHashMap<PathArc> leavingArcs = new Long2ObjectOpenHashMap<>(2);
     for (long[] frontier = {start}; frontier.length > 0; ) {
       LongArrayList nextFrontier = new LongArrayList();
@@ -117,7 +123,8 @@ public final class PathTracer {
     }
     throw new DeltaspanException(
         ErrorCode.DATA_LOST,
-        "no edge yields the stored distance " + layout.weightFormat().format(distance));
+        "no edge yields the stored distance "
+            + layout.weightFormat().format(arithmetic.roundDistance(distance, 0)));
   }
 
   private static List<PathArc> followArcs(
@@ -133,7 +140,7 @@ public final class PathTracer {
    * Fetches the missing arcs of the next vertices of {@code frontier}, from {@code start}. A grown
    * batch that exceeds the arc limit is discarded, and the next one is smaller.
    */
-  private void fetchBatch(long[] frontier, int start, long distance) {
+  private void fetchBatch(long[] frontier, int start, long[] distance) {
     LongArrayList batch = new LongArrayList();
     int hubCount = 0;
     for (int index = start; index < frontier.length && hubCount < batchHubLimit; index++) {
@@ -143,8 +150,8 @@ public final class PathTracer {
             HubAddresses.findHubIndex(layout, frontier[index]) == HubAddresses.NOT_A_HUB ? 0 : 1;
       }
     }
-    if (hubCount == batchHubLimit && minHubDistance == NOT_READ) {
-      minHubDistance = readMinHubDistance();
+    if (hubCount == batchHubLimit && minHubKey == NOT_READ) {
+      minHubKey = readMinHubKey();
     }
     long[] heads = batch.toLongArray();
     List<PathArc> candidates = fetchCandidates(heads, distance);
@@ -164,26 +171,40 @@ public final class PathTracer {
     }
   }
 
-  private long readMinHubDistance() {
+  private long readMinHubKey() {
     Map<Integer, IntArrayList> indexesOfCell =
         groupByCell(
             IntStream.range(0, layout.hubCount())
                 .mapToLong(hub -> HubAddresses.getAddress(layout, hub)));
     return requestDistances(indexesOfCell).stream()
-        .flatMapToLong(response -> Arrays.stream(Futures.awaitResult(response)))
+        .map(Futures::awaitResult)
+        .flatMapToLong(
+            words ->
+                IntStream.iterate(
+                        0,
+                        offset -> offset < words.length,
+                        offset -> offset + arithmetic.getWordCount())
+                    .mapToLong(offset -> words[offset]))
         .min()
         .orElseThrow();
   }
 
   static boolean isTight(
-      DistanceLayout arithmetic, long tailDistance, long weight, long headDistance) {
-    return tailDistance <= headDistance && arithmetic.add(tailDistance, weight) == headDistance;
+      DistanceLayout arithmetic, long[] tailDistance, long weight, long[] headDistance) {
+    if (tailDistance[0] > headDistance[0]) {
+      return false;
+    }
+    long[] sum = arithmetic.convertWeights(new long[] {weight});
+    arithmetic.addDistances(tailDistance, 0, sum, 0, sum, 0);
+    return Arrays.equals(sum, headDistance);
   }
 
   /** Returns the descending one of lowest edge id among arcs that are tight or of unknown tail. */
-  static @Nullable PathArc findDescendingArc(List<PathArc> arcs, long headDistance) {
+  static @Nullable PathArc findDescendingArc(List<PathArc> arcs, long[] headDistance) {
     return arcs.stream()
-        .filter(arc -> arc.tailDistance() != PathArc.UNKNOWN && arc.tailDistance() < headDistance)
+        .filter(
+            arc ->
+                arc.tailDistance() != null && Arrays.compare(arc.tailDistance(), headDistance) < 0)
         .min(BY_EDGE_ID)
         .orElse(null);
   }
@@ -191,29 +212,27 @@ public final class PathTracer {
   /**
    * Stores the tight arcs of {@code heads}, all at {@code distance}, and of prefetched vertices.
    */
-  private void storeTightArcs(long[] heads, long distance, List<PathArc> candidates) {
-    Long2LongOpenHashMap distances =
+  private void storeTightArcs(long[] heads, long[] distance, List<PathArc> candidates) {
+    Long2ObjectOpenHashMap<long[]> distances =
         readDistances(
-            candidates.stream()
-                .filter(arc -> arc.tailDistance() == PathArc.UNKNOWN)
-                .mapToLong(PathArc::tail));
+            candidates.stream().filter(arc -> arc.tailDistance() == null).mapToLong(PathArc::tail));
     Arrays.stream(heads).forEach(head -> distances.put(head, distance));
     // Each prefetched head is the tail of an arc whose distance its cell knew.
     candidates.stream()
-        .filter(arc -> arc.tailDistance() != PathArc.UNKNOWN)
+        .filter(arc -> arc.tailDistance() != null)
         .forEach(arc -> distances.put(arc.tail(), arc.tailDistance()));
     // A cell may repeat the candidates of vertices that it returned before.
     List<PathArc> tightArcs =
         candidates.stream()
             .filter(arc -> !tightArcsOfHead.containsKey(arc.head()))
-            .map(arc -> arc.withTailDistance(distances.get(arc.tail())))
             .filter(
                 arc ->
                     isTight(
-                        layout.weightFormat().toDistanceLayout(),
-                        arc.tailDistance(),
+                        arithmetic,
+                        distances.get(arc.tail()),
                         arc.weight(),
                         distances.get(arc.head())))
+            .map(arc -> arc.withTailDistance(distances.get(arc.tail())))
             .sorted(BY_EDGE_ID)
             .toList();
     arcCount += tightArcs.size();
@@ -222,8 +241,8 @@ public final class PathTracer {
         arc -> tightArcsOfHead.computeIfAbsent(arc.head(), _ -> new ArrayList<>(2)).add(arc));
   }
 
-  private List<PathArc> fetchCandidates(long[] heads, long distance) {
-    long hubBound = minHubDistance == NOT_READ ? 0 : minHubDistance;
+  private List<PathArc> fetchCandidates(long[] heads, long[] distance) {
+    long hubBound = minHubKey == NOT_READ ? 0 : minHubKey;
     List<CompletableFuture<List<PathArc>>> responses = new ArrayList<>();
     groupByCell(
             Arrays.stream(heads)
@@ -242,16 +261,18 @@ public final class PathTracer {
     return responses.stream().flatMap(response -> Futures.awaitResult(response).stream()).toList();
   }
 
-  private Long2LongOpenHashMap readDistances(LongStream vertices) {
+  private Long2ObjectOpenHashMap<long[]> readDistances(LongStream vertices) {
     Map<Integer, IntArrayList> indexesOfCell =
         groupByCell(LongOpenHashSet.toSet(vertices).longStream());
     Iterator<CompletableFuture<long[]>> responses = requestDistances(indexesOfCell).iterator();
-    Long2LongOpenHashMap distanceOfVertex = new Long2LongOpenHashMap();
+    Long2ObjectOpenHashMap<long[]> distanceOfVertex = new Long2ObjectOpenHashMap<>();
     indexesOfCell.forEach(
         (cell, indexes) -> {
           long[] distances = Futures.awaitResult(responses.next());
-          for (int index = 0; index < distances.length; index++) {
-            distanceOfVertex.put(VertexAddress.pack(cell, indexes.getInt(index)), distances[index]);
+          for (int index = 0; index < indexes.size(); index++) {
+            distanceOfVertex.put(
+                VertexAddress.pack(cell, indexes.getInt(index)),
+                arithmetic.getDistance(distances, index));
           }
         });
     return distanceOfVertex;

@@ -83,21 +83,22 @@ final class CopyLinks {
 
   /**
    * Collective: ORs each owned vertex's values into its copies. {@code values} is indexed by cell
-   * slot, column and local index.
+   * slot, column and local index, and has {@code wordCount} words per value.
    */
-  void mergeIntoCopies(long[][][] values) {
-    transferValues(originals, copies, values);
+  void mergeIntoCopies(long[][][] values, int wordCount) {
+    transferValues(originals, copies, values, wordCount);
   }
 
   /** Collective: ORs each copy's values into the owned vertex. */
   void mergeIntoOriginals(long[][][] values) {
-    transferValues(copies, originals, values);
+    transferValues(copies, originals, values, 1);
   }
 
   private void transferValues(
       Long2ObjectOpenHashMap<Link> senders,
       Long2ObjectOpenHashMap<Link> receivers,
-      long[][][] values) {
+      long[][][] values,
+      int wordCount) {
     exchange.exchangeRecords(
         outbox -> {
           for (long cellPair : senders.keySet().toLongArray()) {
@@ -109,7 +110,9 @@ final class CopyLinks {
                   .beginRecord(link.peerRank())
                   .putLong(cellPair)
                   .putByte(column)
-                  .putPackedColumn(indexes.length, shared -> sent[indexes[shared]]);
+                  .putPackedColumn(
+                      indexes.length * wordCount,
+                      word -> sent[locateWord(indexes, word, wordCount)]);
             }
           }
         },
@@ -118,10 +121,14 @@ final class CopyLinks {
             Link link = receivers.get(records.getLong());
             long[] merged = values[link.cellSlot()][records.getByte()];
             long[] received = records.getPackedLongs();
-            for (int shared = 0; shared < received.length; shared++) {
-              merged[link.localIndexes()[shared]] |= received[shared];
+            for (int word = 0; word < received.length; word++) {
+              merged[locateWord(link.localIndexes(), word, wordCount)] |= received[word];
             }
           }
         });
+  }
+
+  private static int locateWord(int[] localIndexes, int word, int wordCount) {
+    return localIndexes[word / wordCount] * wordCount + word % wordCount;
   }
 }

@@ -3,6 +3,7 @@ package io.deltaspan.engine.verify;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.ExactSum;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.Cell;
@@ -13,6 +14,7 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,12 +22,14 @@ import java.util.stream.IntStream;
 final class DistanceBatch {
   private final Exchange exchange;
   private final AssignedSnapshot snapshot;
+  private final DistanceLayout arithmetic;
+  private final int wordCount;
   private final List<CellLayout> layouts;
   private final ViolationLog violations;
   private final int firstSource;
   private final int laneCount;
 
-  /** Indexed by cell slot, lane and local index. */
+  /** The words of the distances, by cell slot, lane and local index. */
   private final long[][][] distances;
 
   private final List<CellSupport> supports = new ArrayList<>();
@@ -39,6 +43,8 @@ final class DistanceBatch {
       int laneCount) {
     this.exchange = exchange;
     this.snapshot = snapshot;
+    arithmetic = snapshot.layout().weightFormat().toDistanceLayout();
+    wordCount = arithmetic.getWordCount();
     this.layouts = layouts;
     this.violations = violations;
     this.firstSource = firstSource;
@@ -56,13 +62,19 @@ final class DistanceBatch {
         readLane(stored, slot, lane, sourceAddresses[firstSource + lane]);
       }
     }
-    links.mergeIntoCopies(distances);
+    links.mergeIntoCopies(distances, wordCount);
     for (int slot = 0; slot < layouts.size(); slot++) {
       Cell cell = getCell(slot);
+      long[] weights = arithmetic.convertWeights(cell.weights());
       for (int lane = 0; lane < laneCount; lane++) {
         exchange.checkAborted();
         CellSupport support = supports.get(slot);
-        support.addSupportedVertices(checkArcs(cell, distances[slot][lane], support, lane), lane);
+        long[] values = distances[slot][lane];
+        support.addSupportedVertices(
+            wordCount == 1
+                ? checkArcs(cell, values, support, lane)
+                : checkExactArcs(cell, weights, values, support, lane),
+            lane);
       }
       supports.get(slot).linkLevelArcs(cell, snapshot.layout().directed());
     }
@@ -78,22 +90,25 @@ final class DistanceBatch {
   private void readLane(StoredDistances stored, int slot, int lane, long sourceAddress) {
     CellLayout layout = layouts.get(slot);
     long[] owned = stored.readDistances(layout.cellIndex(), firstSource + lane);
-    if (owned.length != layout.ownedCount()) {
+    if (owned.length != layout.ownedCount() * wordCount) {
       violations.addViolation(
           () ->
               "source index %d: cell %d has %d distances for %d vertices"
                   .formatted(
-                      firstSource + lane, layout.cellIndex(), owned.length, layout.ownedCount()));
+                      firstSource + lane,
+                      layout.cellIndex(),
+                      owned.length / wordCount,
+                      layout.ownedCount()));
     }
-    long[] values = new long[layout.getLocalCount()];
-    System.arraycopy(owned, 0, values, 0, Math.min(owned.length, layout.ownedCount()));
+    long[] values = new long[layout.getLocalCount() * wordCount];
+    System.arraycopy(owned, 0, values, 0, Math.min(owned.length, layout.ownedCount() * wordCount));
     distances[slot][lane] = values;
     long[] masks = supports.get(slot).getMasks();
-    long limit = snapshot.layout().weightFormat().toDistanceLayout().getLimit();
+    long[] unreachable = arithmetic.createDistances(1);
     for (int vertex = 0; vertex < layout.ownedCount(); vertex++) {
-      if (Long.compareUnsigned(values[vertex], limit) >= 0) {
-        if (values[vertex] != UNREACHABLE) {
-          values[vertex] = UNREACHABLE;
+      if (!arithmetic.isDistance(values, vertex)) {
+        if (arithmetic.compareDistances(values, vertex, unreachable, 0) != 0) {
+          arithmetic.copyDistance(unreachable, 0, values, vertex);
           reportVertex(slot, lane, vertex, "its stored value encodes no distance");
         }
         masks[vertex] |= 1L << lane;
@@ -102,7 +117,7 @@ final class DistanceBatch {
     if (VertexAddress.getCellIndex(sourceAddress) == layout.cellIndex()) {
       int source = VertexAddress.getLocalIndex(sourceAddress);
       masks[source] |= 1L << lane;
-      if (values[source] != 0) {
+      if (!Arrays.equals(arithmetic.getDistance(values, source), new long[wordCount])) {
         reportVertex(slot, lane, source, "it is the source");
       }
     }
@@ -146,6 +161,34 @@ final class DistanceBatch {
     return tightHeads;
   }
 
+  /** {@link #checkArcs} for distances and {@code weights} of several words. */
+  private long[] checkExactArcs(
+      Cell cell, long[] weights, long[] values, CellSupport support, int lane) {
+    boolean directed = snapshot.layout().directed();
+    long[] tightHeads = new long[Math.ceilDiv(values.length / wordCount, Long.SIZE)];
+    long[] bound = new long[wordCount];
+    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
+      int source = cell.edgeSources()[edge];
+      int target = cell.edgeTargets()[edge];
+      int order = arithmetic.compareDistances(values, source, values, target);
+      int tail = directed || order <= 0 ? source : target;
+      int head = source ^ target ^ tail;
+      if (values[tail * wordCount] == UNREACHABLE) {
+        continue;
+      }
+      arithmetic.addDistances(values, tail, weights, edge, bound, 0);
+      int slack = arithmetic.compareDistances(bound, 0, values, head);
+      if (slack < 0) {
+        reportArc(cell, values, lane, edge, head);
+      } else if (slack == 0 && order == 0) {
+        support.addLevelEdge(cell, edge, lane);
+      } else if (slack == 0) {
+        tightHeads[head >>> 6] |= 1L << head;
+      }
+    }
+    return tightHeads;
+  }
+
   private static long addDoubles(long distance, long weight) {
     return Double.doubleToRawLongBits(
         Double.longBitsToDouble(distance) + Double.longBitsToDouble(weight));
@@ -159,7 +202,7 @@ final class DistanceBatch {
     long changedCellCount;
     do {
       links.mergeIntoOriginals(masks);
-      links.mergeIntoCopies(masks);
+      links.mergeIntoCopies(masks, 1);
       changedCellCount = 0;
       for (CellSupport support : supports) {
         changedCellCount += support.propagateSupport() ? 1 : 0;
@@ -207,11 +250,12 @@ final class DistanceBatch {
   }
 
   private String describeVertex(Cell cell, long[] values, int vertex) {
+    long distance = arithmetic.roundDistance(values, vertex);
     return "vertex "
         + cell.vertexIds()[vertex]
-        + (values[vertex] == UNREACHABLE
+        + (distance == UNREACHABLE
             ? " is unreachable"
-            : " has distance " + snapshot.layout().weightFormat().format(values[vertex]));
+            : " has distance " + snapshot.layout().weightFormat().format(distance));
   }
 
   private List<DistanceVerifier.Summary> collectSummaries() {
@@ -221,7 +265,8 @@ final class DistanceBatch {
     for (int lane = 0; lane < laneCount; lane++) {
       ExactSum sum = new ExactSum(snapshot.layout().weightFormat());
       for (int slot = 0; slot < layouts.size(); slot++) {
-        long[] values = distances[slot][lane];
+        long[] values =
+            arithmetic.roundDistances(distances[slot][lane], layouts.get(slot).ownedCount());
         for (int vertex = layouts.get(slot).ownedCount() - 1; vertex >= 0; vertex--) {
           if (values[vertex] != UNREACHABLE) {
             reachedCounts[lane]++;

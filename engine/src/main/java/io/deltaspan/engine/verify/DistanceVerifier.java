@@ -43,7 +43,9 @@ public final class DistanceVerifier {
             .mapToObj(cell -> snapshot.parts().getDecoded(cell, PartSource.CELL_ARCS).layout())
             .toList();
     CopyLinks links = new CopyLinks(exchange, snapshot.rankOfCell(), layouts);
-    int batchSize = chooseBatchSize(worker, layouts);
+    int batchSize =
+        chooseBatchSize(
+            worker, layouts, snapshot.layout().weightFormat().toDistanceLayout().getWordCount());
     ViolationLog violations = new ViolationLog();
     List<Summary> summaries = new ArrayList<>();
     for (int first = 0; first < sourceAddresses.length; first += batchSize) {
@@ -56,8 +58,9 @@ public final class DistanceVerifier {
     return new Result(violations.collectVerdict(exchange), summaries);
   }
 
-  private static int chooseBatchSize(Worker worker, List<CellLayout> layouts) {
-    long laneBytes = Long.BYTES * (1 + layouts.stream().mapToLong(CellLayout::getLocalCount).sum());
+  private static int chooseBatchSize(Worker worker, List<CellLayout> layouts, int wordCount) {
+    long laneBytes =
+        Long.BYTES * (1 + wordCount * layouts.stream().mapToLong(CellLayout::getLocalCount).sum());
     long laneCount =
         Reductions.minValue(worker.getExchange(), worker.getMemoryBudgetBytes() / 2 / laneBytes);
     return Integer.highestOneBit(Math.clamp(laneCount, 1, Long.SIZE));

@@ -32,11 +32,7 @@ class WaveRunnerTest {
   @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
   void matchesDijkstraOnRandomGraphs(long seed) {
     SplittableRandom random = new SplittableRandom(~seed);
-    int maxVertexCount = seed % 5 == 0 ? 2000 : 200;
-    TestGraph graph =
-        seed % 3 == 1
-            ? RandomGraphs.createExactGraph(seed, maxVertexCount)
-            : RandomGraphs.createMixedGraph(seed, maxVertexCount);
+    TestGraph graph = RandomGraphs.createMixedGraph(seed, seed % 5 == 0 ? 2000 : 200);
     int hubDegree = new int[] {1, 4, 8, 40, NO_HUBS}[random.nextInt(5)];
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(graph, 1 + random.nextInt(9), hubDegree, seed);
@@ -46,6 +42,16 @@ class WaveRunnerTest {
       delta = Double.doubleToLongBits((double) delta);
     }
     TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 1 + random.nextInt(5), delta, seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
+  void addsDoublesExactlyInCellsThatStoreOnlyTheirBoundary(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    TestGraph graph = RandomGraphs.createExactGraph(seed, 600);
+    TestSnapshot snapshot =
+        TestSnapshots.createSnapshot(graph, 1 + random.nextInt(2), seed % 2 == 0 ? 30 : NO_HUBS, 0);
+    TestJobs.runAndVerifyJob(graph, snapshot, graph.drawVertexIds(2, random), 2, 0, seed);
   }
 
   @Test

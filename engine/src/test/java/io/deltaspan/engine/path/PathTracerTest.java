@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.RandomGraphs;
@@ -16,6 +19,7 @@ import io.deltaspan.testing.TestGraph;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -33,6 +37,7 @@ class PathTracerTest {
   private static final class OracleCells implements PathCells {
     final TestSnapshot snapshot;
     final long sourceId;
+    final DistanceLayout arithmetic;
     final long[][] distances;
     final Set<Integer> decodedCells = new TreeSet<>();
     int callCount;
@@ -41,16 +46,20 @@ class PathTracerTest {
     OracleCells(TestGraph graph, TestSnapshot snapshot, long sourceId) {
       this.snapshot = snapshot;
       this.sourceId = sourceId;
+      arithmetic = graph.weightFormat().toDistanceLayout();
       distances =
           Arrays.stream(snapshot.layout().cellVertexCounts())
-              .mapToObj(long[]::new)
+              .mapToObj(arithmetic::createDistances)
               .toArray(long[][]::new);
       SequentialDijkstra oracle = new SequentialDijkstra(graph);
-      long[] expected = oracle.computeDistances(sourceId);
-      for (int vertex = 0; vertex < expected.length; vertex++) {
+      long[] expected = oracle.computeWords(sourceId);
+      for (int vertex = 0; vertex < oracle.getVertexIds().length; vertex++) {
         long address = snapshot.addresses().get(oracle.getVertexIds()[vertex]);
-        distances[VertexAddress.getCellIndex(address)][VertexAddress.getLocalIndex(address)] =
-            expected[vertex];
+        arithmetic.copyDistance(
+            expected,
+            vertex,
+            distances[VertexAddress.getCellIndex(address)],
+            VertexAddress.getLocalIndex(address));
       }
     }
 
@@ -59,7 +68,9 @@ class PathTracerTest {
       return new CellTracer.Distances() {
         @Override
         public long getMinimum() {
-          return WavePart.findMinimum(distances[cellIndex], distances[cellIndex].length);
+          int count = snapshot.layout().cellVertexCounts()[cellIndex];
+          return WavePart.findMinimum(
+              arithmetic.roundDistances(distances[cellIndex], count), count);
         }
 
         @Override
@@ -73,13 +84,12 @@ class PathTracerTest {
     @Override
     public CompletableFuture<long[]> readDistances(int cellIndex, int[] localIndexes) {
       long[] values = openCell(cellIndex).readDistances();
-      return CompletableFuture.completedFuture(
-          Arrays.stream(localIndexes).mapToLong(vertex -> values[vertex]).toArray());
+      return CompletableFuture.completedFuture(arithmetic.selectDistances(values, localIndexes));
     }
 
     @Override
     public CompletableFuture<List<PathArc>> traceVertices(
-        int cellIndex, int[] localIndexes, long minHubDistance) {
+        int cellIndex, int[] localIndexes, long minHubKey) {
       return transferArcs(
           CellTracer.traceVertices(
               snapshot.layout(),
@@ -87,12 +97,12 @@ class PathTracerTest {
               cellIndex,
               openCell(cellIndex),
               localIndexes,
-              minHubDistance));
+              minHubKey));
     }
 
     @Override
     public CompletableFuture<List<PathArc>> traceHubs(
-        int cellIndex, int[] hubIndexes, long distance, long minHubDistance) {
+        int cellIndex, int[] hubIndexes, long[] distance, long minHubKey) {
       return transferArcs(
           CellTracer.traceHubs(
               snapshot.layout(),
@@ -101,7 +111,7 @@ class PathTracerTest {
               openCell(cellIndex),
               hubIndexes,
               distance,
-              minHubDistance));
+              minHubKey));
     }
 
     private CompletableFuture<List<PathArc>> transferArcs(List<PathArc> arcs) {
@@ -119,7 +129,7 @@ class PathTracerTest {
       for (PathArc arc : route.arcs().reversed()) {
         steps.add(new Step(arc.edgeId(), arc.tailId(), headId, arc.weight(), distance));
         headId = arc.tailId();
-        distance = arc.tailDistance();
+        distance = arithmetic.roundDistance(Objects.requireNonNull(arc.tailDistance()), 0);
       }
       return steps.reversed();
     }
@@ -149,10 +159,12 @@ class PathTracerTest {
       TestGraph graph = RandomGraphs.createMixedGraph(seed, 300);
       // Half of the graphs get regions of zero weight; in float64, of weights that sums absorb.
       long[] weights = graph.edges().weights();
-      for (int edge = 0; seed % 4 < 2 && edge < weights.length; edge++) {
+      boolean changesWeights = seed % 4 < 2 && graph.weightFormat().exactSums() == null;
+      for (int edge = 0; changesWeights && edge < weights.length; edge++) {
         long negligible = graph.weightFormat().float64() ? Double.doubleToLongBits(1e-30) : 0;
         weights[edge] = random.nextInt(3) == 0 ? weights[edge] : negligible;
       }
+
       long[] vertexIds = graph.listVertexIds();
       long sourceId = vertexIds[random.nextInt(vertexIds.length)];
       SequentialPaths oracle = new SequentialPaths(graph, sourceId);
@@ -164,6 +176,16 @@ class PathTracerTest {
             .isEqualTo(oracle.listSteps(vertexIds[index]));
       }
     }
+  }
+
+  @Test
+  void choosesExactlyShorterRouteAmongEqualRoundedLengths() {
+    long one = Double.doubleToLongBits(1);
+    long tiny = Double.doubleToLongBits(1e-17);
+    EdgeBatch edges = TestGraph.fromTriples(true, 0, 1, tiny, 1, 2, one, 0, 2, one).edges();
+    TestGraph graph = new TestGraph(edges, true, WeightFormat.FLOAT64);
+    assertEdgeIds(graph, 0, 2, 0L, 1L);
+    assertEdgeIds(graph.withExactSums(), 0, 2, 2L);
   }
 
   @Test

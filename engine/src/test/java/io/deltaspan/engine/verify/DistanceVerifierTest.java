@@ -34,9 +34,14 @@ class DistanceVerifierTest {
       StoredDistances stored =
           (cellIndex, sourceIndex) -> {
             Cell cell = snapshot.getCell(cellIndex);
-            return Arrays.stream(cell.vertexIds(), 0, cell.layout().ownedCount())
-                .map(id -> distances[sourceIndex][Arrays.binarySearch(vertexIds, id)])
-                .toArray();
+            int[] indexes =
+                Arrays.stream(cell.vertexIds(), 0, cell.layout().ownedCount())
+                    .mapToInt(id -> Arrays.binarySearch(vertexIds, id))
+                    .toArray();
+            return graph
+                .weightFormat()
+                .toDistanceLayout()
+                .selectDistances(distances[sourceIndex], indexes);
           };
       AssignedSnapshot assigned = snapshot.assignCells(workerCount);
       return TestWorkers.runWorkers(
@@ -51,7 +56,7 @@ class DistanceVerifierTest {
 
   @Test
   void acceptsDijkstrasDistancesAndRejectsEveryPlantedChange() {
-    for (long seed = 0; seed < 60; seed++) {
+    for (long seed = 0; seed < 80; seed++) {
       SplittableRandom random = new SplittableRandom(~seed);
       TestGraph graph = RandomGraphs.createMixedGraph(seed, 200);
       int hubDegree = new int[] {1, 6, 20, Integer.MAX_VALUE}[random.nextInt(4)];
@@ -67,20 +72,27 @@ class DistanceVerifierTest {
               .mapToLong(index -> vertexIds[index])
               .toArray();
       long[][] distances =
-          Arrays.stream(sourceIds).mapToObj(dijkstra::computeDistances).toArray(long[][]::new);
+          Arrays.stream(sourceIds).mapToObj(dijkstra::computeWords).toArray(long[][]::new);
       DistanceVerifier.Result result = fixture.verifyDistances(sourceIds, distances);
       assertThat(result.verdict()).as("seed %d", seed).isEqualTo(new Verdict(0, List.of()));
       for (int source = 0; source < sourceIds.length; source++) {
-        assertSummary(result.summaries().get(source), distances[source], graph.weightFormat());
+        assertSummary(
+            result.summaries().get(source),
+            dijkstra.computeDistances(sourceIds[source]),
+            graph.weightFormat());
       }
       int source = random.nextInt(sourceIds.length);
       int vertex = random.nextInt(vertexIds.length);
-      long exact = distances[source][vertex];
+      // Of an exact sum, the last word changes: the rounded distance then mostly stays the same.
+      int wordCount = graph.weightFormat().toDistanceLayout().getWordCount();
+      boolean isReached = distances[source][vertex * wordCount] != UNREACHABLE;
+      int offset = vertex * wordCount + (isReached ? wordCount - 1 : 0);
+      long exact = distances[source][offset];
       for (long wrong :
           exact == UNREACHABLE
               ? new long[] {0, 1000}
               : new long[] {exact - 1, exact + 1, UNREACHABLE}) {
-        distances[source][vertex] = wrong;
+        distances[source][offset] = wrong;
         assertThat(fixture.verifyDistances(sourceIds, distances).verdict().violations())
             .as("seed %d, distance %d replaced by %d", seed, exact, wrong)
             .isNotEmpty()

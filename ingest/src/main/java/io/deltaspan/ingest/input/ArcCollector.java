@@ -9,6 +9,7 @@ import io.deltaspan.common.Hashing;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WeightSpan;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.runtime.Exchange;
@@ -67,8 +68,9 @@ final class ArcCollector {
     this.directed = directed;
   }
 
-  /** Moves the rows into {@code store}. A collective call. */
-  List<EdgeChunk> collectEdges(WeightFormat format, SpillStore store, List<String> notes) {
+  /** Moves the rows into {@code store}, and adds any doubles to {@code span}. A collective call. */
+  List<EdgeChunk> collectEdges(
+      WeightFormat format, SpillStore store, WeightSpan span, List<String> notes) {
     List<EdgeChunk> chunks = new ArrayList<>();
     input
         .getOwnChunks()
@@ -78,6 +80,9 @@ final class ArcCollector {
               ParsedRows rows = parsed.takeBatch(format, input.getFirstRowIndex(chunk));
               inspectRows(chunk, rows, format);
               EdgeBatch edges = selectEdges(rows);
+              if (format.float64()) {
+                span.addEdges(edges);
+              }
               if (edges.getEdgeCount() > 0) {
                 chunks.add(EdgeChunk.storeBatch(store, edges));
               }

@@ -1,6 +1,9 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
@@ -26,9 +29,15 @@ public final class InputGenerator {
     memory.reserveCapacity(0, generator.estimateEdgeCount());
     long[] edgeCounts = new long[generator.getBlockCount()];
     List<EdgeChunk> chunks = new ArrayList<>();
+    WeightFormat format = generator.getWeightFormat();
+    WeightSpan span = new WeightSpan();
     for (int block = exchange.getRank(); block < edgeCounts.length; block += workerCount) {
       exchange.checkAborted();
-      chunks.add(EdgeChunk.storeBatch(memory.store(), generator.generateBlock(block)));
+      EdgeBatch edges = generator.generateBlock(block);
+      if (format.float64()) {
+        span.addEdges(edges);
+      }
+      chunks.add(EdgeChunk.storeBatch(memory.store(), edges));
       edgeCounts[block] = chunks.getLast().edgeCount();
       worker.reportProgress("generate", (block + 1.0) / edgeCounts.length);
     }
@@ -37,7 +46,10 @@ public final class InputGenerator {
       long firstRowIndex = rowOffsets[exchange.getRank() + i * workerCount];
       chunks.set(i, chunks.get(i).renumberEdges(memory.store(), firstRowIndex));
     }
-    return new LoadedEdges(
-        chunks, VertexRange.EMPTY, generator.getWeightFormat(), false, null, List.of());
+    List<String> notes = new ArrayList<>();
+    if (format.float64()) {
+      format = WeightFormatSelector.selectExactSums(exchange, span, notes);
+    }
+    return new LoadedEdges(chunks, VertexRange.EMPTY, format, false, null, notes);
   }
 }

@@ -3,6 +3,7 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.Json;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.ingest.partition.EdgeChunk;
@@ -60,9 +61,13 @@ public final class InputReader {
             .convertIds(Boolean.TRUE.equals(request.normalizeIds()), memory.store());
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, notes);
+    WeightSpan span = new WeightSpan();
     List<EdgeChunk> chunks =
         new ArcCollector(exchange, input, request, directed)
-            .collectEdges(format, memory.store(), notes);
+            .collectEdges(format, memory.store(), span, notes);
+    if (format.float64() && !options.weights().float64()) {
+      format = WeightFormatSelector.selectExactSums(exchange, span, notes);
+    }
     EdgeBalancer.balanceEdges(exchange, chunks, memory.store());
     columns.describeColumns().ifPresent(notes::add);
     return new LoadedEdges(chunks, declaredVertices, format, directed, names, List.copyOf(notes));

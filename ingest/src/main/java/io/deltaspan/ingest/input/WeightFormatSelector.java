@@ -3,6 +3,7 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WeightSpan;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.WeightColumn;
@@ -12,10 +13,14 @@ import io.deltaspan.tables.edges.WeightReader;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /** Chooses the one weight format of a snapshot from the weights of all workers. */
 record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions options) {
-  /** Returns the format, adding to {@code notes} where it is not exact. A collective call. */
+  /**
+   * Returns how weights are stored, adding to {@code notes} where that is not exact. {@link
+   * #selectExactSums} completes a format of doubles. A collective call.
+   */
   WeightFormat selectFormat(List<String> notes) {
     if (options.float64()) {
       return WeightFormat.FLOAT64;
@@ -53,9 +58,27 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
     notes.add(
         cause
             + " leaves no headroom for distances in 64-bit fixed point, so weights are stored as float64."
-            + " Distances are then sums of doubles, and jobs are slower because they cannot use shortcuts."
+            + " A distance is then the exact sum of its doubles, rounded once."
             + " To keep fixed point, round the weights with --weight-decimals N.");
     return WeightFormat.FLOAT64;
+  }
+
+  /** Returns the format that adds all workers' doubles exactly. A collective call. */
+  static WeightFormat selectExactSums(Exchange exchange, WeightSpan ownSpan, List<String> notes) {
+    WeightSpan span = new WeightSpan(exchange.allReduce(ownSpan.counts(), Exchange.Reducer.SUM));
+    if (span.countBits() > WeightSpan.PAIR_BITS) {
+      notes.add(
+          String.format(
+              Locale.ROOT,
+              "the positive weights range from about %.0e to %.0e, so their exact sums need %d bits."
+                  + " Distances stay exact, but beyond %d bits jobs are slower and need more memory."
+                  + " To avoid that, correct the extreme weights, or round with --weight-decimals N.",
+              span.estimateMinWeight(),
+              span.estimateMaxWeight(),
+              span.countBits(),
+              WeightSpan.PAIR_BITS));
+    }
+    return WeightFormat.ofExactSums(span);
   }
 
   /** Names the weight with the most decimals and, if it is another one, the largest. */

@@ -8,6 +8,7 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.LoadRequest.InputFile;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WordScale;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.io.IOException;
@@ -132,15 +133,23 @@ class InputReaderTest extends LoadFixture {
   void fallsBackToFloat64WithANote() {
     InputFile file = upload("a", "0,1,12.5\n\n1,2,0.30000000000000004\n", 9);
     Outcome outcome = load(file);
-    assertThat(outcome.format()).isEqualTo(WeightFormat.FLOAT64);
+    assertThat(outcome.format().exactSums()).isEqualTo(new WordScale(2, -99));
     assertThat(outcome.edges()).containsExactly("0:0>1:12.5", "1:1>2:0.30000000000000004");
     assertThat(outcome.notes())
         .singleElement()
         .asString()
-        .contains("a, line 3: weight 0.30000000000000004", "shortcuts", "--weight-decimals");
+        .contains("a, line 3: weight 0.30000000000000004", "rounded once", "--weight-decimals");
     Outcome rounded = load(createRequest(file).withField("weight_decimals", 3));
     assertThat(rounded.edges()).containsExactly("0:0>1:12.5", "1:1>2:0.3");
     assertThat(rounded.notes()).containsExactly("rounded 1 weight(s) to 3 decimal(s)");
+  }
+
+  @Test
+  void notesWeightsWhoseExactSumsNeedMoreThanTwoWords() {
+    Outcome outcome = load(upload("a", "0,1,1e-30\n1,2,0\n"), upload("b", "2,3,1024\n"));
+    assertThat(outcome.format().toDistanceLayout().getWordCount()).isEqualTo(3);
+    assertThat(outcome.notes().getLast())
+        .contains("from about 8e-31 to 1e+03", "need 159 bits", "--weight-decimals");
   }
 
   @Test
@@ -153,8 +162,7 @@ class InputReaderTest extends LoadFixture {
             load(createRequest(large, upload("b", "1,2,0.25")).withField("weight_decimals", 1))
                 .error())
         .contains("b, line 1: weight 0.3", "does not fit");
-    assertThat(load(upload("a", "0,1,9223372036854775807\n")).format())
-        .isEqualTo(WeightFormat.FLOAT64);
+    assertThat(load(upload("a", "0,1,9223372036854775807\n")).format().exactSums()).isNotNull();
   }
 
   @Test

@@ -31,6 +31,7 @@ public final class CatalogViews {
         layout.directed(),
         detail.textIds() == null ? "integer" : "text",
         format.float64() ? "float64" : format.decimalCount() > 0 ? "decimal" : "integer",
+        format.exactSums() == null ? null : true,
         layout.countCells(),
         layout.hubCount(),
         layout.boundaryVertexCount(),

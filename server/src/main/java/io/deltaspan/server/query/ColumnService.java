@@ -6,7 +6,6 @@ import io.deltaspan.engine.path.CellTracer;
 import io.deltaspan.engine.path.PathArc;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -14,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of a {@link DistanceQuery}, as the node that stores the cell serves them. */
 final class ColumnService {
-  /** The distances of one source in one cell. */
+  /** The unrounded distances of one source in one cell. */
   record Column(String jobId, int sourceIndex, int cellIndex) {}
 
   record VertexLookup(Column column, int[] localIndexes) {}
 
-  record TraceLookup(Column column, int[] localIndexes, long minHubDistance) {}
+  record TraceLookup(Column column, int[] localIndexes, long minHubKey) {}
 
-  record HubLookup(Column column, int[] hubIndexes, long distance, long minHubDistance) {}
+  record HubLookup(Column column, int[] hubIndexes, long[] distance, long minHubKey) {}
 
   private static final RpcMethod.Codec<List<PathArc>> ARCS =
       new RpcMethod.Codec<>(PathArc::encodeArcs, PathArc::decodeArcs);
@@ -59,8 +58,14 @@ final class ColumnService {
   }
 
   private long[] serveDistances(VertexLookup lookup) {
-    long[] distances = serveColumn(lookup.column(), (_, stored) -> stored.readDistances());
-    return Arrays.stream(lookup.localIndexes()).mapToLong(index -> distances[index]).toArray();
+    return serveColumn(
+        lookup.column(),
+        (result, stored) ->
+            result
+                .layout()
+                .weightFormat()
+                .toDistanceLayout()
+                .selectDistances(stored.readDistances(), lookup.localIndexes()));
   }
 
   private List<PathArc> serveVertices(TraceLookup lookup) {
@@ -74,7 +79,7 @@ final class ColumnService {
                 cellIndex,
                 stored,
                 lookup.localIndexes(),
-                lookup.minHubDistance()));
+                lookup.minHubKey()));
   }
 
   private List<PathArc> serveHubs(HubLookup lookup) {
@@ -88,7 +93,7 @@ final class ColumnService {
                 stored,
                 lookup.hubIndexes(),
                 lookup.distance(),
-                lookup.minHubDistance()));
+                lookup.minHubKey()));
   }
 
   /** Starts to decode the cell, and returns the one that probably precedes it on the route. */
@@ -149,7 +154,7 @@ final class ColumnService {
         distances = columns.getIfPresent(column);
       }
       if (distances == null) {
-        distances = result.readDistances(column.cellIndex(), column.sourceIndex());
+        distances = result.readWords(column.cellIndex(), column.sourceIndex());
         columns.put(column, distances);
       }
       return distances;

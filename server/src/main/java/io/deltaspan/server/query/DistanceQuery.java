@@ -6,6 +6,7 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.engine.path.PathArc;
 import io.deltaspan.engine.path.PathCells;
 import io.deltaspan.engine.path.PathTracer;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.server.query.ColumnService.Column;
@@ -15,6 +16,7 @@ import io.deltaspan.server.query.ColumnService.VertexLookup;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@code distance} and {@code path} by calls to the nodes that store the cells. */
 public final class DistanceQuery {
-  /** The memory of an arc in a path search, with its share of the hash tables. */
-  private static final int BYTES_PER_ARC = 200;
+  /**
+   * The memory of an arc in a path search, with its share of the hash tables, but without its
+   * distance's words.
+   */
+  private static final int BYTES_PER_ARC = 216;
 
   /** A route that has needed this many calls is taken to be long, and its cells are prefetched. */
   private static final int PREFETCH_CALL_COUNT = 3;
@@ -51,7 +56,8 @@ public final class DistanceQuery {
     int[] localIndexes = {VertexAddress.getLocalIndex(address)};
     long[] distances =
         Futures.awaitResult(cells.readDistances(VertexAddress.getCellIndex(address), localIndexes));
-    return new Distance(source, vertex, formatDistance(result, distances[0]));
+    long distance = result.layout().weightFormat().toDistanceLayout().roundDistance(distances, 0);
+    return new Distance(source, vertex, formatDistance(result, distance));
   }
 
   public ShortestPath tracePath(String jobId, String source, String vertex) {
@@ -60,13 +66,14 @@ public final class DistanceQuery {
     long target =
         resolver.resolveVertices(result.snapshot(), "vertex", List.of(vertex)).addresses()[0];
     long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[cells.sourceIndex];
+    WeightFormat format = result.layout().weightFormat();
+    DistanceLayout arithmetic = format.toDistanceLayout();
+    long arcBytes = BYTES_PER_ARC + (long) Long.BYTES * arithmetic.getWordCount();
     PathTracer.Route route =
-        new PathTracer(
-                result.layout(), cells, sourceAddress, limiter.getRequestBytes() / BYTES_PER_ARC)
+        new PathTracer(result.layout(), cells, sourceAddress, limiter.getRequestBytes() / arcBytes)
             .traceRoute(target);
     List<PathArc> arcs = route.arcs();
     List<String> tails = nameTails(result, arcs);
-    WeightFormat format = result.layout().weightFormat();
     List<ShortestPath.Edge> edges = new ArrayList<>();
     for (int index = 0; index < arcs.size(); index++) {
       boolean isLast = index == arcs.size() - 1;
@@ -76,7 +83,11 @@ public final class DistanceQuery {
               tails.get(index),
               isLast ? vertex : tails.get(index + 1),
               format.format(arcs.get(index).weight()),
-              format.format(isLast ? route.distance() : arcs.get(index + 1).tailDistance())));
+              format.format(
+                  isLast
+                      ? route.distance()
+                      : arithmetic.roundDistance(
+                          Objects.requireNonNull(arcs.get(index + 1).tailDistance()), 0))));
     }
     return new ShortestPath(source, vertex, formatDistance(result, route.distance()), edges);
   }
@@ -117,14 +128,14 @@ public final class DistanceQuery {
 
     @Override
     public CompletableFuture<List<PathArc>> traceVertices(
-        int cellIndex, int[] localIndexes, long minHubDistance) {
+        int cellIndex, int[] localIndexes, long minHubKey) {
       if (++traceCount >= PREFETCH_CALL_COUNT) {
         prefetchRoute(cellIndex);
       }
       return callCell(
           cellIndex,
           ColumnService.TRACE_VERTICES,
-          column -> new TraceLookup(column, localIndexes, minHubDistance));
+          column -> new TraceLookup(column, localIndexes, minHubKey));
     }
 
     /** Runs ahead of the search, so that the cells of a route are decoded in parallel. */
@@ -138,11 +149,11 @@ public final class DistanceQuery {
 
     @Override
     public CompletableFuture<List<PathArc>> traceHubs(
-        int cellIndex, int[] hubIndexes, long distance, long minHubDistance) {
+        int cellIndex, int[] hubIndexes, long[] distance, long minHubKey) {
       return callCell(
           cellIndex,
           ColumnService.TRACE_HUBS,
-          column -> new HubLookup(column, hubIndexes, distance, minHubDistance));
+          column -> new HubLookup(column, hubIndexes, distance, minHubKey));
     }
 
     private <Q, R> CompletableFuture<R> callCell(

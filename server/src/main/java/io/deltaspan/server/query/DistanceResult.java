@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.deltastepping.SourceTotals;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -31,6 +32,7 @@ public final class DistanceResult {
 
   private final String jobId;
   private final SsspSpec spec;
+  private final DistanceLayout arithmetic;
   private final NavigableMap<Integer, StoredWave> waveOfFirstSource = new TreeMap<>();
   private final List<SourceTotals> totals;
   private final long maxDistance;
@@ -44,6 +46,7 @@ public final class DistanceResult {
       LongAdder decodedColumnCount) {
     this.decodedColumnCount = decodedColumnCount;
     jobId = job.jobId();
+    arithmetic = layout.weightFormat().toDistanceLayout();
     spec = SsspSpec.decode(job);
     totals = SsspDetail.listSourceTotals(job);
     maxDistance = totals.stream().mapToLong(SourceTotals::maxDistance).max().orElse(0);
@@ -98,13 +101,29 @@ public final class DistanceResult {
     Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
     decodedColumnCount.increment();
     long[] distances = wave.getValue().readDistances(cellIndex, sourceIndex - wave.getKey());
+    verifyMinimum(distances, cellIndex, sourceIndex);
+    return distances;
+  }
+
+  /** Returns the same distances unrounded, in the snapshot's {@link DistanceLayout}. */
+  public long[] readWords(int cellIndex, int sourceIndex) {
+    Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
+    decodedColumnCount.increment();
+    long[] words = wave.getValue().readWords(cellIndex, sourceIndex - wave.getKey());
+    verifyMinimum(
+        arithmetic.roundDistances(words, words.length / arithmetic.getWordCount()),
+        cellIndex,
+        sourceIndex);
+    return words;
+  }
+
+  private void verifyMinimum(long[] distances, int cellIndex, int sourceIndex) {
     if (WavePart.findMinimum(distances, distances.length) != readMinimum(cellIndex, sourceIndex)) {
       throw new DeltaspanException(
           ErrorCode.DATA_LOST,
           "the stored minimum of source index %d in cell %d does not match its distances"
               .formatted(sourceIndex, cellIndex));
     }
-    return distances;
   }
 
   /**

@@ -55,6 +55,12 @@ final class StoredWave {
         : plainReader.readDistances(cellIndex, source);
   }
 
+  long[] readWords(int cellIndex, int source) {
+    return indexedReader != null
+        ? indexedReader.readWords(cellIndex, source)
+        : plainReader.readWords(cellIndex, source);
+  }
+
   /**
    * Returns, for each of {@code sources}, its distances to the vertices at {@code localIndexes}.
    */

@@ -87,7 +87,7 @@ final class VerifyProgram implements StepProgram {
             Arrays.stream(indexes)
                 .mapToLong(index -> stored.getSpec().sourceAddresses()[index])
                 .toArray(),
-            (cell, source) -> stored.readDistances(cell, indexes[source]));
+            (cell, source) -> stored.readWords(cell, indexes[source]));
     List<String> mismatches = new ArrayList<>();
     for (int source = 0; source < result.summaries().size(); source++) {
       DistanceVerifier.Summary expected = result.summaries().get(source);
