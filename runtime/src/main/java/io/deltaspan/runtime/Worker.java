@@ -7,6 +7,11 @@ public interface Worker {
   /** Returns the bytes that this worker may allocate, cached values included. */
   long getMemoryBudgetBytes();
 
+  /** Returns the workers of this node, which share its cached values and have equal budgets. */
+  default int countNodeWorkers() {
+    return 1;
+  }
+
   /** Reports how much of the current step is done, from 0 to 1. */
   void reportProgress(String phase, double fraction);
 

@@ -39,16 +39,26 @@ public final class MergedGraph {
         }
       }
     }
-    int capacity =
-        Math.toIntExact(
-            hubSlots.slots().length + cells.stream().mapToLong(SearchGraph::getArcCount).sum());
-    ArcColumns arcs = new ArcColumns(capacity, cells.getFirst().wordCount);
+    int[] rowStarts = new int[vertexCount + 1];
     for (SearchGraph cell : cells) {
-      appendCell(arcs, cell, hubSlots);
+      int start = cellStarts[cell.layout.cellIndex()];
+      for (int source = 0; source < cell.layout.getFirstGhost(); source++) {
+        int arcCount =
+            cell.rowStarts[source + 1]
+                - cell.rowStarts[source]
+                + listHubCopies(hubSlots, cell.layout, source).length;
+        rowStarts[start + source + 1] = Math.addExact(rowStarts[start + source], arcCount);
+      }
     }
     graph =
-        arcs.buildGraph(
-            new CellLayout(0, 0, vertexCount, vertexCount, new int[0], new long[0]), true);
+        new SearchGraph(
+            new CellLayout(0, 0, vertexCount, vertexCount, new int[0], new long[0]),
+            rowStarts,
+            cells.getFirst().wordCount,
+            cells.stream()
+                .mapToLong(cell -> cell.keyBits)
+                .reduce(0, (left, right) -> left | right));
+    cells.forEach(cell -> copyRows(cell, hubSlots));
   }
 
   /** Returns the merged index of an owned vertex of a cell, or of the hub that a mirror copies. */
@@ -57,7 +67,8 @@ public final class MergedGraph {
     return owners[start + Objects.checkIndex(localIndex, cellStarts[cellIndex + 1] - start)];
   }
 
-  private void appendCell(ArcColumns arcs, SearchGraph cell, HubSlots hubSlots) {
+  /** Rows stay sorted, because the arcs to mirrors come first. */
+  private void copyRows(SearchGraph cell, HubSlots hubSlots) {
     CellLayout layout = cell.layout;
     int start = cellStarts[layout.cellIndex()];
     int firstGhost = layout.getFirstGhost();
@@ -69,20 +80,22 @@ public final class MergedGraph {
     }
     long[] weight = new long[cell.wordCount];
     for (int source = 0; source < firstGhost; source++) {
-      if (source >= layout.firstHub() && source < layout.ownedCount()) {
-        for (int copy : listHubCopies(hubSlots, layout, source)) {
-          arcs.appendArc(start + source, copy, new long[cell.wordCount]);
-        }
+      int mergedArc = graph.rowStarts[start + source];
+      for (int copy : listHubCopies(hubSlots, layout, source)) {
+        graph.setArc(mergedArc++, copy, new long[cell.wordCount], 0);
       }
       for (int arc = cell.rowStarts[source]; arc < cell.rowStarts[source + 1]; arc++) {
         cell.copyWeight(arc, weight);
-        arcs.appendArc(start + source, targets[cell.getTarget(arc)], weight);
+        graph.setArc(mergedArc++, targets[cell.getTarget(arc)], weight, 0);
       }
     }
   }
 
-  /** Returns the merged indexes of the hub in {@code slot} and of its mirrors. */
+  /** Returns the merged indexes of a hub owned in {@code slot} and of its mirrors, or none. */
   private int[] listHubCopies(HubSlots hubSlots, CellLayout layout, int slot) {
+    if (slot < layout.firstHub() || slot >= layout.ownedCount()) {
+      return new int[0];
+    }
     int hubIndex = layout.hubIndexes()[slot - layout.firstHub()];
     return IntStream.range(hubSlots.getFirstEntry(hubIndex), hubSlots.getFirstEntry(hubIndex + 1))
         .map(entry -> cellStarts[hubSlots.graphIndexes()[entry]] + hubSlots.slots()[entry])

@@ -69,7 +69,8 @@ public final class SearchGraph {
 
   final int[] chunkStarts;
 
-  private SearchGraph(CellLayout layout, int[] rowStarts, int wordCount, long keyBits) {
+  /** The caller sets every arc with {@link #setArc} before it shares the graph. */
+  SearchGraph(CellLayout layout, int[] rowStarts, int wordCount, long keyBits) {
     this.layout = layout;
     this.rowStarts = rowStarts;
     this.wordCount = wordCount;
@@ -205,7 +206,7 @@ public final class SearchGraph {
     return Integer.toUnsignedLong(arcs[offset]) | (long) arcs[offset + 1] << 32;
   }
 
-  private void setArc(int arc, int target, long[] weights, int edge) {
+  void setArc(int arc, int target, long[] weights, int edge) {
     arcs[arc * stride] = target;
     for (int half = 0; half < stride - 1; half++) {
       arcs[arc * stride + 1 + half] =

@@ -20,8 +20,7 @@ public record AssignedLevel(
   public static AssignedLevel loadLevel(
       Exchange exchange, PartSource indexParts, IndexSummary summary, int level, int sourceCount) {
     IndexLevel stored = summary.levels.get(level);
-    GroupOwners owners =
-        new GroupOwners(level, stored.groups().countGroups(), exchange.getWorkerCount());
+    GroupOwners owners = stored.assignGroups(level, exchange.getWorkerCount());
     SortedMap<Integer, GroupIndex> ownGroups = new TreeMap<>();
     for (int group : owners.listGroups(exchange.getRank(), sourceCount)) {
       ownGroups.put(group, stored.loadGroup(indexParts, group));

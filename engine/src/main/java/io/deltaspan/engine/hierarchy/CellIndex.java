@@ -10,6 +10,7 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.format.index.SweepProgram;
+import java.util.BitSet;
 
 /**
  * The result of contracting a cell or a group of cells: what remains, and the sweep of the rest.
@@ -27,12 +28,14 @@ public record CellIndex(CoreCell core, SweepProgram program) {
 
   public static CellIndex build(
       CoreCell cell,
+      BitSet blockedVertices,
       DistanceLayout arithmetic,
       boolean directed,
       ContractionOptions options,
       Runnable checkAborted) {
     ContractedCell contracted =
-        CellContractor.contractCell(cell, arithmetic, directed, options, checkAborted);
+        CellContractor.contractCell(
+            cell, blockedVertices, arithmetic, directed, options, checkAborted);
     return new CellIndex(
         CoreCell.extract(cell.layout(), contracted),
         SweepCompiler.compileProgram(cell.layout(), directed, contracted));

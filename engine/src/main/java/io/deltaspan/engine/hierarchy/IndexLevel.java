@@ -9,13 +9,24 @@ import io.deltaspan.format.index.CellGroups;
  * One level of groups in an index.
  *
  * @param firstPart the index of the first group's part
+ * @param groupArcCounts the arcs of each group before its contraction; empty in version 1
  * @param remainingArcCount the arcs of the graph that the level's contraction leaves
+ * @param remainingVertexCount its vertices; an upper bound in version 1
  * @param remainingBytes the memory of that graph
  */
 public record IndexLevel(
-    CellGroups groups, int firstPart, long remainingArcCount, long remainingBytes) {
+    CellGroups groups,
+    int firstPart,
+    long[] groupArcCounts,
+    long remainingVertexCount,
+    long remainingArcCount,
+    long remainingBytes) {
   public int getEndPart() {
     return firstPart + groups.countGroups();
+  }
+
+  GroupOwners assignGroups(int level, int workerCount) {
+    return GroupOwners.assignGroups(level, groups.countGroups(), groupArcCounts, workerCount);
   }
 
   public GroupIndex loadGroup(PartSource indexParts, int group) {
@@ -25,10 +36,17 @@ public record IndexLevel(
   void write(ByteWriter output) {
     output.putPackedInts(groups.firstMembers()).putInt(firstPart);
     output.putLong(remainingArcCount).putLong(remainingBytes);
+    output.putLong(remainingVertexCount).putPackedLongs(groupArcCounts);
   }
 
-  static IndexLevel read(ByteReader input) {
-    return new IndexLevel(
-        new CellGroups(input.getPackedInts()), input.getInt(), input.getLong(), input.getLong());
+  static IndexLevel read(ByteReader input, int version) {
+    CellGroups groups = new CellGroups(input.getPackedInts());
+    int firstPart = input.getInt();
+    long arcCount = input.getLong();
+    long bytes = input.getLong();
+    // A vertex takes 4 bytes, and an arc at least 8.
+    long vertexCount = version == 1 ? (bytes - 8 * arcCount) / 4 : input.getLong();
+    long[] groupArcCounts = version == 1 ? new long[0] : input.getPackedLongs();
+    return new IndexLevel(groups, firstPart, groupArcCounts, vertexCount, arcCount, bytes);
   }
 }

@@ -1,21 +1,23 @@
 package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.deltastepping.MergedGraph;
+import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The part of an index that every worker reads. It also caches the node's merged top graph. */
 public final class IndexSummary {
-  private static final int FORMAT_VERSION = 1;
+  private static final String FORMAT_NAME = "index summary";
+  private static final String LEVELS = "levels";
 
   private static final PartSource.Decoder<IndexSummary> DECODER =
       new PartSource.Decoder<>(
-          IndexSummary::new, summary -> 8L * summary.levels.getFirst().groups().countGroups());
+          IndexSummary::new, summary -> 16L * summary.levels.getFirst().groups().countGroups());
 
   /** A cache entry that reserves memory for the merged graph; its first user fills it. */
   private static final class MergedEntry {
@@ -41,16 +43,19 @@ public final class IndexSummary {
   public final List<IndexLevel> levels = new ArrayList<>();
 
   private IndexSummary(byte[] content) {
-    ByteReader input = FormatVersion.openPart(content, "index summary", FORMAT_VERSION);
+    ByteReader input =
+        content[0] == 1
+            ? FormatVersion.openPart(content, FORMAT_NAME, 1)
+            : new Part(content, FORMAT_NAME, Set.of()).openSection(LEVELS);
     while (input.hasRemaining()) {
-      levels.add(IndexLevel.read(input));
+      levels.add(IndexLevel.read(input, content[0]));
     }
   }
 
   public static byte[] encode(List<IndexLevel> levels) {
-    ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION);
-    levels.forEach(level -> level.write(output));
-    return output.toByteArray();
+    Part.Writer part = new Part.Writer();
+    levels.forEach(level -> level.write(part.openSection(LEVELS)));
+    return part.encode();
   }
 
   public static IndexSummary load(PartSource indexParts, int cellCount) {

@@ -7,9 +7,9 @@ import io.deltaspan.engine.deltastepping.SearchGraph;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.runtime.Worker;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -42,25 +42,28 @@ public record TopGraphStripes(IndexLevel top) {
     }
   }
 
-  /** Reads all stripes at once, since each may need a new connection. */
+  /** Reads many stripes at once, since each may need a new connection, and decodes in parallel. */
   MergedGraph readGraph(PartSource indexParts) {
+    return new MergedGraph(
+        mapConcurrently(top.groups().countGroups(), group -> readGroup(indexParts, group)));
+  }
+
+  private SearchGraph readGroup(PartSource indexParts, int group) {
     int stripeCount = countStripesPerGroup();
-    byte[][] stripes =
-        IntStream.range(0, stripeCount * top.groups().countGroups())
-            .boxed()
-            .gather(
-                Gatherers.mapConcurrent(
-                    MAX_STRIPE_COUNT, stripe -> indexParts.readPart(top.getEndPart() + stripe)))
-            .toArray(byte[][]::new);
-    List<SearchGraph> graphs = new ArrayList<>();
-    for (int first = 0; first < stripes.length; first += stripeCount) {
-      ByteWriter content = new ByteWriter();
-      for (int stripe = first; stripe < first + stripeCount; stripe++) {
-        content.putBytes(stripes[stripe], 0, stripes[stripe].length);
-      }
-      graphs.add(decodeGraph(content.toByteArray()));
+    int firstPart = top.getEndPart() + group * stripeCount;
+    ByteWriter content = new ByteWriter();
+    for (byte[] stripe :
+        mapConcurrently(stripeCount, index -> indexParts.readPart(firstPart + index))) {
+      content.putBytes(stripe, 0, stripe.length);
     }
-    return new MergedGraph(graphs);
+    return decodeGraph(content.toByteArray());
+  }
+
+  private static <T> List<T> mapConcurrently(int count, Function<Integer, T> function) {
+    return IntStream.range(0, count)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(MAX_STRIPE_COUNT, function))
+        .toList();
   }
 
   /** Version 1 is the bare graph, whose first byte is 0 or 1. */

@@ -152,6 +152,11 @@ final class StepExecution implements StepDriver.RunningStep {
     }
 
     @Override
+    public int countNodeWorkers() {
+      return threadCount;
+    }
+
+    @Override
     public void reportProgress(String phase, double fraction) {
       if (reportsProgress) {
         progress = new JobRecord.Progress(phase, fraction * stepShare);

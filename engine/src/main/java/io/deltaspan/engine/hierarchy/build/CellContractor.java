@@ -4,6 +4,7 @@ import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -19,7 +20,9 @@ import java.util.stream.IntStream;
  *
  * <p>There is no global priority queue. Each region contracts, lowest priority first, its vertices
  * up to the pass's threshold, which is a percentile of the priorities that the previous pass left.
- * Passes end when they no longer shrink the graph in proportion to their cost.
+ * A pass skips each vertex that was blocked and has lost no neighbor since, so an area that cannot
+ * be contracted is examined once, not in every pass and on every level. Passes end when they no
+ * longer shrink the graph in proportion to their cost.
  */
 public final class CellContractor {
   /** The priority of a vertex that must stay unless its arcs change. */
@@ -79,16 +82,19 @@ public final class CellContractor {
    * Contracts {@code cell}, whose {@code arithmetic} must be associative. The result is
    * deterministic.
    *
+   * @param blockedVertices those that an earlier contraction left although they were interior
    * @param checkAborted called regularly; it ends the contraction by throwing
    */
   public static ContractedCell contractCell(
       CoreCell cell,
+      BitSet blockedVertices,
       DistanceLayout arithmetic,
       boolean directed,
       ContractionOptions options,
       Runnable checkAborted) {
     CellContractor contractor =
         new CellContractor(cell, arithmetic, directed, options, checkAborted);
+    blockedVertices.stream().forEach(vertex -> contractor.priorities[vertex] = BLOCKED);
     contractor.contractInterior();
     return contractor.buildResult();
   }
@@ -99,8 +105,10 @@ public final class CellContractor {
     long initialCost = computeCoreCost(remaining);
     long cost = initialCost;
     int threshold = FIRST_THRESHOLD;
+    int[] candidates = selectCandidates(remaining);
     for (int pass = 0; ; pass++) {
-      runPass(remaining, threshold);
+      int visitedCount = candidates.length;
+      runPass(candidates, threshold);
       remaining =
           Arrays.stream(remaining).filter(vertex -> priorities[vertex] != CONTRACTED).toArray();
       int[] open =
@@ -111,9 +119,11 @@ public final class CellContractor {
               .toArray();
       long previousCost = cost;
       cost = computeCoreCost(remaining);
-      boolean thresholdWasGuess = pass == 0 && open.length > remaining.length / 10;
+      candidates = selectCandidates(remaining);
+      long passCost = computeCoreCost(candidates);
+      boolean thresholdWasGuess = pass == 0 && open.length > visitedCount / 10;
       if (!thresholdWasGuess
-          && previousCost - cost <= MIN_SHRINKAGE * cost * cost / (initialCost + 1)) {
+          && previousCost - cost <= MIN_SHRINKAGE * passCost * passCost / (initialCost + 1)) {
         return;
       }
       if (open.length > 0) {
@@ -128,12 +138,18 @@ public final class CellContractor {
         .sum();
   }
 
-  private void runPass(int[] remaining, int threshold) {
-    for (int vertex : remaining) {
+  private int[] selectCandidates(int[] remaining) {
+    return Arrays.stream(remaining)
+        .filter(vertex -> priorities[vertex] != BLOCKED || stale[vertex])
+        .toArray();
+  }
+
+  private void runPass(int[] candidates, int threshold) {
+    for (int vertex : candidates) {
       pending[vertex] = graph.countEdges(vertex) < Region.MAX_SIZE / 2;
       priorities[vertex] = BLOCKED;
     }
-    for (int seed : remaining) {
+    for (int seed : candidates) {
       if (pending[seed]) {
         checkAborted.run();
         region.growFrom(seed, pending);

@@ -63,6 +63,17 @@ final class GroupMerger {
         .toList();
   }
 
+  /** Returns the merged indexes of the vertices that were already interior in their member. */
+  BitSet findBlockedVertices() {
+    BitSet blocked = new BitSet();
+    for (int member = 0; member < members.size(); member++) {
+      CellLayout layout = members.get(member).layout();
+      Arrays.stream(localIndexes.get(member), layout.boundaryCount(), layout.firstHub())
+          .forEach(blocked::set);
+    }
+    return blocked;
+  }
+
   /** Adds, for each member, an array with the merged {@link VertexAddress} of its own vertices. */
   void putAddresses(Map<Integer, long[]> addressesByCell) {
     for (int member = 0; member < members.size(); member++) {

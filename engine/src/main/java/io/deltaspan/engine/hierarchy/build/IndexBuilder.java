@@ -23,6 +23,7 @@ import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,11 +48,7 @@ public final class IndexBuilder {
 
   /** This worker's groups of one level, and the totals of all workers. */
   private record BuiltLevel(
-      IndexLevel level,
-      AssignedLevel assigned,
-      List<CoreCell> cores,
-      long remainingVertexCount,
-      long sweepArcCount) {}
+      IndexLevel level, AssignedLevel assigned, List<CoreCell> cores, long sweepArcCount) {}
 
   private final Worker worker;
   private final Exchange exchange;
@@ -107,7 +104,7 @@ public final class IndexBuilder {
     for (int cellIndex : cellIndexes) {
       // Bypasses the cache: indexed jobs do not read the cell again.
       Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
-      CellIndex index = contractGraph(CoreCell.fromCell(cell, arithmetic));
+      CellIndex index = contractGraph(CoreCell.fromCell(cell, arithmetic), new BitSet());
       int cellCount = snapshot.layout().countCells();
       worker.writePart(cellIndex, index.encodePart(cellCount));
       cache.putDecoded(
@@ -122,9 +119,14 @@ public final class IndexBuilder {
     return cores;
   }
 
-  private CellIndex contractGraph(CoreCell graph) {
+  private CellIndex contractGraph(CoreCell graph, BitSet blockedVertices) {
     return CellIndex.build(
-        graph, arithmetic, directed, ContractionOptions.DEFAULT, exchange::checkAborted);
+        graph,
+        blockedVertices,
+        arithmetic,
+        directed,
+        ContractionOptions.DEFAULT,
+        exchange::checkAborted);
   }
 
   private IndexOutput contractLevels(List<CoreCell> cores) {
@@ -165,7 +167,7 @@ public final class IndexBuilder {
     }
     long topArcCount = top.level().remainingArcCount();
     return new IndexOutput(
-        top.remainingVertexCount(),
+        top.level().remainingVertexCount(),
         topArcCount,
         totalSweepArcCount,
         WorkCounters.collectTraffic(exchange),
@@ -185,7 +187,10 @@ public final class IndexBuilder {
   /** Collective: merges and contracts each of {@code groups}; {@code cores} are of any members. */
   private BuiltLevel contractLevel(
       List<CoreCell> cores, CellGroups groups, int level, int firstPart) {
-    GroupOwners owners = new GroupOwners(level, groups.countGroups(), exchange.getWorkerCount());
+    long[] groupArcCounts = countGroupArcs(cores, groups);
+    GroupOwners owners =
+        GroupOwners.assignGroups(
+            level, groups.countGroups(), groupArcCounts, exchange.getWorkerCount());
     int[] rankOfMember = new int[groups.countMembers()];
     Arrays.setAll(rankOfMember, member -> owners.getRank(groups.findGroup(member), 0));
     SortedMap<Integer, CoreCell> members = sendCores(cores, rankOfMember);
@@ -208,7 +213,7 @@ public final class IndexBuilder {
     List<CoreCell> remainingCores = new ArrayList<>();
     for (GroupMerger merger : mergers) {
       CoreCell cell = merger.mergeCells(addressesByMember, directed);
-      CellIndex index = contractGraph(cell);
+      CellIndex index = contractGraph(cell, merger.findBlockedVertices());
       assigned
           .ownGroups()
           .put(
@@ -216,11 +221,22 @@ public final class IndexBuilder {
               GroupIndex.create(index.program(), merger.listMemberIndexes()));
       remainingCores.add(index.core());
     }
-    return summarizeLevel(assigned, remainingCores, firstPart);
+    return summarizeLevel(assigned, remainingCores, firstPart, groupArcCounts);
+  }
+
+  /** Collective: returns the arcs of each group's members. */
+  private long[] countGroupArcs(List<CoreCell> cores, CellGroups groups) {
+    long[] arcCounts = new long[groups.countGroups()];
+    for (CoreCell core : cores) {
+      arcCounts[groups.findGroup(core.layout().cellIndex())] +=
+          (directed ? 1L : 2L) * core.sources().length;
+    }
+    return exchange.allReduce(arcCounts, Exchange.Reducer.SUM);
   }
 
   /** Collective: adds up the sizes of all workers' groups and of the graph that they leave. */
-  private BuiltLevel summarizeLevel(AssignedLevel assigned, List<CoreCell> cores, int firstPart) {
+  private BuiltLevel summarizeLevel(
+      AssignedLevel assigned, List<CoreCell> cores, int firstPart, long[] groupArcCounts) {
     long arcCount = 0;
     long memoryBytes = 0;
     long vertexCount = 0;
@@ -237,8 +253,10 @@ public final class IndexBuilder {
         exchange.allReduce(
             new long[] {arcCount, memoryBytes, vertexCount, groupSweepArcCount},
             Exchange.Reducer.SUM);
-    IndexLevel level = new IndexLevel(assigned.groups(), firstPart, totals[0], totals[1]);
-    return new BuiltLevel(level, assigned, cores, totals[2], totals[3]);
+    IndexLevel level =
+        new IndexLevel(
+            assigned.groups(), firstPart, groupArcCounts, totals[2], totals[0], totals[1]);
+    return new BuiltLevel(level, assigned, cores, totals[3]);
   }
 
   /** Collective: sends each core to the worker of its group. Returns those received, by cell. */

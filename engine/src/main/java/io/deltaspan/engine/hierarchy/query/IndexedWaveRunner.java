@@ -48,11 +48,23 @@ public final class IndexedWaveRunner {
 
   private static final int SCALAR_COST_FACTOR = 40;
 
-  /** One worker needs about 1 s for a search of a graph of this size. */
-  private static final long MAX_REPLICATED_BYTES = 256 << 20;
+  /** A top graph of this size is always replicated. One worker searches it in about 1 s. */
+  private static final long SMALL_TOP_BYTES = 256 << 20;
 
-  /** Merging the top graph briefly takes this many times its size. */
-  private static final int MERGE_MEMORY_FACTOR = 6;
+  /** The arcs of the merged graph are one array of ints. */
+  private static final long MAX_TOP_BYTES = 6L << 30;
+
+  /**
+   * A larger top graph is replicated if at least one worker in this many has a source to search.
+   * The distributed search leaves workers idle by that factor (journal/uniform-regions.md).
+   */
+  private static final int DISTRIBUTED_IMBALANCE = 4;
+
+  /** Merging the top graph briefly takes this many times its size, once per node. */
+  private static final int MERGE_MEMORY_FACTOR = 3;
+
+  /** The state and the encoded result of one search of the top graph. */
+  private static final int SEARCH_BYTES_PER_WORD = 48;
 
   private final Worker worker;
   private final Exchange exchange;
@@ -84,7 +96,15 @@ public final class IndexedWaveRunner {
    */
   public static WaveOutput runWave(
       Worker worker, AssignedSnapshot snapshot, PartSource indexParts, WaveRequest request) {
-    return runWave(worker, snapshot, indexParts, request, MAX_REPLICATED_BYTES);
+    int workerCount = worker.getExchange().getWorkerCount();
+    int searcherCount =
+        Math.min(request.sourceAddresses().length, ReplicatedSearch.countSearchers(workerCount));
+    return runWave(
+        worker,
+        snapshot,
+        indexParts,
+        request,
+        DISTRIBUTED_IMBALANCE * searcherCount >= workerCount ? MAX_TOP_BYTES : SMALL_TOP_BYTES);
   }
 
   /** Searches a top graph of more than {@code maxReplicatedBytes} with {@link DeltaStepping}. */
@@ -119,7 +139,9 @@ public final class IndexedWaveRunner {
       levels.add(AssignedLevel.loadLevel(exchange, indexParts, summary, level, sourceCount));
       fits = estimateFixedBytes() <= worker.getMemoryBudgetBytes();
     }
-    fits &= MERGE_MEMORY_FACTOR * topBytes + estimateFixedBytes() <= worker.getMemoryBudgetBytes();
+    fits &=
+        estimateReplicaBytes(MERGE_MEMORY_FACTOR) + estimateFixedBytes()
+            <= worker.getMemoryBudgetBytes();
     if (fits && ReplicatedSearch.findSearcherIndex(exchange, sourceCount) >= 0) {
       // Fills the cache while other workers still load their groups.
       summary.loadMergedGraph(indexParts);
@@ -133,6 +155,14 @@ public final class IndexedWaveRunner {
       distributedGraphs.add(indexParts.getDecoded(partIndex, GroupIndex.REMAINING_GRAPH));
     }
     return false;
+  }
+
+  /** Returns this worker's share of the node's copies of the top graph, plus one search. */
+  private long estimateReplicaBytes(int copyCount) {
+    IndexLevel top = summary.levels.getLast();
+    int wordCount = snapshot.layout().weightFormat().toDistanceLayout().getWordCount();
+    return copyCount * top.remainingBytes() / worker.countNodeWorkers()
+        + top.remainingVertexCount() * wordCount * SEARCH_BYTES_PER_WORD;
   }
 
   private long estimateFixedBytes() {
@@ -166,7 +196,7 @@ public final class IndexedWaveRunner {
           default -> SCALAR_COST_FACTOR;
         };
     return new WaveWidth(
-        estimateFixedBytes() + (replicated ? 2 * top.remainingBytes() : 0),
+        estimateFixedBytes() + (replicated ? estimateReplicaBytes(1) : 0),
         distributedGraphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum()
             + levels.stream().mapToLong(AssignedLevel::estimateBytesPerSource).sum()
             + programs.stream()

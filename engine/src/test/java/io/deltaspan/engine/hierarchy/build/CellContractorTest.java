@@ -13,6 +13,7 @@ import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -102,7 +103,12 @@ class CellContractorTest {
       Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
     DistanceLayout arithmetic = DistanceLayout.FIXED_POINT;
     return CellContractor.contractCell(
-        CoreCell.fromCell(cell, arithmetic), arithmetic, directed, options, checkAborted);
+        CoreCell.fromCell(cell, arithmetic),
+        new BitSet(),
+        arithmetic,
+        directed,
+        options,
+        checkAborted);
   }
 
   /** Returns a square grid whose streets alternate in direction. */

@@ -14,6 +14,7 @@ import io.deltaspan.format.snapshot.CellLayout;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +159,7 @@ class ExactContractionTest {
 
     ContractedCell contractCell() {
       return CellContractor.contractCell(
-          cell, arithmetic, directed, ContractionOptions.DEFAULT, () -> {});
+          cell, new BitSet(), arithmetic, directed, ContractionOptions.DEFAULT, () -> {});
     }
   }
 

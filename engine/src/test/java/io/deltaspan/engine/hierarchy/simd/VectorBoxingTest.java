@@ -18,6 +18,7 @@ import io.deltaspan.format.snapshot.CellLayout;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -70,7 +71,9 @@ class VectorBoxingTest {
 
     private static SweepProgram buildProgram(DistanceLayout layout) {
       CoreCell cell = CoreCell.fromCell(createGrid(), layout);
-      return CellIndex.build(cell, layout, false, ContractionOptions.DEFAULT, () -> {}).program();
+      return CellIndex.build(
+              cell, new BitSet(), layout, false, ContractionOptions.DEFAULT, () -> {})
+          .program();
     }
 
     private static long measureSweep(DistanceLayout layout, int width) {
