@@ -8,7 +8,9 @@ import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
 import io.deltaspan.tables.edges.TextTable.Row;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Recognizes the row names of R's write.table: a unique first field for which the header has no
@@ -23,14 +25,18 @@ final class RowNames {
 
   private static final Pattern ROW_WITH_EMPTY_END = Pattern.compile("\"[0-9]+\" [^\"].* ");
 
+  private static final Pattern FRACTION = Pattern.compile("[0-9]+[.,][0-9]+");
+
   private RowNames() {}
 
   /**
    * Returns whether every row starts with a unique value, and has one field more than the header.
+   * An empty first name already stands for row names.
    */
   static boolean arePossible(TextTable table) {
     List<Row> rows = table.getSample();
     return !rows.isEmpty()
+        && !table.getHeader().stream().limit(1).anyMatch(String::isEmpty)
         && rows.stream().allMatch(row -> row.fields().size() == table.getHeader().size() + 1)
         && table.sampleColumn(0).stream().distinct().count() == rows.size();
   }
@@ -96,7 +102,22 @@ final class RowNames {
       return quotesEndpointsAlike ? Finding.PRESENT : Finding.AMBIGUOUS;
     }
     List<String> edgeIds = sampleShifted(table, roles, EDGE_ID);
-    return Set.copyOf(edgeIds).size() < edgeIds.size() ? Finding.ABSENT : Finding.AMBIGUOUS;
+    return Set.copyOf(edgeIds).size() < edgeIds.size()
+            || (haveEndpointsOfOneKind(table, roles, 0) && !haveEndpointsOfOneKind(table, roles, 1))
+        ? Finding.ABSENT
+        : Finding.AMBIGUOUS;
+  }
+
+  /** Returns whether both endpoints or neither have numbers, and fractions, after a shift. */
+  private static boolean haveEndpointsOfOneKind(
+      TextTable table, List<ColumnRole> roles, int shift) {
+    if (roles.isEmpty()) {
+      return false;
+    }
+    List<String> sources = table.sampleColumn(roles.indexOf(SOURCE) + shift);
+    List<String> targets = table.sampleColumn(roles.indexOf(TARGET) + shift);
+    return Stream.<Predicate<String>>of(NumberParser::isNumeric, FRACTION.asMatchPredicate())
+        .allMatch(kind -> sources.stream().anyMatch(kind) == targets.stream().anyMatch(kind));
   }
 
   private static List<String> sampleShifted(

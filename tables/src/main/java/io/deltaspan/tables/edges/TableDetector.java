@@ -274,7 +274,7 @@ final class TableDetector {
       table = table.addRowNames();
     }
     List<ColumnRole> roles = columns.resolveRoles(table);
-    table.refuseTotalRow(roles.indexOf(ColumnRole.SOURCE));
+    table.refuseTotalRow(roles.indexOf(ColumnRole.SOURCE), roles.indexOf(ColumnRole.TARGET));
     HeadLine first = start.row().line();
     HeadLine boundary = start.isHeader() ? first : findFirstCommentAbove(first);
     return FileLayout.createEdgeList(

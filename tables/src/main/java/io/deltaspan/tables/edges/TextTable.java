@@ -129,10 +129,8 @@ final class TextTable implements Table {
     return ids;
   }
 
-  /**
-   * Throws if the head is the whole file, and its last row sums the ids in column {@code index}.
-   */
-  void refuseTotalRow(int index) {
+  /** Throws if the head is the whole file, and its last row sums the ids at {@code indexes}. */
+  void refuseTotalRow(int... indexes) {
     Optional<HeadLine> total =
         head.getLines().reversed().stream()
             .filter(HeadLine::hasContent)
@@ -141,20 +139,23 @@ final class TextTable implements Table {
                 line ->
                     separator.splitLeniently(line.text()).stream()
                         .anyMatch(TOTAL_LABEL.asMatchPredicate()));
-    if (!head.isWholeFile() || total.isEmpty()) {
-      return;
+    if (head.isWholeFile()
+        && total.isPresent()
+        && IntStream.of(indexes).allMatch(this::endsWithSum)) {
+      throw head.createError(
+          total.get(),
+          "the row is a total, whose vertex id is the sum of those above it; remove the row");
     }
+  }
+
+  private boolean endsWithSum(int index) {
     List<Long> ids =
         head.streamRecords(firstLineIndex, separator)
             .flatMap(line -> separator.splitLeniently(line.text()).stream().skip(index).limit(1))
             .filter(id -> id.matches("-?[0-9]{1,18}"))
             .map(Long::valueOf)
             .toList();
-    if (ids.size() > 2 && ids.stream().mapToLong(Long::longValue).sum() == 2 * ids.getLast()) {
-      throw head.createError(
-          total.get(),
-          "the row is a total, whose vertex id is the sum of those above it; remove the row");
-    }
+    return ids.size() > 2 && ids.stream().mapToLong(Long::longValue).sum() == 2 * ids.getLast();
   }
 
   /** In a single column, a repeated header may be an id. */

@@ -63,7 +63,10 @@ class LayoutDetectorTest {
           id,link_id,u,v,length/a7,1,1,2,3 ! ! iestw
           id,u,v,length,note/1,1,2,3,"a/b,1,2,3"/2,2,3,4, ! ! estwi
           u,v,km ! weight=length_km|km ! stw
-          u,v,km,name/1,2,5,Shell/2,3,4,Aral/4,5,9,Total ! ! stwi
+          u,v,km,name/1,2,5,Shell/2,3,4,Aral/3,4,9,Total ! ! stwi
+          from,to,km,toll/1,2,0.5,3,/2,3,4,2, ! ! stwi
+          "from","to","km","toll"/"A","B",5,3,/"B","C",4,2, ! ! stwi
+          ,from,to,km,toll,note/1,8,7,5,3,,/2,7,4,4,2,, ! ! istwii
           "from" "to" "weight" "mode"/"1" "A" "B" 5 "sea"/"2" "B" "C" 4 "sea" ! ! istwi
           "from","to","weight"/"a",1,2,5/"b",2,3,4 ! ! istw
           "V1" "V2" "V3"/"1" 1 2 5 ! source=V1,target=V2,weight=V3 ! istw
