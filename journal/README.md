@@ -22,6 +22,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Which column has which role](column-roles.md)
 - [Reading the values of a row](row-values.md)
 - [Refusing truncated and stale input](incomplete-input.md)
+- [Checking the input rules from outside](input-trial.md)
 
 ## Shortest paths
 
