@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -86,6 +91,45 @@ class IndexTest {
     assertThat(cluster.exportLines(indexed, filters))
         .hasSize(1 + 19 * 40)
         .isEqualTo(cluster.exportLines(plain, filters));
+    assertThat(cluster.runJob("verify", indexed.jobId()).summary().valid()).isTrue();
+  }
+
+  /** The smallest weights give distances of two words and of three. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1e-9", "true, 1e-20"})
+  void indexedRunAddsDoublesExactly(boolean directed, double minWeight) throws IOException {
+    EdgeBatch edges = createGrid(directed, 1000).edges();
+    long[] weights = edges.weights();
+    Arrays.setAll(
+        weights, edge -> Double.doubleToLongBits(Math.max(minWeight, weights[edge] / 7.0)));
+    TestGraph graph = new TestGraph(edges, directed, WeightFormat.FLOAT64).withExactSums();
+    String name = loadIndexed(graph, "auto", "ready");
+    List<String> sources = drawVertices(1, 9);
+    Path sourcesFile = cluster.writeFile(String.join("\n", sources));
+    Job indexed = cluster.runJob("sssp", name, "--sources-file", sourcesFile);
+    Job plain = cluster.runJob("sssp", name, "--sources-file", sourcesFile, "--no-index");
+
+    assertThat(indexed.indexed()).isTrue();
+    OracleAssertions.assertDistances(cluster, indexed, graph, sources);
+    assertThat(indexed.summary()).isEqualTo(plain.summary());
+    List<String> targets = drawVertices(2, 40);
+    Object[] filters = {"--targets-file", cluster.writeFile(String.join("\n", targets))};
+    assertThat(cluster.exportLines(indexed, filters))
+        .hasSize(1 + 9 * 40)
+        .isEqualTo(cluster.exportLines(plain, filters));
+    String source = sources.getFirst();
+    String target = targets.getFirst();
+    BigDecimal routeLength =
+        cluster.run("path", indexed.jobId(), source, target).listLines().stream()
+            .skip(1)
+            .map(line -> new BigDecimal(Double.parseDouble(line.split(",", -1)[3])))
+            .reduce(BigDecimal.ZERO, BigDecimal::add);
+    assertThat(routeLength)
+        .isEqualByComparingTo(
+            new SequentialDijkstra(graph)
+                .computeExactDistances(Long.parseLong(source))[Integer.parseInt(target)]);
+    assertThat(cluster.run("distance", indexed.jobId(), source, target).listLines())
+        .containsExactly(graph.weightFormat().formatSum(routeLength));
     assertThat(cluster.runJob("verify", indexed.jobId()).summary().valid()).isTrue();
   }
 

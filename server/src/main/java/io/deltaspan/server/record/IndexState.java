@@ -14,7 +14,7 @@ public enum IndexState {
   NONE,
   BUILDING,
   READY,
-  /** Built, but a plain search is as fast: the graph contracts poorly, or has float64 weights. */
+  /** Built, but a plain search is as fast: the graph contracts poorly, or every addition rounds. */
   UNUSED,
   FAILED;
 

@@ -70,11 +70,11 @@ public final class IndexBuilder {
   }
 
   /**
-   * Returns false if an index cannot pay off: the weights are doubles, whose additions a shortcut
-   * must not regroup, or most edges are cut or lead to hubs and therefore stay in the core.
+   * Returns false if an index cannot pay off: every addition rounds, so that a shortcut must not
+   * regroup them, or most edges are cut or lead to hubs and therefore stay in the core.
    */
   public static boolean isWorthBuilding(SnapshotLayout layout) {
-    return layout.weightFormat().toDistanceLayout().isFixedPoint()
+    return layout.weightFormat().toDistanceLayout().isAssociative()
         && MIN_ARC_REDUCTION * layout.cutEdgeCount() <= layout.edgeCount()
         // A power-law graph cuts few edges, as hub edges are not cut, but it does not contract.
         && (layout.hubCount() == 0 || layout.boundaryVertexCount() <= layout.vertexCount() / 4);
