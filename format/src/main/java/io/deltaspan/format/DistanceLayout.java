@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A distance is {@link #getWordCount} non-negative words that compare lexicographically. An
  * array holds the words of each distance consecutively, and every index parameter here counts
- * distances, not words. The first word is the <em>key</em>, by which searches schedule their work;
+ * distances, not words. The first word is the <em>key</em>, which bounds a distance;
  * it also holds the sentinels of {@link WeightFormat}, which are followed by zeros.
  *
  * <p>A distance of one word is encoded like a weight. Several words are an exact sum of doubles: an
@@ -101,6 +101,20 @@ public final class DistanceLayout {
     }
     int keyExponent = unitExponent + (wordCount - 1) * WORD_BITS;
     return fromDouble(Math.scalb(Double.longBitsToDouble(encoded), -keyExponent));
+  }
+
+  /**
+   * Returns the arithmetic of the priorities by which a search orders its work. They are the keys,
+   * except with more than two words: there a few huge weights can leave most keys at zero, so they
+   * are the rounded distances.
+   */
+  public DistanceLayout getPriorityLayout() {
+    return wordCount > 2 ? ROUNDED_FLOAT64 : this;
+  }
+
+  /** Returns a value of {@link #getPriorityLayout} that does not decrease with the distance. */
+  public long getPriority(long[] distances, int index) {
+    return wordCount > 2 ? roundDistance(distances, index) : distances[index * wordCount];
   }
 
   /** Returns a lower bound on the keys of the distances that round to at least {@code rounded}. */

@@ -62,7 +62,7 @@ final class BucketSchedule {
 
   BucketSchedule(WeightFormat format, SearchOptions options, BucketLimits limits) {
     this.limits = limits;
-    arithmetic = format.toDistanceLayout();
+    arithmetic = format.toDistanceLayout().getPriorityLayout();
     adaptive = options.remedies().contains(Remedy.ADAPTIVE_DELTA);
     defersUpdates = options.remedies().contains(Remedy.DEFERRED_UPDATES);
     delta = arithmetic.toDouble(arithmetic.toKey(options.delta()));

@@ -70,14 +70,14 @@ final class CellDistances {
     }
   }
 
-  /** Returns the first word of the slot's distance, to which all bounds here refer. */
-  long getKey(int slot) {
-    return distances[slot * wordCount];
+  /** Returns the priority of the slot's distance, to which all bounds here refer. */
+  long getPriority(int slot) {
+    return arithmetic.getPriority(distances, slot);
   }
 
   void offerDistance(int slot, long[] candidates, int candidateIndex) {
     if (arithmetic.lowerDistance(distances, slot, candidates, candidateIndex)) {
-      markPending(slot, getKey(slot));
+      markPending(slot, getPriority(slot));
     }
   }
 

@@ -110,7 +110,7 @@ final class CellSearch {
     long minimum = UNREACHABLE;
     long dueBits = 0;
     for (long bits = state.pendingBits[word]; bits != 0; bits &= bits - 1) {
-      long distance = state.getKey(word << 6 | Long.numberOfTrailingZeros(bits));
+      long distance = state.getPriority(word << 6 | Long.numberOfTrailingZeros(bits));
       long dueMask = (distance - threshold) >> 63;
       dueBits |= Long.lowestOneBit(bits) & dueMask;
       long difference = distance - minimum;
@@ -118,7 +118,7 @@ final class CellSearch {
     }
     for (; dueBits != 0; dueBits &= dueBits - 1) {
       int slot = word << 6 | Long.numberOfTrailingZeros(dueBits);
-      appendToBin(slot, state.getKey(slot));
+      appendToBin(slot, state.getPriority(slot));
     }
     return minimum;
   }
@@ -195,14 +195,15 @@ final class CellSearch {
       countRow(state, slot, end - start);
     }
     if (rowCount > 0) {
-      largestDistance = Math.max(largestDistance, state.getKey(batchSlots[0]));
+      largestDistance = Math.max(largestDistance, state.getPriority(batchSlots[0]));
     }
     return rowCount;
   }
 
   /**
-   * Queues the chunk that starts at {@code nextArc}, even if its key is unchanged: with rounding or
-   * saturation, a smaller distance of {@code vertex} can improve only the chunk's later arcs.
+   * Queues the chunk that starts at {@code nextArc}, even if its priority is unchanged: with
+   * rounding or saturation, a smaller distance of {@code vertex} can improve only the chunk's later
+   * arcs.
    */
   private void scheduleNextChunk(
       SearchGraph graph, CellDistances state, int slot, int vertex, int nextArc) {
@@ -210,8 +211,10 @@ final class CellSearch {
         slot == vertex
             ? graph.layout.getLocalCount() + Arrays.binarySearch(graph.chunkStarts, nextArc)
             : slot + 1;
-    state.distances[nextSlot * state.wordCount] =
-        arithmetic.add(state.getKey(vertex), graph.getWeight(nextArc));
+    // Rows are ordered by keys only, so the lower words of this arc bound no later one.
+    Arrays.fill(candidateWords, 0);
+    candidateWords[0] = graph.getWeight(nextArc);
+    arithmetic.addDistances(state.distances, vertex, candidateWords, 0, state.distances, nextSlot);
     improvedSlots[improvedCount++] = nextSlot;
   }
 
@@ -233,7 +236,7 @@ final class CellSearch {
     for (int row = 0; row < rowCount; row++) {
       sum +=
           rowStarts[Math.min(batchSlots[row], rowStarts.length - 1)]
-              + state.getKey(batchSlots[row]);
+              + state.distances[batchSlots[row] * state.wordCount];
     }
     prefetchSink += sum;
   }
@@ -306,7 +309,7 @@ final class CellSearch {
     int count = improvedCount;
     for (int row = 0; row < rowCount; row++) {
       count =
-          unchecked && state.getKey(batchVertices[row]) < UNCHECKED_DISTANCE_LIMIT
+          unchecked && state.distances[2 * batchVertices[row]] < UNCHECKED_DISTANCE_LIMIT
               ? relaxPairArcs(graph.arcs, state.distances, row, count)
               : relaxWordArcs(graph, state.distances, row, count);
     }
@@ -351,7 +354,7 @@ final class CellSearch {
     int firstChunkSlot = graph.layout.getLocalCount();
     for (int index = 0; index < improvedCount; index++) {
       int slot = improvedSlots[index];
-      long distance = state.getKey(slot);
+      long distance = state.getPriority(slot);
       if (slot >= firstHub && slot < firstChunkSlot) {
         outgoingBits[slot >>> 6] |= 1L << slot;
       } else if (distance < threshold) {
@@ -370,7 +373,7 @@ final class CellSearch {
       for (int index = 0; index < binSizes[bin]; index++) {
         int slot = bins[bin][index];
         if ((state.pendingBits[slot >>> 6] >>> slot & 1) != 0) {
-          state.markPending(slot, state.getKey(slot));
+          state.markPending(slot, state.getPriority(slot));
         }
       }
       binSizes[bin] = 0;

@@ -205,7 +205,7 @@ public final class DeltaStepping implements WaveSearch {
           state.removePending(graph.layout.firstHub(), graph.layout.getFirstGhost(), withheldHubs);
         }
         search.visitCell(graph, state, threshold, arcLimit);
-        withheldHubs.forEach((int slot) -> state.markPending(slot, state.getKey(slot)));
+        withheldHubs.forEach((int slot) -> state.markPending(slot, state.getPriority(slot)));
         withheldHubs.clear();
         state.largestDistance = Math.max(state.largestDistance, search.largestDistance);
         state.superstepArcCount += search.scannedArcCount;
@@ -279,7 +279,7 @@ public final class DeltaStepping implements WaveSearch {
       CellDistances state = getState(hubSlots.graphIndexes()[entry], source);
       int slot = hubSlots.slots()[entry];
       arithmetic.copyDistance(distance, 0, state.distances, slot);
-      state.markPending(slot, distance[0]);
+      state.markPending(slot, state.getPriority(slot));
     }
   }
 }

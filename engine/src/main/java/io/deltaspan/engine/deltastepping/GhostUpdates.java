@@ -18,7 +18,8 @@ import java.util.BitSet;
  *
  * <p>A record has the updates of one cell and source: cell index, source, then pairs of a positive
  * increment of the local index and the distance above the source's minimum, then 0; all are
- * varints. Of several words, the first is relative to the minimum, and the others take 64 bits.
+ * varints. Of several words, only the first is a varint, and it is relative to the minimum only if
+ * it is the priority.
  */
 final class GhostUpdates {
   private final int[] rankOfCell;
@@ -63,7 +64,7 @@ final class GhostUpdates {
     int recordCell = -1;
     int previousIndex = -1;
     for (int ghost = -1; (ghost = ghosts.nextSetBit(ghost + 1)) >= 0; ) {
-      long distance = state.getKey(firstGhost + ghost);
+      long distance = state.getPriority(firstGhost + ghost);
       minimum = Math.min(minimum, distance);
       int cellIndex = VertexAddress.getCellIndex(addresses[ghost]);
       if (record == null || cellIndex != recordCell) {
@@ -79,9 +80,12 @@ final class GhostUpdates {
         previousIndex = -1;
       }
       int localIndex = VertexAddress.getLocalIndex(addresses[ghost]);
-      record.putVarLong((long) localIndex - previousIndex).putVarLong(distance - baseDistance);
+      int offset = (firstGhost + ghost) * state.wordCount;
+      record
+          .putVarLong((long) localIndex - previousIndex)
+          .putVarLong(state.distances[offset] - selectBaseKey(state, baseDistance));
       for (int word = 1; word < state.wordCount; word++) {
-        record.putLong(state.distances[(firstGhost + ghost) * state.wordCount + word]);
+        record.putLong(state.distances[offset + word]);
       }
       previousIndex = localIndex;
       ghosts.clear(ghost);
@@ -98,11 +102,15 @@ final class GhostUpdates {
     int localIndex = -1;
     for (int increment; (increment = record.getVarInt()) != 0; ) {
       localIndex += increment;
-      distance[0] = baseDistance + record.getVarLong();
+      distance[0] = selectBaseKey(state, baseDistance) + record.getVarLong();
       for (int word = 1; word < distance.length; word++) {
         distance[word] = record.getLong();
       }
       state.offerDistance(localIndex, distance, 0);
     }
+  }
+
+  private static long selectBaseKey(CellDistances state, long baseDistance) {
+    return state.arithmetic.getPriorityLayout().equals(state.arithmetic) ? baseDistance : 0;
   }
 }

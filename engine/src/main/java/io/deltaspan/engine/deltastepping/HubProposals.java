@@ -33,10 +33,12 @@ final class HubProposals {
     LongArrays.radixSort(keys);
     long[] updates = new long[keys.length * (1 + wordCount)];
     for (int update = 0; update < keys.length; update++) {
-      int offset = indexOfKey.get(keys[update]) * wordCount;
+      int index = indexOfKey.get(keys[update]);
       updates[update * (1 + wordCount)] = keys[update];
-      System.arraycopy(distances, offset, updates, update * (1 + wordCount) + 1, wordCount);
-      report.addPendingDistance((int) (keys[update] >>> 32), distances[offset]);
+      System.arraycopy(
+          distances, index * wordCount, updates, update * (1 + wordCount) + 1, wordCount);
+      report.addPendingDistance(
+          (int) (keys[update] >>> 32), arithmetic.getPriority(distances, index));
     }
     indexOfKey.clear();
     indexOfKey.trim(1024);
