@@ -79,6 +79,7 @@ class IndexPropertyTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
+        1L << 16,
         1L << 30,
         1L << 31,
         1L << 32,
@@ -115,7 +116,7 @@ class IndexPropertyTest {
    * one of those, so the range of their distances grows by 1 per source, past the lane's limit.
    */
   @ParameterizedTest
-  @ValueSource(ints = {30, 62})
+  @ValueSource(ints = {16, 30, 62})
   void matchesDijkstraWhereRangeOfCellCrossesLaneLimit(int exponent) {
     // Shortcuts span one to four long edges, and the largest one counts towards the limit.
     for (int divisor = 4; divisor <= 8; divisor++) {

@@ -9,7 +9,7 @@ import io.deltaspan.common.ByteWriter;
  */
 public final class SweepArcs {
   /** The value at which {@link #arcs} clamps a weight. */
-  static final int MAX_NARROW_WEIGHT = (1 << 30) - 1;
+  public static final int MAX_NARROW_WEIGHT = (1 << 30) - 1;
 
   /** The index of each position's first arc, then the arc count. */
   public final int[] starts;

@@ -1,11 +1,9 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.hierarchy.GroupOwners;
-import io.deltaspan.engine.hierarchy.simd.IntLaneSweep;
 import io.deltaspan.engine.hierarchy.simd.LaneSweep;
-import io.deltaspan.engine.hierarchy.simd.LongLaneSweep;
+import io.deltaspan.engine.hierarchy.simd.OffsetLaneSweep;
 import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
-import io.deltaspan.engine.hierarchy.simd.WideIntLaneSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import java.util.ArrayList;
@@ -16,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sweeps a cell for any number of sources, each in the narrowest arithmetic that is exact for it:
- * 32-bit lanes, then 64-bit lanes, then the scalar sweep; for two words, pairs of doubles and then
- * the scalar sweep. An instance belongs to one thread.
+ * lanes of 16, 32 or 64 bits, then the scalar sweep; for two words, pairs of doubles and then the
+ * scalar sweep. An instance belongs to one thread.
  */
 public final class CellSweeper {
   /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
@@ -43,27 +41,27 @@ public final class CellSweeper {
     if (!layout.isFixedPoint()) {
       return PairLaneSweep.isApplicable(layout) ? List.of(new PairLaneSweep(layout)) : List.of();
     }
-    return WideIntLaneSweep.IS_SUPPORTED
-        ? List.of(new WideIntLaneSweep(), new IntLaneSweep(), new LongLaneSweep())
-        : List.of(new IntLaneSweep(), new LongLaneSweep());
+    return OffsetLaneSweep.createSweeps();
   }
 
   /** Returns how many sources one call should sweep: a multiple of the block width. */
   public static int choosePassWidth(SweepProgram program, long memoryBudgetBytes) {
-    long wideBytes =
-        WideIntLaneSweep.LANE_COUNT * (4L * program.slotCount() + 8L * program.inputCount());
-    return HAS_VECTOR_INTRINSICS
-            && program.inArcs().wordCount == 1
-            && WideIntLaneSweep.IS_SUPPORTED
-            && WIDE_MEMORY_DIVISOR * wideBytes <= memoryBudgetBytes
-        ? WideIntLaneSweep.LANE_COUNT
-        : GroupOwners.BLOCK_WIDTH;
+    if (!HAS_VECTOR_INTRINSICS || program.inArcs().wordCount > 1) {
+      return GroupOwners.BLOCK_WIDTH;
+    }
+    long inputBytes =
+        memoryBudgetBytes / WIDE_MEMORY_DIVISOR
+            - (long) OffsetLaneSweep.WIDE_ROW_BYTES * program.slotCount();
+    long width = inputBytes / Long.BYTES / Math.max(1, program.inputCount());
+    return Math.max(
+        GroupOwners.BLOCK_WIDTH,
+        Integer.highestOneBit(Math.clamp(width, 1, OffsetLaneSweep.MAX_LANE_COUNT)));
   }
 
   /** Returns an upper bound on the bytes that sweeps of {@code program} allocate. */
   public static long estimateBytes(SweepProgram program) {
     return program.inArcs().wordCount
-        * (2L * Integer.BYTES * IntLaneSweep.LANE_COUNT * program.slotCount()
+        * ((long) Long.BYTES * GroupOwners.BLOCK_WIDTH * program.slotCount()
             + 8L * program.getPositionCount());
   }
 
@@ -81,15 +79,8 @@ public final class CellSweeper {
     SweepTask task =
         new SweepTask(program, coreRows, upwardSearches, targetPositions, targetRows, summaries);
     for (LaneSweep sweep : laneSweeps) {
-      int[] pending = task.listPendingSources();
-      for (int first = 0;
-          first + sweep.getMinSourceCount() <= pending.length;
-          first += sweep.laneCount) {
-        int end = Math.min(pending.length, first + sweep.laneCount);
-        sweep.sweepSources(task, Arrays.copyOfRange(pending, first, end));
-      }
+      sweep.sweepSources(task);
     }
-
     for (int source : task.listPendingSources()) {
       ScalarSweep.sweepSource(layout, task, source);
     }

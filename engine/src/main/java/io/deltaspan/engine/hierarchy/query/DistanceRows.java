@@ -1,9 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.format.DistanceLayout;
-import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 
 /**
  * The distances of a block of sources, with one row per vertex. That is the order of a sweep's
@@ -16,23 +14,6 @@ public final class DistanceRows {
   private long[] distances = new long[0];
   private int rowCount;
   private int width;
-
-  /** Each source's smallest and largest finite distance; the largest is 0 if there is none. */
-  public record Ranges(long[] minima, long[] largestSuccessors) {
-    public void addDistance(int source, long distance) {
-      minima[source] = Math.min(minima[source], distance);
-      // The successor of UNREACHABLE is negative.
-      largestSuccessors[source] = Math.max(largestSuccessors[source], distance + 1);
-    }
-
-    public long getMinimum(int source) {
-      return minima[source];
-    }
-
-    public long getMaximum(int source) {
-      return Math.max(0, largestSuccessors[source] - 1);
-    }
-  }
 
   public DistanceRows(DistanceLayout layout) {
     this.layout = layout;
@@ -89,17 +70,5 @@ public final class DistanceRows {
     int length = (origin.rowCount - firstRow) * rowLength;
     System.arraycopy(
         origin.distances, firstRow * rowLength, distances, rowCount * rowLength - length, length);
-  }
-
-  /** For distances of one word. */
-  public Ranges computeRanges() {
-    Ranges ranges = new Ranges(new long[width], new long[width]);
-    Arrays.fill(ranges.minima(), WeightFormat.UNREACHABLE);
-    for (int start = 0; start < rowCount * width; start += width) {
-      for (int source = 0; source < width; source++) {
-        ranges.addDistance(source, distances[start + source]);
-      }
-    }
-    return ranges;
   }
 }

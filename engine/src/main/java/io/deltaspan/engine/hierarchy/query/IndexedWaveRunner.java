@@ -41,12 +41,12 @@ import java.util.TreeMap;
  */
 public final class IndexedWaveRunner {
   private static final double ESTIMATED_NANOS_PER_TOP_ARC = 40;
-  private static final double ESTIMATED_NANOS_PER_SWEEP_ARC = 0.25;
+  private static final double ESTIMATED_NANOS_PER_SWEEP_ARC = 0.1;
 
   /** The cost of a sweep of two words, and of a scalar sweep of more, relative to 32-bit lanes. */
-  private static final int PAIR_COST_FACTOR = 4;
+  private static final int PAIR_COST_FACTOR = 6;
 
-  private static final int SCALAR_COST_FACTOR = 40;
+  private static final int SCALAR_COST_FACTOR = 100;
 
   /** A top graph of this size is always replicated. One worker searches it in about 1 s. */
   private static final long SMALL_TOP_BYTES = 256 << 20;

@@ -22,7 +22,7 @@ public record SweepTask(
     DistanceRows targetRows,
     @Nullable SweepSummary[] summaries) {
 
-  int[] listPendingSources() {
+  public int[] listPendingSources() {
     return IntStream.range(0, summaries.length)
         .filter(source -> summaries[source] == null)
         .toArray();

@@ -1,7 +1,8 @@
 package io.deltaspan.engine.hierarchy.simd;
 
+import static jdk.incubator.vector.IntVector.fromArray;
+
 import io.deltaspan.engine.hierarchy.query.SweepSummary;
-import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceChecksum;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -11,9 +12,12 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The sweep in 32-bit lanes, whose base is the source's smallest distance in the cell. */
-public sealed class IntLaneSweep extends OffsetLaneSweep permits WideIntLaneSweep {
-  static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+/**
+ * The sweep in 32-bit lanes, whose base is the source's smallest distance in the cell. Infinity is
+ * a quarter of the lane's range and weights are clamped below it, so no addition wraps.
+ */
+public final class IntLaneSweep extends OffsetLaneSweep {
+  static final VectorSpecies<Integer> SPECIES = VectorSpecies.of(int.class, SHAPE);
 
   /**
    * A vector that a loop carries is cast to this class before a method is called on it. Otherwise
@@ -22,48 +26,49 @@ public sealed class IntLaneSweep extends OffsetLaneSweep permits WideIntLaneSwee
    */
   static final Class<? extends IntVector> TYPE = IntVector.zero(SPECIES).getClass();
 
-  static final int LENGTH = SPECIES.length();
-  public static final int LANE_COUNT = VECTORS_PER_ROW * LENGTH;
+  private static final int LENGTH = SPECIES.length();
+  static final int NARROW_LENGTH = NARROW_VECTOR_COUNT * LENGTH;
+  private static final int WIDE_LENGTH = WIDE_VECTOR_COUNT * LENGTH;
 
   private static final int INFINITY_SHIFT = 30;
   private static final int INFINITY = 1 << INFINITY_SHIFT;
 
   /** The 16-bit halves of this many offsets add up without overflow. */
-  private static final int FLUSH_INTERVAL = 1 << 15;
+  static final int FLUSH_INTERVAL = 1 << 15;
 
   /**
    * The index of the first row. It begins a cache line in an array that has a compact header and
    * its own G1 region, as wide rows do on a node; in any other array it is merely slower.
    */
-  static final int FIRST_INDEX = 13;
+  private static final int FIRST_INDEX = 13;
 
-  int[] offsets = new int[0];
-  private final int[] vertexKeys = new int[SweepProgram.BLOCK_LENGTH];
-  private final int[] foldedBases = new int[laneCount];
-  private final int[] reachedCounts = new int[laneCount];
-  private final int[] minOffsets = new int[laneCount];
-  private final int[] maxOffsets = new int[laneCount];
-  private final int[] checksums = new int[laneCount];
+  private int[] offsets = new int[0];
+  private final int[] foldedBases = new int[WIDE_LENGTH];
+  private final int[] reachedCounts = new int[WIDE_LENGTH];
+  private final int[] minOffsets = new int[WIDE_LENGTH];
+  private final int[] maxOffsets = new int[WIDE_LENGTH];
+  private final int[] checksums = new int[WIDE_LENGTH];
 
   /** Since the last flush: the sums of the offsets modulo 2^32, and of their high 16 bits. */
-  private final int[] wrappingSums = new int[laneCount];
+  private final int[] wrappingSums = new int[WIDE_LENGTH];
 
-  private final int[] highSums = new int[laneCount];
-  private final long[] offsetSums = new long[laneCount];
+  private final int[] highSums = new int[WIDE_LENGTH];
+  private final long[] offsetSums = new long[WIDE_LENGTH];
 
   public IntLaneSweep() {
-    this(LANE_COUNT);
-  }
-
-  IntLaneSweep(int laneCount) {
-    super(laneCount, INFINITY);
+    super(LENGTH, INFINITY);
   }
 
   @Override
-  void resetLanes(int slotCount, long[] bases) {
+  void releaseRows() {
+    offsets = new int[0];
+  }
+
+  @Override
+  void resetLanes(int slotCount) {
     offsets =
         IntArrays.ensureCapacity(
-            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, laneCount), 0);
+            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowLength), 0);
     Arrays.setAll(foldedBases, lane -> DistanceChecksum.foldDistance(bases[lane]));
     for (int[] summary : List.of(reachedCounts, maxOffsets, checksums, wrappingSums, highSums)) {
       Arrays.fill(summary, 0);
@@ -74,71 +79,180 @@ public sealed class IntLaneSweep extends OffsetLaneSweep permits WideIntLaneSwee
 
   @Override
   void setOffset(int slot, int lane, long offset) {
-    offsets[FIRST_INDEX + slot * laneCount + lane] = (int) offset;
+    offsets[FIRST_INDEX + slot * rowLength + lane] = (int) offset;
   }
 
   @Override
-  long getOffset(int slot, int lane) {
-    return offsets[FIRST_INDEX + slot * laneCount + lane];
+  void loadLanes(int slot, long[] distances, int start) {
+    int row = FIRST_INDEX + slot * rowLength;
+    for (int lane = 0; lane < sourceCount; lane++) {
+      // UNREACHABLE minus any base is at least infinity.
+      offsets[row + lane] = (int) Math.min(distances[start + lane] - bases[lane], INFINITY);
+    }
   }
 
   @Override
-  void relaxPositions(SweepProgram program, int from, int to, int initialSlot) {
+  void storeLanes(int slot, long[] distances, int start) {
+    int row = FIRST_INDEX + slot * rowLength;
+    for (int lane = 0; lane < sourceCount; lane++) {
+      long offset = offsets[row + lane];
+      // Infinity gives UNREACHABLE, without a branch.
+      distances[start + lane] = (bases[lane] + offset) | ((INFINITY - 1 - offset) >> 63 >>> 1);
+    }
+  }
+
+  @Override
+  void relaxNarrowRows(SweepProgram program, int from, int to, int initialSlot) {
     int[] rows = offsets;
     int[] starts = program.inArcs().starts;
     int[] arcs = program.inArcs().arcs;
     int[] slots = program.slots();
-    int initialRow = FIRST_INDEX + initialSlot * LANE_COUNT;
     for (int position = from; position < to; position++) {
-      IntVector first = IntVector.fromArray(SPECIES, rows, initialRow);
-      IntVector second = IntVector.fromArray(SPECIES, rows, initialRow + LENGTH);
-      IntVector third = IntVector.fromArray(SPECIES, rows, initialRow + 2 * LENGTH);
-      IntVector fourth = IntVector.fromArray(SPECIES, rows, initialRow + 3 * LENGTH);
+      int row = FIRST_INDEX + initialSlot * NARROW_LENGTH;
+      IntVector min0 = fromArray(SPECIES, rows, row);
+      IntVector min1 = fromArray(SPECIES, rows, row + LENGTH);
+      IntVector min2 = fromArray(SPECIES, rows, row + 2 * LENGTH);
+      IntVector min3 = fromArray(SPECIES, rows, row + 3 * LENGTH);
       int end = 2 * starts[position + 1];
       for (int index = 2 * starts[position]; index < end; index += 2) {
-        int row = FIRST_INDEX + arcs[index] * LANE_COUNT;
+        row = FIRST_INDEX + arcs[index] * NARROW_LENGTH;
         IntVector weight = IntVector.broadcast(SPECIES, arcs[index + 1]);
-        first = IntVector.fromArray(SPECIES, rows, row).add(weight).min(first);
-        second = IntVector.fromArray(SPECIES, rows, row + LENGTH).add(weight).min(second);
-        third = IntVector.fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight).min(third);
-        fourth = IntVector.fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight).min(fourth);
+        min0 = fromArray(SPECIES, rows, row).add(weight).min(min0);
+        min1 = fromArray(SPECIES, rows, row + LENGTH).add(weight).min(min1);
+        min2 = fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight).min(min2);
+        min3 = fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight).min(min3);
       }
-      int row = FIRST_INDEX + slots[position] * LANE_COUNT;
-      TYPE.cast(first).intoArray(rows, row);
-      TYPE.cast(second).intoArray(rows, row + LENGTH);
-      TYPE.cast(third).intoArray(rows, row + 2 * LENGTH);
-      TYPE.cast(fourth).intoArray(rows, row + 3 * LENGTH);
+      row = FIRST_INDEX + slots[position] * NARROW_LENGTH;
+      TYPE.cast(min0).intoArray(rows, row);
+      TYPE.cast(min1).intoArray(rows, row + LENGTH);
+      TYPE.cast(min2).intoArray(rows, row + 2 * LENGTH);
+      TYPE.cast(min3).intoArray(rows, row + 3 * LENGTH);
     }
   }
 
   @Override
-  void summarizePositions(SweepProgram program, int from, int to) {
-    int[] localIndexes = program.localIndexes();
+  void relaxWideRows(SweepProgram program, int from, int to, int initialSlot) {
+    int[] rows = offsets;
+    int[] starts = program.inArcs().starts;
+    int[] arcs = program.inArcs().arcs;
+    int[] slots = program.slots();
     for (int position = from; position < to; position++) {
-      vertexKeys[position - from] = DistanceChecksum.getVertexKey(localIndexes[position]);
+      int row = FIRST_INDEX + initialSlot * WIDE_LENGTH;
+      IntVector min0 = fromArray(SPECIES, rows, row);
+      IntVector min1 = fromArray(SPECIES, rows, row + LENGTH);
+      IntVector min2 = fromArray(SPECIES, rows, row + 2 * LENGTH);
+      IntVector min3 = fromArray(SPECIES, rows, row + 3 * LENGTH);
+      IntVector min4 = fromArray(SPECIES, rows, row + 4 * LENGTH);
+      IntVector min5 = fromArray(SPECIES, rows, row + 5 * LENGTH);
+      IntVector min6 = fromArray(SPECIES, rows, row + 6 * LENGTH);
+      IntVector min7 = fromArray(SPECIES, rows, row + 7 * LENGTH);
+      IntVector min8 = fromArray(SPECIES, rows, row + 8 * LENGTH);
+      IntVector min9 = fromArray(SPECIES, rows, row + 9 * LENGTH);
+      IntVector min10 = fromArray(SPECIES, rows, row + 10 * LENGTH);
+      IntVector min11 = fromArray(SPECIES, rows, row + 11 * LENGTH);
+      IntVector min12 = fromArray(SPECIES, rows, row + 12 * LENGTH);
+      IntVector min13 = fromArray(SPECIES, rows, row + 13 * LENGTH);
+      IntVector min14 = fromArray(SPECIES, rows, row + 14 * LENGTH);
+      IntVector min15 = fromArray(SPECIES, rows, row + 15 * LENGTH);
+      int end = 2 * starts[position + 1];
+      for (int index = 2 * starts[position]; index < end; index += 2) {
+        row = FIRST_INDEX + arcs[index] * WIDE_LENGTH;
+        IntVector weight = IntVector.broadcast(SPECIES, arcs[index + 1]);
+        min0 = fromArray(SPECIES, rows, row).add(weight).min(min0);
+        min1 = fromArray(SPECIES, rows, row + LENGTH).add(weight).min(min1);
+        min2 = fromArray(SPECIES, rows, row + 2 * LENGTH).add(weight).min(min2);
+        min3 = fromArray(SPECIES, rows, row + 3 * LENGTH).add(weight).min(min3);
+        min4 = fromArray(SPECIES, rows, row + 4 * LENGTH).add(weight).min(min4);
+        min5 = fromArray(SPECIES, rows, row + 5 * LENGTH).add(weight).min(min5);
+        min6 = fromArray(SPECIES, rows, row + 6 * LENGTH).add(weight).min(min6);
+        min7 = fromArray(SPECIES, rows, row + 7 * LENGTH).add(weight).min(min7);
+        min8 = fromArray(SPECIES, rows, row + 8 * LENGTH).add(weight).min(min8);
+        min9 = fromArray(SPECIES, rows, row + 9 * LENGTH).add(weight).min(min9);
+        min10 = fromArray(SPECIES, rows, row + 10 * LENGTH).add(weight).min(min10);
+        min11 = fromArray(SPECIES, rows, row + 11 * LENGTH).add(weight).min(min11);
+        min12 = fromArray(SPECIES, rows, row + 12 * LENGTH).add(weight).min(min12);
+        min13 = fromArray(SPECIES, rows, row + 13 * LENGTH).add(weight).min(min13);
+        min14 = fromArray(SPECIES, rows, row + 14 * LENGTH).add(weight).min(min14);
+        min15 = fromArray(SPECIES, rows, row + 15 * LENGTH).add(weight).min(min15);
+      }
+      row = FIRST_INDEX + slots[position] * WIDE_LENGTH;
+      TYPE.cast(min0).intoArray(rows, row);
+      TYPE.cast(min1).intoArray(rows, row + LENGTH);
+      TYPE.cast(min2).intoArray(rows, row + 2 * LENGTH);
+      TYPE.cast(min3).intoArray(rows, row + 3 * LENGTH);
+      TYPE.cast(min4).intoArray(rows, row + 4 * LENGTH);
+      TYPE.cast(min5).intoArray(rows, row + 5 * LENGTH);
+      TYPE.cast(min6).intoArray(rows, row + 6 * LENGTH);
+      TYPE.cast(min7).intoArray(rows, row + 7 * LENGTH);
+      TYPE.cast(min8).intoArray(rows, row + 8 * LENGTH);
+      TYPE.cast(min9).intoArray(rows, row + 9 * LENGTH);
+      TYPE.cast(min10).intoArray(rows, row + 10 * LENGTH);
+      TYPE.cast(min11).intoArray(rows, row + 11 * LENGTH);
+      TYPE.cast(min12).intoArray(rows, row + 12 * LENGTH);
+      TYPE.cast(min13).intoArray(rows, row + 13 * LENGTH);
+      TYPE.cast(min14).intoArray(rows, row + 14 * LENGTH);
+      TYPE.cast(min15).intoArray(rows, row + 15 * LENGTH);
     }
-    for (int lane = 0; lane < laneCount; lane += LENGTH) {
-      summarizeVector(program.slots(), from, to, lane);
+  }
+
+  @Override
+  boolean summarizeBlock(SweepProgram program, int from, int to, int keySum) {
+    for (int lane = 0; lane < sourceCount; lane += LENGTH) {
+      if (!summarizeReachedVector(program.slots(), from, to, lane, keySum)) {
+        summarizeVector(program.slots(), from, to, lane);
+      }
     }
-    if (to % FLUSH_INTERVAL == 0 || to == localIndexes.length) {
+    if (to % FLUSH_INTERVAL == 0 || to == program.getPositionCount()) {
       flushSums();
     }
+    return true;
+  }
+
+  /**
+   * Takes 7 operations per position instead of the 13 of {@link #summarizeVector}. Returns false,
+   * and changes nothing, if any distance is infinite.
+   */
+  private boolean summarizeReachedVector(int[] slots, int from, int to, int lane, int keySum) {
+    int[] rows = offsets;
+    int firstIndex = FIRST_INDEX + lane;
+    IntVector minimum = fromArray(SPECIES, minOffsets, lane);
+    IntVector maximum = fromArray(SPECIES, maxOffsets, lane);
+    IntVector checksum = fromArray(SPECIES, checksums, lane);
+    IntVector wrappingSum = fromArray(SPECIES, wrappingSums, lane);
+    IntVector highSum = fromArray(SPECIES, highSums, lane);
+    for (int position = from; position < to; position++) {
+      IntVector offset = fromArray(SPECIES, rows, slots[position] * rowLength + firstIndex);
+      minimum = offset.min(minimum);
+      maximum = offset.max(maximum);
+      checksum = offset.mul(vertexKeys[position - from]).add(checksum);
+      wrappingSum = offset.add(wrappingSum);
+      highSum = offset.lanewise(VectorOperators.LSHR, 16).add(highSum);
+    }
+    if (TYPE.cast(maximum).eq(INFINITY).anyTrue()) {
+      return false;
+    }
+    fromArray(SPECIES, reachedCounts, lane).add(to - from).intoArray(reachedCounts, lane);
+    fromArray(SPECIES, foldedBases, lane).mul(keySum).add(checksum).intoArray(checksums, lane);
+    TYPE.cast(minimum).intoArray(minOffsets, lane);
+    TYPE.cast(maximum).intoArray(maxOffsets, lane);
+    TYPE.cast(wrappingSum).intoArray(wrappingSums, lane);
+    TYPE.cast(highSum).intoArray(highSums, lane);
+    return true;
   }
 
   private void summarizeVector(int[] slots, int from, int to, int lane) {
     int[] rows = offsets;
     int firstIndex = FIRST_INDEX + lane;
     IntVector infinities = IntVector.broadcast(SPECIES, INFINITY);
-    IntVector foldedBase = IntVector.fromArray(SPECIES, foldedBases, lane);
-    IntVector count = IntVector.fromArray(SPECIES, reachedCounts, lane);
-    IntVector minimum = IntVector.fromArray(SPECIES, minOffsets, lane);
-    IntVector maximum = IntVector.fromArray(SPECIES, maxOffsets, lane);
-    IntVector checksum = IntVector.fromArray(SPECIES, checksums, lane);
-    IntVector wrappingSum = IntVector.fromArray(SPECIES, wrappingSums, lane);
-    IntVector highSum = IntVector.fromArray(SPECIES, highSums, lane);
+    IntVector foldedBase = fromArray(SPECIES, foldedBases, lane);
+    IntVector count = fromArray(SPECIES, reachedCounts, lane);
+    IntVector minimum = fromArray(SPECIES, minOffsets, lane);
+    IntVector maximum = fromArray(SPECIES, maxOffsets, lane);
+    IntVector checksum = fromArray(SPECIES, checksums, lane);
+    IntVector wrappingSum = fromArray(SPECIES, wrappingSums, lane);
+    IntVector highSum = fromArray(SPECIES, highSums, lane);
     for (int position = from; position < to; position++) {
-      IntVector value =
-          IntVector.fromArray(SPECIES, rows, slots[position] * laneCount + firstIndex);
+      IntVector value = fromArray(SPECIES, rows, slots[position] * rowLength + firstIndex);
       IntVector reachedMask = value.sub(infinities).lanewise(VectorOperators.ASHR, 31);
       IntVector offset = value.and(reachedMask);
       IntVector key = IntVector.broadcast(SPECIES, vertexKeys[position - from]);
@@ -158,7 +272,7 @@ public sealed class IntLaneSweep extends OffsetLaneSweep permits WideIntLaneSwee
   }
 
   private void flushSums() {
-    for (int lane = 0; lane < laneCount; lane++) {
+    for (int lane = 0; lane < sourceCount; lane++) {
       int lowSum = wrappingSums[lane] - (highSums[lane] << 16);
       offsetSums[lane] += ((long) highSums[lane] << 16) + lowSum;
     }
@@ -167,26 +281,13 @@ public sealed class IntLaneSweep extends OffsetLaneSweep permits WideIntLaneSwee
   }
 
   @Override
-  SweepSummary getSummary(int lane, long base) {
-    long count = reachedCounts[lane];
-    return new SweepSummary(
-        count,
-        count == 0 ? WeightFormat.UNREACHABLE : base + minOffsets[lane],
-        count == 0 ? 0 : base + maxOffsets[lane],
-        (base >>> 32) * count,
-        (base & 0xffffffffL) * count + offsetSums[lane],
+  SweepSummary getSummary(int lane) {
+    return createSummary(
+        lane,
+        reachedCounts[lane],
+        minOffsets[lane],
+        maxOffsets[lane],
+        offsetSums[lane],
         checksums[lane]);
-  }
-
-  @Override
-  long chooseBase(long minimum) {
-    // Keeps base + offset from wrapping; larger distances then do not fit.
-    return Math.min(minimum, LongLaneSweep.INFINITY);
-  }
-
-  /** The checksum is linear in the distance only while the high half of distance + 1 is fixed. */
-  @Override
-  long getMaxDistance(long base) {
-    return ((base + 1) | 0xffffffffL) - 1;
   }
 }

@@ -8,8 +8,10 @@ import io.deltaspan.engine.hierarchy.query.SweepTask;
 import io.deltaspan.engine.hierarchy.query.UpwardSearch;
 import io.deltaspan.format.index.SweepProgram;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import jdk.incubator.vector.VectorShape;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,52 +19,69 @@ import org.jspecify.annotations.Nullable;
  * the cost of reading an arc is shared by that many vectors.
  *
  * <p>The vector loops cover one block each. They are short and called often, so the JIT compiler
- * reaches them early, and a block's distances are summarized while they are in the L1 cache.
+ * reaches them early, and a block's distances are summarized while they are in the cache.
  */
 public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep {
+  /** Tests set this property to run the kernels of other processors, emulated if necessary. */
+  static final String VECTOR_BITS_PROPERTY = "deltaspan.vectorBits";
+
+  static final VectorShape SHAPE =
+      VectorShape.forBitSize(
+          Integer.getInteger(VECTOR_BITS_PROPERTY, VectorShape.preferredShape().vectorBitSize()));
+
+  /** Fewer sources are faster in the scalar sweep. */
+  static final int MIN_SOURCE_COUNT = 3;
+
   private static final long[] UNREACHABLE_WORDS = {UNREACHABLE, 0};
 
   /** The element {@code index} of an upward search's distances, for one lane at one position. */
   private record Seed(int position, int lane, long[] distances, int index) {}
 
-  public final int laneCount;
-
-  LaneSweep(int laneCount) {
-    this.laneCount = laneCount;
+  /** Returns the pending sources that may fit in a lane, ascending. */
+  int[] selectSources(SweepTask task) {
+    return task.listPendingSources();
   }
 
-  /** Returns the number of sources below which a narrower sweep is faster. */
-  public int getMinSourceCount() {
-    return 3;
-  }
+  /** Returns the lanes of the next pass, or 0 to leave the remaining sources to the next sweep. */
+  abstract int chooseLaneCount(SweepTask task, int remainingCount);
 
-  /**
-   * Provides {@code slotCount} slots and clears the summaries, or returns false if no source fits.
-   */
-  abstract boolean prepareLanes(SweepTask task, int[] sources, int slotCount);
+  /** Provides {@code slotCount} slots, and clears the summaries. */
+  abstract void prepareLanes(SweepTask task, int[] sources, int slotCount);
 
   abstract void loadDistance(int slot, int lane, long[] input, int index);
 
-  abstract void storeDistance(int slot, int lane, long[] output, int index);
+  /** Loads the row {@code slot} of {@code coreRows}. */
+  abstract void loadRow(DistanceRows coreRows, int slot, int[] sources);
+
+  abstract void storeRow(int slot, DistanceRows targetRows, int row, int[] sources);
 
   /** Gives each position the minimum of {@code initialSlot} and of the sums over its arcs. */
   abstract void relaxPositions(SweepProgram program, int from, int to, int initialSlot);
 
-  /** Adds the positions of one block to the summaries. */
-  abstract void summarizePositions(SweepProgram program, int from, int to);
+  /** Adds the positions of one block to the summaries. Returns false to abandon the pass. */
+  abstract boolean summarizePositions(SweepProgram program, int from, int to);
 
   /** Returns null unless the sweep of {@code lane} is known to be exact. */
   abstract @Nullable SweepSummary findExactSummary(int lane);
 
   /**
-   * Sweeps at most {@link #laneCount} {@code sources} of a task. Leaves a source's summary null,
-   * and its targets undefined, if its distances do not fit in a lane.
+   * Sweeps the pending sources of a task. Leaves a source's summary null, and its targets
+   * undefined, if its distances do not fit in a lane or too few sources remain for a pass.
    */
-  public final void sweepSources(SweepTask task, int[] sources) {
-    SweepProgram program = task.program();
-    if (!prepareLanes(task, sources, program.slotCount() + 2)) {
-      return;
+  public final void sweepSources(SweepTask task) {
+    int[] sources = selectSources(task);
+    for (int first = 0; first + MIN_SOURCE_COUNT <= sources.length; ) {
+      int end = Math.min(sources.length, first + chooseLaneCount(task, sources.length - first));
+      if (end == first || !runPass(task, Arrays.copyOfRange(sources, first, end))) {
+        return;
+      }
+      first = end;
     }
+  }
+
+  private boolean runPass(SweepTask task, int[] sources) {
+    SweepProgram program = task.program();
+    prepareLanes(task, sources, program.slotCount() + 2);
     for (int slot = 0; slot < program.inputCount(); slot++) {
       loadRow(task.coreRows(), slot, sources);
     }
@@ -76,30 +95,16 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep {
       }
     }
     seeds.sort(Comparator.comparingInt(Seed::position));
-    runProgram(task, seeds, sources);
+    if (!runProgram(task, seeds, sources)) {
+      return false;
+    }
     for (int lane = 0; lane < sources.length; lane++) {
       task.summaries()[sources[lane]] = findExactSummary(lane);
     }
+    return true;
   }
 
-  /** Lanes without a source keep old values, which nothing reads. */
-  private void loadRow(DistanceRows coreRows, int slot, int[] sources) {
-    long[] distances = coreRows.getArray();
-    int start = slot * coreRows.getWidth();
-    for (int lane = 0; lane < sources.length; lane++) {
-      loadDistance(slot, lane, distances, start + sources[lane]);
-    }
-  }
-
-  private void storeRow(int slot, DistanceRows targetRows, int row, int[] sources) {
-    long[] distances = targetRows.getArray();
-    int start = row * targetRows.getWidth();
-    for (int lane = 0; lane < sources.length; lane++) {
-      storeDistance(slot, lane, distances, start + sources[lane]);
-    }
-  }
-
-  private void runProgram(SweepTask task, List<Seed> seeds, int[] sources) {
+  private boolean runProgram(SweepTask task, List<Seed> seeds, int[] sources) {
     SweepProgram program = task.program();
     int[] targets = task.targetPositions();
     int seed = 0;
@@ -107,11 +112,14 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep {
     for (int from = 0; from < program.getPositionCount(); from += SweepProgram.BLOCK_LENGTH) {
       int to = Math.min(program.getPositionCount(), from + SweepProgram.BLOCK_LENGTH);
       seed = relaxBlock(program, Math.max(from, program.ownedCoreCount()), to, seeds, seed);
-      summarizePositions(program, from, to);
+      if (!summarizePositions(program, from, to)) {
+        return false;
+      }
       for (; target < targets.length && targets[target] < to; target++) {
         storeRow(program.slots()[targets[target]], task.targetRows(), target, sources);
       }
     }
+    return true;
   }
 
   /** Relaxes {@code [from, to)} with the seeds from {@code firstSeed}; returns the next seed. */

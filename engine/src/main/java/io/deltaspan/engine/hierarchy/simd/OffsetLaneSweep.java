@@ -2,88 +2,291 @@ package io.deltaspan.engine.hierarchy.simd;
 
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
+import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.SweepSummary;
 import io.deltaspan.engine.hierarchy.query.SweepTask;
-import java.util.BitSet;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.result.DistanceChecksum;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sweep of fixed-point distances. A lane holds a distance as an offset from a base of its own,
- * saturated at {@link #infinity}, a quarter of the lane's range. Weights are clamped below
- * infinity, so no addition wraps. Saturation and clamping could still falsify a distance; a lane's
- * result is therefore accepted only if its largest finite offset plus the largest weight stays
- * below infinity, which proves that neither occurred. One arc as heavy as infinity thus rejects all
- * lanes of its cell.
+ * A sweep of fixed-point distances. A lane holds a distance as an offset from a base of its own,
+ * saturated at {@link #infinity}. Its result is accepted only if no finite distance saturated.
+ *
+ * <p>A row is narrow or wide. In a wide row, a vertex's loop exit and cache misses are shared by
+ * four times the sources. The minima must be local variables, a loop over parts of the row gains
+ * nothing, and helper methods exceed the inlining limit, which boxes the vectors. Each subclass
+ * therefore spells out both loops (journal/wide-rows.md, journal/short-lanes.md).
  */
-abstract sealed class OffsetLaneSweep extends LaneSweep permits IntLaneSweep, LongLaneSweep {
-  static final int VECTORS_PER_ROW = 4;
+public abstract sealed class OffsetLaneSweep extends LaneSweep
+    permits ShortLaneSweep, IntLaneSweep, LongLaneSweep {
+  static final int NARROW_VECTOR_COUNT = 4;
+  static final int WIDE_VECTOR_COUNT = 16;
+  public static final int WIDE_ROW_BYTES = WIDE_VECTOR_COUNT * SHAPE.vectorBitSize() / Byte.SIZE;
 
+  /** The lanes of a wide row of the narrowest type. */
+  public static final int MAX_LANE_COUNT = WIDE_ROW_BYTES / Short.BYTES;
+
+  /** The bound on the distances of any lane. It keeps a base plus an offset from wrapping. */
+  static final long DISTANCE_LIMIT = 1L << 62;
+
+  private static final SweepSummary UNREACHED = new SweepSummary(0, UNREACHABLE, 0, 0, 0, 0);
+
+  private final int vectorLength;
   private final long infinity;
-  private final long[] bases;
-  private final BitSet fittingLanes = new BitSet();
+
+  /** The checksum keys of the current block. */
+  final int[] vertexKeys = new int[SweepProgram.BLOCK_LENGTH];
+
+  /** By lane. */
+  final long[] bases;
+
+  private final long[] gatheredDistances;
+  private long[] basesBySource = new long[0];
   private long offsetLimit;
 
-  OffsetLaneSweep(int laneCount, long infinity) {
-    super(laneCount);
+  /**
+   * The sweeps of one thread. Only one of them at a time has wide rows, which bounds the memory.
+   */
+  private List<OffsetLaneSweep> siblings = List.of();
+
+  private boolean hasWideRows;
+
+  /** The lanes of a row in the current pass, and those of them that have a source. */
+  int rowLength;
+
+  int sourceCount;
+
+  OffsetLaneSweep(int vectorLength, long infinity) {
+    this.vectorLength = vectorLength;
     this.infinity = infinity;
-    bases = new long[laneCount];
+    bases = new long[WIDE_VECTOR_COUNT * vectorLength];
+    gatheredDistances = new long[bases.length];
   }
 
-  /** Provides {@code slotCount} slots, and clears the summaries. */
-  abstract void resetLanes(int slotCount, long[] bases);
+  /** Returns the sweeps for one thread, in the order in which to try them. */
+  public static List<LaneSweep> createSweeps() {
+    List<OffsetLaneSweep> sweeps =
+        List.of(new ShortLaneSweep(), new IntLaneSweep(), new LongLaneSweep());
+    sweeps.forEach(sweep -> sweep.siblings = sweeps);
+    return List.copyOf(sweeps);
+  }
+
+  abstract void releaseRows();
+
+  /** Provides {@code slotCount} rows of {@link #rowLength} lanes, and clears the summaries. */
+  abstract void resetLanes(int slotCount);
 
   abstract void setOffset(int slot, int lane, long offset);
 
-  abstract long getOffset(int slot, int lane);
+  /** Sets the lanes that have a source to the consecutive distances from {@code start}. */
+  abstract void loadLanes(int slot, long[] distances, int start);
 
-  abstract SweepSummary getSummary(int lane, long base);
+  abstract void storeLanes(int slot, long[] distances, int start);
 
-  /** Returns the base of a lane whose smallest distance is {@code minimum}. */
-  abstract long chooseBase(long minimum);
+  abstract void relaxNarrowRows(SweepProgram program, int from, int to, int initialSlot);
 
-  /** Returns the largest distance that a lane with this base summarizes correctly. */
-  abstract long getMaxDistance(long base);
+  abstract void relaxWideRows(SweepProgram program, int from, int to, int initialSlot);
+
+  /** Like {@link #summarizePositions}, given the sum of the block's {@link #vertexKeys}. */
+  abstract boolean summarizeBlock(SweepProgram program, int from, int to, int keySum);
+
+  abstract SweepSummary getSummary(int lane);
+
+  /**
+   * Returns the bound on a lane's finite offsets that proves it exact. By default no sum may reach
+   * infinity, so one arc as heavy as that rejects all lanes of its cell.
+   */
+  long getOffsetLimit(SweepProgram program) {
+    return infinity - 1 - program.inArcs().maxWeight;
+  }
+
+  /** Returns the ranges that the lanes must hold, or null if a pass is known to be useless. */
+  @Nullable DistanceRanges computeRanges(SweepTask task, int[] sources) {
+    DistanceRanges ranges = new DistanceRanges(task.coreRows().getWidth());
+    ranges.addRows(task.coreRows(), 0, task.program().inputCount());
+    for (int source : sources) {
+      for (long distance : task.upwardSearches().get(source).distances()) {
+        ranges.addDistance(source, distance);
+      }
+    }
+    return ranges;
+  }
+
+  long chooseBase(long minimum) {
+    return minimum;
+  }
+
+  /** The checksum is linear in the offset only while the high half of distance + 1 is fixed. */
+  long getMaxDistance(long base) {
+    return ((base + 1) | 0xffffffffL) - 1;
+  }
+
+  /** Answers the sources that reach nothing in the cell, which need no lane. */
+  @Override
+  final int[] selectSources(SweepTask task) {
+    int[] pending = task.listPendingSources();
+    offsetLimit = getOffsetLimit(task.program());
+    DistanceRanges ranges =
+        pending.length < MIN_SOURCE_COUNT || offsetLimit <= 0 ? null : computeRanges(task, pending);
+    if (ranges == null) {
+      return new int[0];
+    }
+    basesBySource = new long[task.coreRows().getWidth()];
+    IntArrayList selected = new IntArrayList();
+    for (int source : pending) {
+      basesBySource[source] = chooseBase(ranges.getMinimum(source));
+      if (ranges.getMinimum(source) == UNREACHABLE) {
+        task.summaries()[source] = UNREACHED;
+        for (int target = 0; target < task.targetPositions().length; target++) {
+          task.targetRows().getArray()[target * task.targetRows().getWidth() + source] =
+              UNREACHABLE;
+        }
+      } else if (fitsInLane(basesBySource[source], ranges.getMaximum(source))) {
+        selected.add(source);
+      }
+    }
+    return selected.toIntArray();
+  }
+
+  private boolean fitsInLane(long base, long distance) {
+    return distance < DISTANCE_LIMIT
+        && distance - base < offsetLimit
+        && distance <= getMaxDistance(base);
+  }
+
+  /**
+   * One wide pass takes as long as 2.6 narrow ones. Only a caller that has memory for wide rows
+   * passes more than one block of sources.
+   */
+  @Override
+  int chooseLaneCount(SweepTask task, int remainingCount) {
+    int narrowCount = NARROW_VECTOR_COUNT * vectorLength;
+    return remainingCount > 2 * narrowCount && task.coreRows().getWidth() > GroupOwners.BLOCK_WIDTH
+        ? WIDE_VECTOR_COUNT * vectorLength
+        : narrowCount;
+  }
 
   @Override
-  final boolean prepareLanes(SweepTask task, int[] sources, int slotCount) {
-    offsetLimit = infinity - 1 - task.program().inArcs().maxWeight;
-    DistanceRows.Ranges ranges = task.coreRows().computeRanges();
-    fittingLanes.clear();
-    for (int lane = 0; lane < sources.length; lane++) {
-      for (long distance : task.upwardSearches().get(sources[lane]).distances()) {
-        ranges.addDistance(sources[lane], distance);
+  final void prepareLanes(SweepTask task, int[] sources, int slotCount) {
+    sourceCount = sources.length;
+    rowLength =
+        sourceCount > NARROW_VECTOR_COUNT * vectorLength
+            ? bases.length
+            : NARROW_VECTOR_COUNT * vectorLength;
+    Arrays.setAll(bases, lane -> lane < sourceCount ? basesBySource[sources[lane]] : 0);
+    if (rowLength == bases.length) {
+      for (OffsetLaneSweep sibling : siblings) {
+        if (sibling.hasWideRows && !sibling.equals(this)) {
+          sibling.releaseRows();
+          sibling.hasWideRows = false;
+        }
       }
-      long maximum = ranges.getMaximum(sources[lane]);
-      bases[lane] = chooseBase(Math.min(ranges.getMinimum(sources[lane]), maximum));
-      fittingLanes.set(lane, maximum - bases[lane] < offsetLimit);
+      hasWideRows = true;
     }
-    if (fittingLanes.isEmpty()) {
-      return false;
+    resetLanes(slotCount);
+    // Lanes without a source must not look unreachable, which would slow their vector's summary.
+    for (int slot = 0; slot < task.program().inputCount(); slot++) {
+      clearUnusedLanes(slot);
     }
-    resetLanes(slotCount, bases);
-    return true;
+    clearUnusedLanes(slotCount - 2);
+    clearUnusedLanes(slotCount - 1);
+  }
+
+  private void clearUnusedLanes(int slot) {
+    for (int lane = sourceCount; (lane & vectorLength - 1) != 0; lane++) {
+      setOffset(slot, lane, 0);
+    }
   }
 
   @Override
   final void loadDistance(int slot, int lane, long[] input, int index) {
-    // UNREACHABLE minus any base is at least infinity.
-    setOffset(slot, lane, Math.min(input[index] - bases[lane], infinity));
+    setDistance(slot, lane, input[index]);
+  }
+
+  /** A finite distance stays below infinity. */
+  final void setDistance(int slot, int lane, long distance) {
+    setOffset(
+        slot,
+        lane,
+        distance == UNREACHABLE ? infinity : Math.min(distance - bases[lane], infinity - 1));
   }
 
   @Override
-  final void storeDistance(int slot, int lane, long[] output, int index) {
-    long offset = getOffset(slot, lane);
-    output[index] = offset == infinity ? UNREACHABLE : bases[lane] + offset;
+  final void loadRow(DistanceRows coreRows, int slot, int[] sources) {
+    long[] distances = coreRows.getArray();
+    int start = slot * coreRows.getWidth();
+    if (areConsecutive(sources)) {
+      loadLanes(slot, distances, start + sources[0]);
+      return;
+    }
+    for (int lane = 0; lane < sources.length; lane++) {
+      gatheredDistances[lane] = distances[start + sources[lane]];
+    }
+    loadLanes(slot, gatheredDistances, 0);
+  }
+
+  @Override
+  final void storeRow(int slot, DistanceRows targetRows, int row, int[] sources) {
+    long[] distances = targetRows.getArray();
+    int start = row * targetRows.getWidth();
+    if (areConsecutive(sources)) {
+      storeLanes(slot, distances, start + sources[0]);
+      return;
+    }
+    storeLanes(slot, gatheredDistances, 0);
+    for (int lane = 0; lane < sources.length; lane++) {
+      distances[start + sources[lane]] = gatheredDistances[lane];
+    }
+  }
+
+  private static boolean areConsecutive(int[] sources) {
+    return sources[sources.length - 1] - sources[0] == sources.length - 1;
+  }
+
+  @Override
+  final void relaxPositions(SweepProgram program, int from, int to, int initialSlot) {
+    if (rowLength == bases.length) {
+      relaxWideRows(program, from, to, initialSlot);
+    } else {
+      relaxNarrowRows(program, from, to, initialSlot);
+    }
+  }
+
+  @Override
+  final boolean summarizePositions(SweepProgram program, int from, int to) {
+    int[] localIndexes = program.localIndexes();
+    int keySum = 0;
+    for (int position = from; position < to; position++) {
+      int key = DistanceChecksum.getVertexKey(localIndexes[position]);
+      vertexKeys[position - from] = key;
+      keySum += key;
+    }
+    return summarizeBlock(program, from, to, keySum);
   }
 
   @Override
   final @Nullable SweepSummary findExactSummary(int lane) {
-    SweepSummary summary = getSummary(lane, bases[lane]);
-    return fittingLanes.get(lane)
-            && summary.maxDistance() - bases[lane] < offsetLimit
-            && summary.maxDistance() <= getMaxDistance(bases[lane])
-        ? summary
-        : null;
+    SweepSummary summary = getSummary(lane);
+    return fitsInLane(bases[lane], summary.maxDistance()) ? summary : null;
+  }
+
+  /** Returns the summary of a lane from that of its finite offsets. */
+  final SweepSummary createSummary(
+      int lane, long count, long minOffset, long maxOffset, long offsetSum, int checksum) {
+    long base = bases[lane];
+    return count == 0
+        ? UNREACHED
+        : new SweepSummary(
+            count,
+            base + minOffset,
+            base + maxOffset,
+            (base >>> 32) * count,
+            (base & 0xffffffffL) * count + offsetSum,
+            checksum);
   }
 }

@@ -6,6 +6,7 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import static jdk.incubator.vector.DoubleVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.LT;
 
+import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.SweepSummary;
 import io.deltaspan.engine.hierarchy.query.SweepTask;
 import io.deltaspan.format.DistanceLayout;
@@ -37,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * if its largest distance is below 2^52 (journal/exact-sweep.md).
  */
 public final class PairLaneSweep extends LaneSweep {
-  private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Long> LONG_SPECIES = LongVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Double> SPECIES = VectorSpecies.of(double.class, SHAPE);
+  private static final VectorSpecies<Long> LONG_SPECIES = VectorSpecies.of(long.class, SHAPE);
 
   /** These prevent boxing, as in {@link IntLaneSweep}. */
   private static final Class<? extends DoubleVector> TYPE = DoubleVector.zero(SPECIES).getClass();
@@ -52,7 +53,7 @@ public final class PairLaneSweep extends LaneSweep {
   /** A row alternates a vector of highs with the vector of their lows. */
   private static final int ROW_LENGTH = 2 * LANE_COUNT;
 
-  /** Aligns the rows like {@link IntLaneSweep#FIRST_INDEX}. */
+  /** Aligns the rows like {@link IntLaneSweep}. */
   private static final int FIRST_INDEX = 6;
 
   private static final double LIMIT = 0x1p52;
@@ -86,7 +87,6 @@ public final class PairLaneSweep extends LaneSweep {
   private final long[] lowSums = new long[LANE_COUNT];
 
   public PairLaneSweep(DistanceLayout layout) {
-    super(LANE_COUNT);
     highUnit = layout.getUnit() / LOW_UNIT;
   }
 
@@ -96,7 +96,12 @@ public final class PairLaneSweep extends LaneSweep {
   }
 
   @Override
-  boolean prepareLanes(SweepTask task, int[] sources, int slotCount) {
+  int chooseLaneCount(SweepTask task, int remainingCount) {
+    return LANE_COUNT;
+  }
+
+  @Override
+  void prepareLanes(SweepTask task, int[] sources, int slotCount) {
     pairs =
         DoubleArrays.ensureCapacity(
             pairs, FIRST_INDEX + Math.multiplyExact(slotCount, ROW_LENGTH), 0);
@@ -105,7 +110,6 @@ public final class PairLaneSweep extends LaneSweep {
       Arrays.fill(summary, 0);
     }
     Arrays.fill(minDistances, UNREACHABLE);
-    return true;
   }
 
   private static int locateHigh(int slot, int lane) {
@@ -122,7 +126,20 @@ public final class PairLaneSweep extends LaneSweep {
   }
 
   @Override
-  void storeDistance(int slot, int lane, long[] output, int index) {
+  void loadRow(DistanceRows coreRows, int slot, int[] sources) {
+    for (int lane = 0; lane < sources.length; lane++) {
+      loadDistance(slot, lane, coreRows.getArray(), slot * coreRows.getWidth() + sources[lane]);
+    }
+  }
+
+  @Override
+  void storeRow(int slot, DistanceRows targetRows, int row, int[] sources) {
+    for (int lane = 0; lane < sources.length; lane++) {
+      storeDistance(slot, lane, targetRows.getArray(), row * targetRows.getWidth() + sources[lane]);
+    }
+  }
+
+  private void storeDistance(int slot, int lane, long[] output, int index) {
     int high = locateHigh(slot, lane);
     boolean isReached = pairs[high] < Double.POSITIVE_INFINITY;
     long low = isReached ? (long) (pairs[high + LENGTH] / LOW_UNIT) : 0;
@@ -245,7 +262,7 @@ public final class PairLaneSweep extends LaneSweep {
   }
 
   @Override
-  void summarizePositions(SweepProgram program, int from, int to) {
+  boolean summarizePositions(SweepProgram program, int from, int to) {
     int[] localIndexes = program.localIndexes();
     for (int position = from; position < to; position++) {
       vertexKeys[position - from] = DistanceChecksum.getVertexKey(localIndexes[position]);
@@ -256,6 +273,7 @@ public final class PairLaneSweep extends LaneSweep {
     if (to % FLUSH_INTERVAL == 0 || to == localIndexes.length) {
       flushSums((to - 1) % FLUSH_INTERVAL + 1);
     }
+    return true;
   }
 
   private void summarizeVector(int[] slots, int from, int to, int lane) {

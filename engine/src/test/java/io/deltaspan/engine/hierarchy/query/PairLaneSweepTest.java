@@ -64,12 +64,7 @@ class PairLaneSweepTest {
     SweepTask expected = createTask(layout, program, coreRows, searches);
     SweepTask actual = createTask(layout, program, coreRows, searches);
 
-    PairLaneSweep sweep = new PairLaneSweep(layout);
-    for (int first = 0; first < SOURCE_COUNT; first += sweep.laneCount) {
-      sweep.sweepSources(
-          actual,
-          IntStream.range(first, Math.min(SOURCE_COUNT, first + sweep.laneCount)).toArray());
-    }
+    new PairLaneSweep(layout).sweepSources(actual);
 
     long limit = layout.roundDistance(new long[] {1L << 52, 0}, 0);
     for (int source = 0; source < SOURCE_COUNT; source++) {

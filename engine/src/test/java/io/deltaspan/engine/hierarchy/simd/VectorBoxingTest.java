@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.engine.hierarchy.ChildJvm;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.build.ContractionOptions;
-import io.deltaspan.engine.hierarchy.query.CellSweeper;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
+import io.deltaspan.engine.hierarchy.query.SweepSummary;
+import io.deltaspan.engine.hierarchy.query.SweepTask;
 import io.deltaspan.engine.hierarchy.query.UpwardSearch;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
@@ -16,42 +18,40 @@ import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The vector kernels must not depend on type profiles (journal/vector-boxing.md). */
 class VectorBoxingTest {
   private static final int SIDE = 40;
 
   /** Kernels that box their vectors allocate 230 MB for the contraction and 13 MB for the sweep. */
-  @Test
-  void kernelsDoNotAllocateVectorsWithoutTypeProfiles() throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-modules=jdk.incubator.vector",
-                "-Xmx256m",
+  @ParameterizedTest
+  @ValueSource(ints = {32, 64})
+  void kernelsDoNotAllocateVectorsWithoutTypeProfiles(int maxVectorBytes) throws Exception {
+    long[] allocatedBytes =
+        ChildJvm.runMain(
+                AllocationProbe.class,
                 "-Xbatch",
                 "-XX:TypeProfileWidth=0",
-                "-cp",
-                System.getProperty("java.class.path"),
-                AllocationProbe.class.getName())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+                "-XX:MaxVectorSize=" + maxVectorBytes)
+            .lines()
+            .filter(line -> line.matches("\\d+"))
+            .mapToLong(Long::parseLong)
+            .toArray();
 
-    assertThat(process.waitFor()).isZero();
-    long[] allocatedBytes = output.lines().mapToLong(Long::parseLong).toArray();
+    assertThat(allocatedBytes).hasSize(5);
     assertThat(allocatedBytes[0]).as("bytes of a contraction").isLessThan(20_000_000);
-    assertThat(allocatedBytes[1]).as("bytes of a sweep").isLessThan(200_000);
-    assertThat(allocatedBytes[2]).as("bytes of a sweep of two words").isLessThan(200_000);
+    assertThat(allocatedBytes[1]).as("bytes of a 16-bit sweep").isLessThan(400_000);
+    assertThat(allocatedBytes[2]).as("bytes of a 32-bit sweep").isLessThan(200_000);
+    assertThat(allocatedBytes[3]).as("bytes of a 64-bit sweep").isLessThan(200_000);
+    assertThat(allocatedBytes[4]).as("bytes of a sweep of two words").isLessThan(200_000);
   }
 
   /** Prints the bytes that a compiled contraction and a compiled sweep allocate. */
@@ -60,13 +60,15 @@ class VectorBoxingTest {
 
     static void main() {
       System.out.println(measureAllocation(2, () -> buildProgram(DistanceLayout.FIXED_POINT)));
-      // One wide pass and one narrow pass.
-      System.out.println(
-          measureSweep(
-              DistanceLayout.FIXED_POINT, WideIntLaneSweep.LANE_COUNT + IntLaneSweep.LANE_COUNT));
+      DistanceLayout integers = DistanceLayout.FIXED_POINT;
+      // One wide pass and one narrow pass of each type.
+      int rowBytes = OffsetLaneSweep.WIDE_ROW_BYTES * 5 / 4;
+      System.out.println(measureSweep(new ShortLaneSweep(), integers, rowBytes / Short.BYTES));
+      System.out.println(measureSweep(new IntLaneSweep(), integers, rowBytes / Integer.BYTES));
+      System.out.println(measureSweep(new LongLaneSweep(), integers, rowBytes / Long.BYTES));
       // The grid's weights then are subnormal doubles.
-      System.out.println(
-          measureSweep(new WeightFormat(true, 0, new WordScale(2, -1074)).toDistanceLayout(), 64));
+      DistanceLayout pairs = new WeightFormat(true, 0, new WordScale(2, -1074)).toDistanceLayout();
+      System.out.println(measureSweep(new PairLaneSweep(pairs), pairs, 64));
     }
 
     private static SweepProgram buildProgram(DistanceLayout layout) {
@@ -76,15 +78,29 @@ class VectorBoxingTest {
           .program();
     }
 
-    private static long measureSweep(DistanceLayout layout, int width) {
+    /** Each source misses one input, so the loops for unreachable vertices run too. */
+    private static long measureSweep(LaneSweep sweep, DistanceLayout layout, int width) {
       SweepProgram program = buildProgram(layout);
-      DistanceRows zeros = new DistanceRows(layout);
-      zeros.resize(program.inputCount(), width);
+      DistanceRows coreRows = new DistanceRows(layout);
+      coreRows.resize(program.inputCount(), width);
+      System.arraycopy(
+          layout.createDistances(width), 0, coreRows.getArray(), 0, width * layout.getWordCount());
       List<UpwardSearch> searches = Collections.nCopies(width, UpwardSearch.EMPTY);
-      CellSweeper sweeper = new CellSweeper(layout);
       return measureAllocation(
-          100,
-          () -> sweeper.sweepRows(program, zeros, searches, new int[0], new DistanceRows(layout)));
+          400,
+          () -> {
+            SweepTask task =
+                new SweepTask(
+                    program,
+                    coreRows,
+                    searches,
+                    new int[0],
+                    new DistanceRows(layout),
+                    new SweepSummary[width]);
+            sweep.sweepSources(task);
+            assertThat(task.listPendingSources()).isEmpty();
+            return task;
+          });
     }
 
     private static long measureAllocation(int warmUpCount, Supplier<?> task) {
