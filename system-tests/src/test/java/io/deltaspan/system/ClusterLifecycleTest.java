@@ -257,6 +257,9 @@ class ClusterLifecycleTest {
     cluster.run("job", "delete", complete.jobId()).requireSuccess();
     cluster.run("snapshot", "delete", name).requireSuccess();
     // The load and the index build outlive their snapshot, each with the blob of its details.
+    TestCluster.waitUntil(
+        "only the details of the load and the index build remain",
+        () -> listBlobFiles().stream().filter(file -> !filesBefore.contains(file)).count() <= 2);
     deleteAllJobs();
     TestCluster.waitUntil(
         "the new blobs are deleted", () -> filesBefore.containsAll(listBlobFiles()));
