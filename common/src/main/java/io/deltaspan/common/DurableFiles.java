@@ -2,6 +2,11 @@ package io.deltaspan.common;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +58,40 @@ public final class DurableFiles {
 
   public static void syncDirectory(Path directory) throws IOException {
     forcePath(directory);
+  }
+
+  /**
+   * Makes everything durable that any program has written to the file system of {@code path}. One
+   * {@code syncfs} replaces an {@code fsync} of each file; without it, all file systems are synced.
+   */
+  public static void syncFileSystem(Path path) throws IOException {
+    int status;
+    try (Arena arena = Arena.ofConfined()) {
+      if (Linker.nativeLinker().defaultLookup().find("syncfs").isEmpty()) {
+        linkFunction("sync", FunctionDescriptor.ofVoid()).invokeExact();
+        return;
+      }
+      FunctionDescriptor ofDescriptor =
+          FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+      int readOnlyFlags = 0;
+      int descriptor =
+          (int)
+              linkFunction("open", ofDescriptor.insertArgumentLayouts(0, ValueLayout.ADDRESS))
+                  .invokeExact(arena.allocateFrom(path.toString()), readOnlyFlags);
+      status = (int) linkFunction("syncfs", ofDescriptor).invokeExact(descriptor);
+      status |= (int) linkFunction("close", ofDescriptor).invokeExact(descriptor);
+    } catch (Throwable failure) {
+      throw DeltaspanException.from(failure);
+    }
+    if (status != 0) {
+      throw new IOException("syncfs failed for " + path);
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  static MethodHandle linkFunction(String name, FunctionDescriptor signature) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
   }
 
   private static void forcePath(Path path) throws IOException {

@@ -2,7 +2,6 @@ package io.deltaspan.common;
 
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -21,16 +20,12 @@ public final class FileModes {
   private FileModes() {}
 
   /** Sets the umask of the whole process to 077, so only a node calls it, and only once. */
-  @SuppressWarnings("restricted")
   public static void restrictNewFiles() {
-    Linker linker = Linker.nativeLinker();
     try {
       inheritedUmask =
           (int)
-              linker
-                  .downcallHandle(
-                      linker.defaultLookup().findOrThrow("umask"),
-                      FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT))
+              DurableFiles.linkFunction(
+                      "umask", FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT))
                   .invokeExact(GROUP_AND_OTHERS);
     } catch (Throwable failure) {
       throw DeltaspanException.from(failure);

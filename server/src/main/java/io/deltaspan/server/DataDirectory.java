@@ -10,6 +10,7 @@ import io.deltaspan.transport.connection.PreviousReleaseProbe;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -68,6 +69,7 @@ public final class DataDirectory implements AutoCloseable {
           ErrorCode.CONFLICT, "another node is using the data directory " + path);
     }
     restrictModes(path);
+    syncStoredFiles(path);
     return new DataDirectory(path, lockFile);
   }
 
@@ -110,6 +112,23 @@ public final class DataDirectory implements AutoCloseable {
         }
       } catch (IOException failure) {
         LOG.warn("other users may be able to read {}: {}", path.resolve(name), failure.toString());
+      }
+    }
+  }
+
+  /**
+   * Files that an operator has just restored or copied may exist only in the page cache, but count
+   * as durable copies and logs from now on. Each entry can be on a file system of its own.
+   */
+  private static void syncStoredFiles(Path path) {
+    for (String name : List.of(ControlNode.IDENTITY_FILE, ControlNode.LOG_DIRECTORY, "blobs")) {
+      Path entry = path.resolve(name);
+      try {
+        if (Files.exists(entry)) {
+          DurableFiles.syncFileSystem(entry);
+        }
+      } catch (IOException failure) {
+        LOG.warn("{} may not survive a power loss: {}", entry, failure.toString());
       }
     }
   }

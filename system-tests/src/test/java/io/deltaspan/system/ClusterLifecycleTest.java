@@ -1,6 +1,7 @@
 package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.ExportRequest;
@@ -46,6 +47,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(400)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ClusterLifecycleTest {
+  private static final Path IO_COUNTERS = Path.of("/proc/thread-self/io");
+
   private TestCluster cluster;
   private DeltaspanClient client;
   private Path edgesFile;
@@ -122,6 +125,35 @@ class ClusterLifecycleTest {
     cluster.startNodes();
     assertThat(cluster.runJob("job", "show", job.jobId())).isEqualTo(job);
     assertThat(cluster.exportLines(job).equals(lines)).as("identical exports").isTrue();
+  }
+
+  /** A power loss would truncate such files, although the status counts them as copies. */
+  @Test
+  void syncsFilesThatWereCopiedIntoTheDataDirectory() throws IOException {
+    LocalNode node = cluster.getLauncher().findNode(findServingNode(false));
+    node.kill();
+    Path file = node.getDataDirectory().resolve("blobs/restored");
+    byte[] content = new byte[1 << 20];
+    assumeTrue(Files.isReadable(IO_COUNTERS), "the kernel has I/O accounting");
+    assumeTrue(
+        deleteAndCountUnsyncedBytes(Files.write(file, content)) > 0,
+        "the file system reports unsynced bytes");
+
+    Files.write(file, content);
+    cluster.startNodes();
+    assertThat(deleteAndCountUnsyncedBytes(file)).isZero();
+  }
+
+  /** Linux counts the dirty pages that a deletion discards as the thread's cancelled writes. */
+  private static long deleteAndCountUnsyncedBytes(Path file) throws IOException {
+    long bytesBefore = readCancelledWriteBytes();
+    Files.delete(file);
+    return readCancelledWriteBytes() - bytesBefore;
+  }
+
+  private static long readCancelledWriteBytes() throws IOException {
+    return Long.parseLong(
+        Files.readString(IO_COUNTERS).replaceAll("(?s).*cancelled_write_bytes: (\\d+).*", "$1"));
   }
 
   @Test
