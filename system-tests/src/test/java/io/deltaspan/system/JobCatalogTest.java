@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +119,17 @@ class JobCatalogTest {
     assertThat(cluster.runJob("verify", indexed.jobId()).summary().valid()).isTrue();
     assertThat(cluster.exportLines(indexed)).isEqualTo(cluster.exportLines(plain));
     assertThat(cluster.runJob("sssp", name, source).summary()).isEqualTo(plain.summary());
+  }
+
+  @Test
+  void answersEachConcurrentReindexWithABuild() {
+    String name = cluster.loadText("0,1,2\n", "--directed", "--wait-for-index");
+    List<Job> builds =
+        Stream.generate(() -> name)
+            .limit(32)
+            .gather(Gatherers.mapConcurrent(32, client::submitReindex))
+            .toList();
+    assertThat(builds).hasSize(32).extracting(Job::kind).containsOnly("index");
   }
 
   /** Builds take turns, so the long loads around this one keep its index build in the queue. */

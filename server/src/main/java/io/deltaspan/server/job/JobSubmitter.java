@@ -157,7 +157,19 @@ public record JobSubmitter(
     if (buildId != null && !control.getJobStatus(buildId).state().isTerminal()) {
       return control.getJob(buildId);
     }
-    return submitOnce(caller, JobKind.INDEX, name, submission -> prepareReindex(submission, name));
+    try {
+      return submitOnce(
+          caller, JobKind.INDEX, name, submission -> prepareReindex(submission, name));
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() == ErrorCode.CONFLICT) {
+        // A concurrent request, or the leader's retry, may have submitted a build since the check.
+        String latestId = control.getSnapshot(name).indexJobId();
+        if (latestId != null && !latestId.equals(buildId)) {
+          return control.getJob(latestId);
+        }
+      }
+      throw failure;
+    }
   }
 
   /** Looks up the key first, so that a repetition succeeds although its input is gone by now. */
