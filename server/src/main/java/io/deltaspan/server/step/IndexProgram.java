@@ -20,10 +20,7 @@ final class IndexProgram implements StepProgram, IndexCache {
 
   IndexProgram(StepContext context) {
     snapshot = context.assignSnapshot();
-    interleavedSnapshot =
-        IndexBuilder.isWorthBuilding(snapshot.layout())
-            ? snapshot
-            : context.assignSnapshot(CellAssigner.Order.INTERLEAVED);
+    interleavedSnapshot = context.assignSnapshot(CellAssigner.Order.INTERLEAVED);
     cache = context.getReader().cache();
     artifactId = context.getOutputArtifactId();
   }
@@ -38,9 +35,11 @@ final class IndexProgram implements StepProgram, IndexCache {
     // First, so that its compilations end during the build and not during the next job.
     WarmUpForest.runIfWorthwhile(worker, snapshot);
     IndexOutput index =
-        IndexBuilder.isWorthBuilding(snapshot.layout())
-            ? IndexBuilder.buildIndex(worker, snapshot, this)
-            : new IndexOutput(0, 0, 0, WaveRunner.prepareLanes(worker, interleavedSnapshot), false);
+        IndexBuilder.buildIndexIfWorthwhile(worker, snapshot, this)
+            .orElseGet(
+                () ->
+                    new IndexOutput(
+                        0, 0, 0, WaveRunner.prepareLanes(worker, interleavedSnapshot), false));
     return new Outcome(index, index.counters(), true);
   }
 }

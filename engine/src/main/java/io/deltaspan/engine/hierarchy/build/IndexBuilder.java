@@ -11,6 +11,8 @@ import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
+import io.deltaspan.engine.hierarchy.prune.EdgePruner;
+import io.deltaspan.engine.hierarchy.prune.PrunedCell;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.IndexCache;
@@ -40,6 +42,9 @@ import java.util.TreeMap;
 public final class IndexBuilder {
   /** An index is useful if the snapshot has at least this many times the arcs of the top graph. */
   private static final int MIN_ARC_REDUCTION = 2;
+
+  /** A power-law graph has at least one hub among this many vertices. */
+  private static final int MAX_POWER_LAW_VERTICES_PER_HUB = 10_000;
 
   private static final double CELL_PROGRESS_SHARE = 0.9;
 
@@ -77,7 +82,25 @@ public final class IndexBuilder {
     return layout.weightFormat().toDistanceLayout().isAssociative()
         && MIN_ARC_REDUCTION * layout.cutEdgeCount() <= layout.edgeCount()
         // A power-law graph cuts few edges, as hub edges are not cut, but it does not contract.
-        && (layout.hubCount() == 0 || layout.boundaryVertexCount() <= layout.vertexCount() / 4);
+        && (layout.hubCount() <= layout.vertexCount() / MAX_POWER_LAW_VERTICES_PER_HUB
+            || layout.boundaryVertexCount() <= layout.vertexCount() / 4);
+  }
+
+  /**
+   * Collective: builds the index like {@link #buildIndex}, unless most vertices are still on wide
+   * borders after pruning. Then it writes nothing, since the contraction would leave most arcs.
+   */
+  public static Optional<IndexOutput> buildIndexIfWorthwhile(
+      Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
+    SnapshotLayout layout = snapshot.layout();
+    if (!isWorthBuilding(layout)) {
+      return Optional.empty();
+    }
+    EdgePruner.Result pruned = EdgePruner.pruneEdges(worker, snapshot);
+    return pruned.boundaryVertexCount() > layout.vertexCount() / 2
+            && EdgePruner.hasWideBorders(layout, pruned.boundaryVertexCount())
+        ? Optional.empty()
+        : Optional.of(new IndexBuilder(worker, snapshot, cache).contractSnapshot(pruned));
   }
 
   /**
@@ -90,21 +113,32 @@ public final class IndexBuilder {
     if (!snapshot.layout().weightFormat().toDistanceLayout().isAssociative()) {
       throw new IllegalArgumentException("a snapshot with float64 weights cannot be indexed");
     }
-    IndexBuilder builder = new IndexBuilder(worker, snapshot, cache);
-    IndexOutput output = builder.contractLevels(builder.contractCells());
+    return new IndexBuilder(worker, snapshot, cache)
+        .contractSnapshot(EdgePruner.pruneEdges(worker, snapshot));
+  }
+
+  private IndexOutput contractSnapshot(EdgePruner.Result pruned) {
+    IndexOutput output = contractLevels(contractCells(pruned.cells()));
     if (output.useful()) {
-      WarmUpWave.runWave(worker, snapshot, builder.warmUpPrograms, builder.assignedLevels);
+      WarmUpWave.runWave(worker, snapshot, warmUpPrograms, assignedLevels);
     }
     return output;
   }
 
-  private List<CoreCell> contractCells() {
+  private List<CoreCell> contractCells(Map<Integer, PrunedCell> prunedCells) {
     int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
     List<CoreCell> cores = new ArrayList<>();
     for (int cellIndex : cellIndexes) {
       // Bypasses the cache: indexed jobs do not read the cell again.
       Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
+      PrunedCell pruned = prunedCells.get(cellIndex);
+      if (pruned != null) {
+        cell = pruned.filterCell(cell);
+      }
       CellIndex index = contractGraph(CoreCell.fromCell(cell, arithmetic), new BitSet());
+      if (pruned != null) {
+        pruned.restoreIndexes(index.program().localIndexes());
+      }
       int cellCount = snapshot.layout().countCells();
       worker.writePart(cellIndex, index.encodePart(cellCount));
       cache.putDecoded(

@@ -1,0 +1,122 @@
+package io.deltaspan.engine.hierarchy.prune;
+
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The remaining edges of a cell between distinct vertices that are not hubs, in the cell's order.
+ * Each weight is the nearest float, so the floats before and after it bound the true weight.
+ */
+final class CellEdges {
+  static final int BYTES_PER_EDGE = 12;
+
+  final CellLayout layout;
+  final boolean directed;
+  final int[] sources;
+  final int[] targets;
+  final float[] weights;
+  int edgeCount;
+
+  /** The pruned edges, by index in the cell. */
+  final BitSet prunedEdges = new BitSet();
+
+  private final boolean float64;
+
+  /** The edges in the arrays, by index in the cell. */
+  private final BitSet listedEdges = new BitSet();
+
+  CellEdges(Cell cell, boolean directed, boolean float64) {
+    this.directed = directed;
+    this.float64 = float64;
+    layout = cell.layout();
+    sources = new int[cell.getEdgeCount()];
+    targets = new int[sources.length];
+    weights = new float[sources.length];
+    for (int edge = 0; edge < sources.length; edge++) {
+      int source = cell.edgeSources()[edge];
+      int target = cell.edgeTargets()[edge];
+      if (source != target && !isHub(source) && !isHub(target)) {
+        listedEdges.set(edge);
+        sources[edgeCount] = source;
+        targets[edgeCount] = target;
+        weights[edgeCount++] = convertWeight(cell.weights()[edge]);
+      }
+    }
+  }
+
+  /** Returns the float nearest to an encoded weight. */
+  float convertWeight(long weight) {
+    return float64 ? (float) Double.longBitsToDouble(weight) : (float) weight;
+  }
+
+  boolean isHub(int vertex) {
+    return vertex >= layout.firstHub() && vertex < layout.getFirstGhost();
+  }
+
+  boolean isGhost(int vertex) {
+    return vertex >= layout.firstHub();
+  }
+
+  boolean isCut(int edge) {
+    return isGhost(getHigherEnd(edge));
+  }
+
+  /** Returns the owned end of a cut edge. */
+  int getLowerEnd(int edge) {
+    return Math.min(sources[edge], targets[edge]);
+  }
+
+  /** Returns the ghost of a cut edge. */
+  int getHigherEnd(int edge) {
+    return Math.max(sources[edge], targets[edge]);
+  }
+
+  long getAddress(int vertex) {
+    return isGhost(vertex)
+        ? layout.ghostAddresses()[vertex - layout.getFirstGhost()]
+        : VertexAddress.pack(layout.cellIndex(), vertex);
+  }
+
+  int getCellIndex(int vertex) {
+    return VertexAddress.getCellIndex(getAddress(vertex));
+  }
+
+  /** The inverse of {@link #getAddress}. */
+  int findVertex(long address) {
+    return VertexAddress.getCellIndex(address) == layout.cellIndex()
+        ? VertexAddress.getLocalIndex(address)
+        : layout.getFirstGhost() + Arrays.binarySearch(layout.ghostAddresses(), address);
+  }
+
+  /** Returns the ends of the cut edges, ghosts included. */
+  BitSet findCutEnds() {
+    BitSet ends = new BitSet();
+    for (int edge = 0; edge < edgeCount; edge++) {
+      if (isCut(edge)) {
+        ends.set(sources[edge]);
+        ends.set(targets[edge]);
+      }
+    }
+    return ends;
+  }
+
+  /** Removes the edges at {@code positions} of the arrays. */
+  void pruneEdges(BitSet positions) {
+    int keptCount = 0;
+    for (int position = 0, edge = -1; position < edgeCount; position++) {
+      edge = listedEdges.nextSetBit(edge + 1);
+      if (positions.get(position)) {
+        prunedEdges.set(edge);
+      } else {
+        sources[keptCount] = sources[position];
+        targets[keptCount] = targets[position];
+        weights[keptCount++] = weights[position];
+      }
+    }
+    listedEdges.andNot(prunedEdges);
+    edgeCount = keptCount;
+  }
+}

@@ -1,0 +1,269 @@
+package io.deltaspan.engine.hierarchy.prune;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.deltastepping.GhostValues;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.Worker;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Removes edges for which a strictly shorter walk exists. Such an edge is on no shortest path, so
+ * any set of them can be removed at once, also with ties and zero weights. Without its detours, a
+ * graph with express links has borders as small as a road network's (journal/exact-pruning.md).
+ */
+public final class EdgePruner {
+  /**
+   * The outcome on one worker.
+   *
+   * @param cells by index, this worker's cells; empty if the snapshot was not pruned
+   * @param boundaryVertexCount the remaining boundary vertices of all cells
+   */
+  public record Result(Map<Integer, PrunedCell> cells, long boundaryVertexCount) {}
+
+  /** A road network's cell of n vertices has 3 to 7 times the root of n on its boundary. */
+  private static final int MAX_PLANAR_BOUNDARY_FACTOR = 12;
+
+  /** The contraction itself finds the detours among the edges of fewer hubs. */
+  private static final int MIN_HUB_COUNT = 32;
+
+  /** The rounds end unless they have removed this share of the cut edges. */
+  private static final double MIN_PRUNED_SHARE = 0.02;
+
+  /** The labels of a vertex, and its share of the halos and ghosts. */
+  private static final int BYTES_PER_VERTEX = 24;
+
+  private final Exchange exchange;
+  private final AssignedSnapshot snapshot;
+  private final SortedMap<Integer, CellEdges> cells = new TreeMap<>();
+
+  private EdgePruner(Exchange exchange, AssignedSnapshot snapshot) {
+    this.exchange = exchange;
+    this.snapshot = snapshot;
+  }
+
+  /** Returns whether so many boundary vertices are far more than those of a road network. */
+  public static boolean hasWideBorders(SnapshotLayout layout, long boundaryVertexCount) {
+    double rootSum = Arrays.stream(layout.cellVertexCounts()).mapToDouble(Math::sqrt).sum();
+    return boundaryVertexCount > MAX_PLANAR_BOUNDARY_FACTOR * rootSum;
+  }
+
+  /**
+   * Collective: prunes a snapshot with wide borders or many hubs, and leaves any other as it is.
+   */
+  public static Result pruneEdges(Worker worker, AssignedSnapshot snapshot) {
+    SnapshotLayout layout = snapshot.layout();
+    return pruneEdges(
+        worker,
+        snapshot,
+        hasWideBorders(layout, layout.boundaryVertexCount()),
+        layout.hubCount() >= MIN_HUB_COUNT);
+  }
+
+  /** Prunes nothing unless every worker has the memory for its cells' edges. */
+  static Result pruneEdges(
+      Worker worker, AssignedSnapshot snapshot, boolean byClusters, boolean byHubs) {
+    EdgePruner pruner = new EdgePruner(worker.getExchange(), snapshot);
+    if (!(byClusters || byHubs) || !pruner.readCells(worker, byHubs)) {
+      return new Result(Map.of(), snapshot.layout().boundaryVertexCount());
+    }
+    if (byClusters) {
+      long cutEdgeCount = pruner.countCutEdges();
+      for (PruningRound round : PruningRound.SCHEDULE) {
+        pruner.runRound(round);
+        if (pruner.countCutEdges() > (1 - MIN_PRUNED_SHARE) * cutEdgeCount) {
+          break;
+        }
+      }
+    }
+    return pruner.renumberBoundaries();
+  }
+
+  /** Collective: reads the cells and prunes the hubs' edges. Returns false if memory is short. */
+  private boolean readCells(Worker worker, boolean byHubs) {
+    worker.reportProgress("prune", 0);
+    SnapshotLayout layout = snapshot.layout();
+    HubEdgePruner hubPruner = new HubEdgePruner(layout);
+    long freeBytes = worker.getMemoryBudgetBytes();
+    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
+      if (freeBytes >= 0) {
+        exchange.checkAborted();
+        Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
+        CellEdges edges = new CellEdges(cell, layout.directed(), layout.weightFormat().float64());
+        cells.put(cellIndex, edges);
+        freeBytes -=
+            (long) CellEdges.BYTES_PER_EDGE * cell.getEdgeCount()
+                + (long) BYTES_PER_VERTEX * cell.layout().firstHub()
+                + (byHubs ? hubPruner.addCell(cell, edges) : 0);
+      }
+    }
+    boolean fits = Reductions.minValue(exchange, freeBytes) >= 0;
+    if (fits && byHubs) {
+      hubPruner.pruneEdges(exchange);
+    }
+    return fits;
+  }
+
+  private long countCutEdges() {
+    long count = 0;
+    for (CellEdges edges : cells.values()) {
+      for (int edge = 0; edge < edges.edgeCount; edge++) {
+        count += edges.isCut(edge) ? 1 : 0;
+      }
+    }
+    return Reductions.sumValue(exchange, count);
+  }
+
+  private void runRound(PruningRound round) {
+    Map<Integer, SeedLabels> labels =
+        mapCells(edges -> SeedLabels.growClusters(edges, round.clusterSize()));
+    fetchGhostValues(mapCells(edges -> getOfCell(labels, edges).fromSeed()));
+    if (snapshot.layout().directed()) {
+      fetchGhostValues(mapCells(edges -> getOfCell(labels, edges).toSeed()));
+    }
+    Function<CellEdges, ClusterGraph> buildGraph =
+        edges -> new ClusterGraph(edges, getOfCell(labels, edges));
+    Map<Integer, SortedMap<Integer, byte[]>> halos = exchangeHalos(buildGraph);
+    pruneEdges(
+        mapCells(
+            edges -> {
+              List<byte[]> ownHalos = new ArrayList<>(getOfCell(halos, edges).values());
+              return buildGraph
+                  .apply(edges)
+                  .findBeatenEdges(ownHalos, round, exchange::checkAborted);
+            }));
+  }
+
+  /** Collective: returns the parts of each cell's halo, by the cell that sent them. */
+  private Map<Integer, SortedMap<Integer, byte[]>> exchangeHalos(
+      Function<CellEdges, ClusterGraph> buildGraph) {
+    Map<Integer, SortedMap<Integer, byte[]>> halos = mapCells(_ -> new TreeMap<>());
+    exchange.exchangeRecords(
+        outbox ->
+            cells.forEach(
+                (sender, edges) ->
+                    buildGraph
+                        .apply(edges)
+                        .encodeHalos()
+                        .forEach(
+                            (receiver, halo) ->
+                                outbox
+                                    .beginRecord(snapshot.rankOfCell()[receiver])
+                                    .putVarLong(receiver)
+                                    .putVarLong(sender)
+                                    .putByteArray(halo))),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            Objects.requireNonNull(halos.get(records.getVarInt()))
+                .put(records.getVarInt(), records.getByteArray());
+          }
+        });
+    return halos;
+  }
+
+  /**
+   * Collective: removes the beaten edges. Both cells of a cut edge must agree on it, so both learn
+   * the lightest beaten weight between its ends, and remove each such edge of at least that weight.
+   */
+  private void pruneEdges(Map<Integer, BitSet> beatenByCell) {
+    Map<Integer, Long2IntOpenHashMap> limitsByCell = mapCells(_ -> new Long2IntOpenHashMap());
+    exchange.exchangeRecords(
+        outbox ->
+            cells
+                .values()
+                .forEach(edges -> sendCutEdges(outbox, edges, getOfCell(beatenByCell, edges))),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            CellEdges edges = Objects.requireNonNull(cells.get(records.getVarInt()));
+            int source = edges.findVertex(records.getVarLong());
+            long ends = packEnds(edges, source, edges.findVertex(records.getVarLong()));
+            getOfCell(limitsByCell, edges).mergeInt(ends, records.getInt(), Math::min);
+          }
+        });
+    for (CellEdges edges : cells.values()) {
+      BitSet beaten = getOfCell(beatenByCell, edges);
+      Long2IntOpenHashMap limits = getOfCell(limitsByCell, edges);
+      for (int edge = 0; edge < edges.edgeCount; edge++) {
+        if (edges.isCut(edge)) {
+          long ends = packEnds(edges, edges.sources[edge], edges.targets[edge]);
+          int weightBits = Float.floatToRawIntBits(edges.weights[edge]);
+          beaten.set(edge, weightBits >= limits.getOrDefault(ends, Integer.MAX_VALUE));
+        }
+      }
+      edges.pruneEdges(beaten);
+    }
+  }
+
+  private void sendCutEdges(Exchange.Outbox outbox, CellEdges edges, BitSet beaten) {
+    for (int edge : beaten.stream().filter(edges::isCut).toArray()) {
+      for (int end : new int[] {edges.sources[edge], edges.targets[edge]}) {
+        outbox
+            .beginRecord(snapshot.rankOfCell()[edges.getCellIndex(end)])
+            .putVarLong(edges.getCellIndex(end))
+            .putVarLong(edges.getAddress(edges.sources[edge]))
+            .putVarLong(edges.getAddress(edges.targets[edge]))
+            .putInt(Float.floatToRawIntBits(edges.weights[edge]));
+      }
+    }
+  }
+
+  private static long packEnds(CellEdges edges, int source, int target) {
+    return edges.directed || source < target
+        ? (long) source << 32 | target
+        : (long) target << 32 | source;
+  }
+
+  private Result renumberBoundaries() {
+    Map<Integer, BitSet> cutEnds = mapCells(CellEdges::findCutEnds);
+    Map<Integer, long[]> addresses =
+        mapCells(edges -> PrunedCell.numberBoundary(edges.layout, getOfCell(cutEnds, edges)));
+    fetchGhostValues(addresses);
+    Map<Integer, PrunedCell> prunedCells =
+        mapCells(
+            edges -> {
+              BitSet ends = getOfCell(cutEnds, edges);
+              long[] cellAddresses = getOfCell(addresses, edges);
+              return new PrunedCell(
+                  edges.prunedEdges,
+                  ends,
+                  edges.layout.boundaryCount(),
+                  ends.stream()
+                      .filter(edges::isGhost)
+                      .mapToLong(ghost -> cellAddresses[ghost])
+                      .toArray());
+            });
+    long count = prunedCells.values().stream().mapToLong(PrunedCell::countBoundaryVertices).sum();
+    return new Result(prunedCells, Reductions.sumValue(exchange, count));
+  }
+
+  private void fetchGhostValues(Map<Integer, long[]> valuesByCell) {
+    List<CellLayout> layouts = cells.values().stream().map(edges -> edges.layout).toList();
+    GhostValues.fetchGhostValues(exchange, snapshot.rankOfCell(), layouts, valuesByCell);
+  }
+
+  private <T> Map<Integer, T> mapCells(Function<CellEdges, T> function) {
+    Map<Integer, T> results = new HashMap<>();
+    for (CellEdges edges : cells.values()) {
+      exchange.checkAborted();
+      results.put(edges.layout.cellIndex(), function.apply(edges));
+    }
+    return results;
+  }
+
+  private static <T> T getOfCell(Map<Integer, T> valuesByCell, CellEdges edges) {
+    return Objects.requireNonNull(valuesByCell.get(edges.layout.cellIndex()));
+  }
+}
