@@ -17,6 +17,17 @@ import io.deltaspan.format.DistanceLayout;
  * matrix is valid for the next test. An arc of weight zero never has a witness.
  */
 final class WitnessFinder {
+  /** Ties are common if they are the only witness of one in this many pairs that need a test. */
+  private static final int PAIRS_PER_TIE = 5;
+
+  /**
+   * Whether pruning and priorities should test for ties. That scans an arc list per pair, and pays
+   * only where ties are common. Shortcuts are always tested, and provide the statistics.
+   */
+  boolean tiesCommon;
+
+  private long testedPairCount;
+  private long tiedPairCount;
   private final RemainingGraph graph;
   private final int[] indexes;
   private final DistanceMatrix matrix;
@@ -35,6 +46,14 @@ final class WitnessFinder {
     exactLengths = new ExactLengths(matrix, graph.weights);
   }
 
+  /** Updates {@link #tiesCommon} from the last regions and from one vertex of the new one. */
+  void beginRegion(int sampleVertex) {
+    testedPairCount /= 2;
+    tiedPairCount /= 2;
+    countShortcuts(sampleVertex, graph.countEdges(sampleVertex));
+    tiesCommon = PAIRS_PER_TIE * tiedPairCount > testedPairCount;
+  }
+
   /** Removes the arcs of {@code vertex} that have a witness. */
   void pruneArcs(int vertex) {
     for (ArcLists lists : graph.directions) {
@@ -45,7 +64,7 @@ final class WitnessFinder {
         int target = lists == graph.outArcs ? neighbor : vertex;
         long weight = lists.weights[arc];
         if (matrix.getBound(indexes[source], indexes[target]) < matrix.scaleDown(weight)
-            || hasDetour(source, target, target, weight, 0)) {
+            || (tiesCommon && hasDetour(source, target, target, weight, 0))) {
           graph.removeArc(lists, vertex, neighbor);
         }
       }
@@ -96,7 +115,13 @@ final class WitnessFinder {
         }
         int target = out.neighbors[out.starts[vertex] + outIndex];
         long outWeight = out.weights[out.starts[vertex] + outIndex];
-        if (source != target && !hasWitness(source, target, vertex, inWeight, outWeight, units)) {
+        if (source == target) {
+          continue;
+        }
+        testedPairCount++;
+        if (hasWitness(source, target, vertex, inWeight, outWeight, units)) {
+          tiedPairCount++;
+        } else {
           if (collect) {
             shortcuts.add(source, target, graph.weights.addWeights(inWeight, outWeight));
           }
