@@ -29,6 +29,9 @@ final class CellSearch {
   /** A row of more ints than this often spans three cache lines. */
   private static final int LONG_ROW_INTS = 20;
 
+  private static final int CACHE_LINE_INTS = 16;
+  private static final int DENSE_ROW_INTS = 3 * CACHE_LINE_INTS;
+
   /** Adding a 31-bit weight, or a key below half of this, to a key below this cannot overflow. */
   static final long UNCHECKED_DISTANCE_LIMIT = 1L << 62;
 
@@ -243,6 +246,7 @@ final class CellSearch {
 
   /**
    * Loads both ends of each row, and the middle if the batch's {@code arcCount} implies long rows.
+   * Of the dense rows of a top graph it loads every cache line.
    */
   private void prefetchRows(SearchGraph graph, int rowCount, long arcCount) {
     int[] arcs = graph.arcs;
@@ -257,6 +261,14 @@ final class CellSearch {
         row < rowCount && stride * arcCount > (long) LONG_ROW_INTS * rowCount;
         row++) {
       sum += arcs[Math.min(stride * ((batchStarts[row] + batchEnds[row]) >>> 1), lastOffset)];
+    }
+    for (int row = 0;
+        row < rowCount && stride * arcCount > (long) DENSE_ROW_INTS * rowCount;
+        row++) {
+      int end = stride * batchEnds[row];
+      for (int offset = stride * batchStarts[row]; offset < end; offset += CACHE_LINE_INTS) {
+        sum += arcs[offset];
+      }
     }
     prefetchSink += sum;
   }

@@ -162,8 +162,8 @@ public final class CellContractor {
   private void contractRegion(int threshold) {
     int[] candidates = region.innerVertices;
     if (region.innerCount > 0) {
- finder.beginRegion(candidates[0]);
-}
+      finder.beginRegion(candidates[0]);
+    }
     for (int index = 0; index < region.innerCount; index++) {
       finder.pruneArcs(candidates[index]);
     }
@@ -203,7 +203,10 @@ public final class CellContractor {
     }
     int removedCount = graph.countEdges(vertex);
     long maxAddedCount = (long) removedCount + options.maxEdgeGrowth();
-    int addedCount = finder.tiesCommon ? finder.countShortcuts(vertex, maxAddedCount) : finder.estimateShortcuts(vertex);
+    int addedCount =
+        finder.tiesCommon
+            ? finder.countShortcuts(vertex, maxAddedCount)
+            : finder.estimateShortcuts(vertex);
     return addedCount > maxAddedCount ? BLOCKED : 2 * addedCount - removedCount + levels[vertex];
   }
 
