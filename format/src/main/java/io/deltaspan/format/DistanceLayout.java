@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A distance is {@link #getWordCount} non-negative words that compare lexicographically. An
  * array holds the words of each distance consecutively, and every index parameter here counts
- * distances, not words. The first word is the <em>key</em>, which bounds a distance;
- * it also holds the sentinels of {@link WeightFormat}, which are followed by zeros.
+ * distances, not words. The first word is the <em>key</em>, which bounds a distance; it also holds
+ * the sentinels of {@link WeightFormat}, which are followed by zeros.
  *
  * <p>A distance of one word is encoded like a weight. Several words are an exact sum of doubles: an
  * integer in the unit of a {@link WordScale}, with {@link #WORD_BITS} bits in each word after the
@@ -49,6 +49,15 @@ public final class DistanceLayout {
     this.unitExponent = unitExponent;
     unit = Math.scalb(1.0, unitExponent);
     secondUnit = Math.scalb(1.0, unitExponent + WORD_BITS);
+  }
+
+  /** Returns the layout of a {@link WordScale}. */
+  public static DistanceLayout ofExactSums(int wordCount, int unitExponent) {
+    return new DistanceLayout(false, wordCount, unitExponent);
+  }
+
+  public int getUnitExponent() {
+    return unitExponent;
   }
 
   public int getWordCount() {

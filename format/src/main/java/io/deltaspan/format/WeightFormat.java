@@ -33,7 +33,7 @@ public record WeightFormat(boolean float64, int decimalCount, @Nullable WordScal
 
   public DistanceLayout toDistanceLayout() {
     if (exactSums != null) {
-      return new DistanceLayout(false, exactSums.wordCount(), exactSums.unitExponent());
+      return DistanceLayout.ofExactSums(exactSums.wordCount(), exactSums.unitExponent());
     }
     return float64 ? DistanceLayout.ROUNDED_FLOAT64 : DistanceLayout.FIXED_POINT;
   }

@@ -167,13 +167,13 @@ class IndexPropertyTest {
     return graph;
   }
 
-  /** Ties and zeros, near ties, travel times, and then two words of over 104 bits, and three. */
+  /** Ties and zeros, near ties, sevenths, closed roads, two words of over 104 bits, and three. */
   private static double drawDouble(long seed, SplittableRandom random) {
     return switch ((int) (seed % EXACT_STYLE_COUNT)) {
       case 0 -> random.nextInt(3) / 10.0;
       case 1 -> random.nextInt(1, 3) + random.nextInt(3) * Math.ulp(2.0);
       case 2 -> random.nextInt(25, 1000) / 7.0;
-      case 3 -> Math.pow(10, random.nextDouble(-3, 4));
+      case 3 -> random.nextInt(50) == 0 ? 1e15 : Math.pow(10, random.nextDouble(-3, 4));
       case 4 -> random.nextInt(20) == 0 ? 1e-9 : random.nextDouble(2e4, 4e4);
       default -> random.nextInt(3) == 0 ? random.nextInt(3) * 1e-20 : random.nextInt(1, 4) / 3.0;
     };

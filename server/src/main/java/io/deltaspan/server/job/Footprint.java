@@ -28,9 +28,10 @@ record Footprint(long memoryBytes, long diskBytes) {
     long storedCount =
         indexed ? layout.boundaryVertexCount() + layout.hubCount() : layout.vertexCount();
     Footprint oneWord = estimateJob(layout, RESULT_BYTES_PER_DISTANCE * storedCount * sourceCount);
- // Every word of an exact sum takes about as much again, in arcs and in stored distances.
- int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
- return new Footprint(wordCount * oneWord.memoryBytes, (indexed ? wordCount : 1) * oneWord.diskBytes);
+    // Every word of an exact sum takes about as much again, in arcs and in stored distances.
+    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    return new Footprint(
+        wordCount * oneWord.memoryBytes, (indexed ? wordCount : 1) * oneWord.diskBytes);
   }
 
   static Footprint estimateJob(SnapshotLayout layout, long diskBytes) {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sweeps a cell for any number of sources, each in the narrowest arithmetic that is exact for it:
- * lanes of 16, 32 or 64 bits, then the scalar sweep; for two words, pairs of doubles and then the
- * scalar sweep. An instance belongs to one thread.
+ * lanes of 16, 32 or 64 bits, then the scalar sweep; for several words, pairs of doubles and then
+ * the scalar sweep. An instance belongs to one thread.
  */
 public final class CellSweeper {
   /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
@@ -27,10 +27,13 @@ public final class CellSweeper {
 
   private final DistanceLayout layout;
   private final List<LaneSweep> laneSweeps;
+  private final @Nullable NarrowedSweep narrowedSweep;
 
   public CellSweeper(DistanceLayout layout) {
     this.layout = layout;
     laneSweeps = HAS_VECTOR_INTRINSICS ? createLaneSweeps(layout) : List.of();
+    narrowedSweep =
+        HAS_VECTOR_INTRINSICS && layout.getWordCount() > 2 ? new NarrowedSweep(layout) : null;
   }
 
   DistanceLayout getLayout() {
@@ -61,8 +64,9 @@ public final class CellSweeper {
   /** Returns an upper bound on the bytes that sweeps of {@code program} allocate. */
   public static long estimateBytes(SweepProgram program) {
     return program.inArcs().wordCount
-        * ((long) Long.BYTES * GroupOwners.BLOCK_WIDTH * program.slotCount()
-            + 8L * program.getPositionCount());
+            * ((long) Long.BYTES * GroupOwners.BLOCK_WIDTH * program.slotCount()
+                + 8L * program.getPositionCount())
+        + (program.inArcs().wordCount > 2 ? NarrowedSweep.estimateBytes(program) : 0);
   }
 
   /**
@@ -80,6 +84,9 @@ public final class CellSweeper {
         new SweepTask(program, coreRows, upwardSearches, targetPositions, targetRows, summaries);
     for (LaneSweep sweep : laneSweeps) {
       sweep.sweepSources(task);
+    }
+    if (narrowedSweep != null) {
+      narrowedSweep.sweepSources(task);
     }
     for (int source : task.listPendingSources()) {
       ScalarSweep.sweepSource(layout, task, source);

@@ -46,7 +46,7 @@ class OffsetLaneSweepTest {
       checkRandomPrograms();
       checkRealisticCell();
       checkLimitOfShortLanes();
-      new PairLaneSweepTest().matchesScalarSweepBelowLimit(4503599627370420L, -60, true);
+      new PairLaneSweepTest().matchesScalarSweepBelowLimit(4503599627370420L, -60, 2, 0, true);
       System.out.println("bytes of a wide row: " + OffsetLaneSweep.WIDE_ROW_BYTES);
     }
   }

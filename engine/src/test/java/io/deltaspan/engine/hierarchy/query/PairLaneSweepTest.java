@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
 import io.deltaspan.format.DistanceLayout;
-import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.WordScale;
 import io.deltaspan.format.index.SweepArcs;
 import io.deltaspan.format.index.SweepProgram;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,27 +27,34 @@ class PairLaneSweepTest {
     0, 1, HALF_WORD - 1, HALF_WORD, HALF_WORD + 1, WORD_MASK - 1, WORD_MASK
   };
 
-  /** The keys of source i start at {@code firstKey} + i, so the last rows cross the limit. */
+  /**
+   * The keys of source i start at {@code firstKey} + i, so that some cross the limit. More than two
+   * words hold the same numbers, followed by {@code zeroBitCount} zeros.
+   */
   @ParameterizedTest
   @CsvSource({
-    "0, -60, false",
-    "0, -1074, false",
-    "2251799813685200, 919, false",
-    "4503599627370420, -60, true",
-    "4503599627370420, -1074, true"
+    "0, -60, 2, 0, false",
+    "0, -1074, 2, 0, false",
+    "2251799813685200, 919, 2, 0, false",
+    "4503599627370420, -60, 2, 0, true",
+    "4503599627370420, -1074, 2, 0, true",
+    "0, -60, 3, 0, false",
+    "0, -1074, 3, 51, false",
+    "4503599627370420, -60, 3, 17, true",
+    "4503599627370420, 300, 5, 104, true"
   })
-  void matchesScalarSweepBelowLimit(long firstKey, int unitExponent, boolean crossesLimit) {
+  void matchesScalarSweepBelowLimit(
+      long firstKey, int unitExponent, int wordCount, int zeroBitCount, boolean crossesLimit) {
     SplittableRandom random = new SplittableRandom(firstKey + unitExponent);
-    DistanceLayout layout =
-        new WeightFormat(true, 0, new WordScale(2, unitExponent)).toDistanceLayout();
-    assertThat(PairLaneSweep.isApplicable(layout)).isTrue();
-    SweepProgram program = drawProgram(random);
+    DistanceLayout layout = DistanceLayout.ofExactSums(wordCount, unitExponent - zeroBitCount);
+    UnaryOperator<long[]> widener = pairs -> widenPairs(pairs, wordCount, zeroBitCount);
+    SweepProgram program = drawProgram(random, wordCount, widener);
     DistanceRows coreRows = new DistanceRows(layout);
     coreRows.resize(INPUT_COUNT, SOURCE_COUNT);
     for (int source = 0; source < SOURCE_COUNT; source++) {
-      long[] column = drawDistances(INPUT_COUNT, firstKey + source, random);
+      long[] column = widener.apply(drawDistances(INPUT_COUNT, firstKey + source, random));
       // Every sixth source reaches no input.
-      System.arraycopy(layout.createDistances(INPUT_COUNT), 0, column, 0, 2 * (source % 6));
+      System.arraycopy(layout.createDistances(INPUT_COUNT), 0, column, 0, wordCount * (source % 6));
       coreRows.setColumn(source, column);
     }
     List<UpwardSearch> searches =
@@ -58,15 +65,20 @@ class PairLaneSweepTest {
                         ? UpwardSearch.EMPTY
                         : new UpwardSearch(
                             new int[] {900 + source, 64},
-                            drawDistances(2, firstKey + source, random),
+                            widener.apply(drawDistances(2, firstKey + source, random)),
                             new long[0]))
             .toList();
     SweepTask expected = createTask(layout, program, coreRows, searches);
     SweepTask actual = createTask(layout, program, coreRows, searches);
 
-    new PairLaneSweep(layout).sweepSources(actual);
+    if (wordCount == 2) {
+      assertThat(PairLaneSweep.isApplicable(layout)).isTrue();
+      new PairLaneSweep(layout).sweepSources(actual);
+    } else {
+      new NarrowedSweep(layout).sweepSources(actual);
+    }
 
-    long limit = layout.roundDistance(new long[] {1L << 52, 0}, 0);
+    long limit = Double.doubleToLongBits(Math.scalb(1.0, unitExponent + 104));
     for (int source = 0; source < SOURCE_COUNT; source++) {
       ScalarSweep.sweepSource(layout, expected, source);
       SweepSummary summary = Objects.requireNonNull(expected.summaries()[source]);
@@ -94,7 +106,8 @@ class PairLaneSweepTest {
   }
 
   /** Most positions have four arcs, of which one may be too heavy for a double to hold exactly. */
-  private static SweepProgram drawProgram(SplittableRandom random) {
+  private static SweepProgram drawProgram(
+      SplittableRandom random, int wordCount, UnaryOperator<long[]> widener) {
     int[] positions = IntStream.range(0, POSITION_COUNT).toArray();
     int[] starts = new int[POSITION_COUNT + 1];
     int[] slots = new int[4 * POSITION_COUNT];
@@ -111,9 +124,25 @@ class PairLaneSweepTest {
       }
       starts[position + 1] = arc;
     }
-    SweepArcs arcs = new SweepArcs(starts, slots, weights, 2);
+    SweepArcs arcs = new SweepArcs(starts, slots, widener.apply(weights), wordCount);
     return new SweepProgram(
         INPUT_COUNT, INPUT_COUNT, POSITION_COUNT, positions, positions, arcs, arcs);
+  }
+
+  private static long[] widenPairs(long[] pairs, int wordCount, int zeroBitCount) {
+    long[] words = new long[pairs.length / 2 * wordCount];
+    for (int index = 0; index < pairs.length / 2; index++) {
+      BigInteger number =
+          BigInteger.valueOf(pairs[2 * index])
+              .shiftLeft(52)
+              .add(BigInteger.valueOf(pairs[2 * index + 1]))
+              .shiftLeft(zeroBitCount);
+      for (int word = wordCount - 1; word > 0; word--, number = number.shiftRight(52)) {
+        words[index * wordCount + word] = number.longValue() & WORD_MASK;
+      }
+      words[index * wordCount] = number.longValueExact();
+    }
+    return words;
   }
 
   private static long[] drawDistances(int count, long minKey, SplittableRandom random) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.WordScale;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -16,9 +15,7 @@ class RowCodecTest {
   @CsvSource({"1, 1", "3, 1", "52, 1", "64, 1", "64, 2", "7, 3"})
   void decodesTheSelectedRows(int width, int wordCount) {
     DistanceLayout layout =
-        wordCount == 1
-            ? DistanceLayout.FIXED_POINT
-            : new WeightFormat(true, 0, new WordScale(wordCount, 0)).toDistanceLayout();
+        wordCount == 1 ? DistanceLayout.FIXED_POINT : DistanceLayout.ofExactSums(wordCount, 0);
     SplittableRandom random = new SplittableRandom(width);
     long[] extremes = {0, WeightFormat.OVERFLOW, WeightFormat.UNREACHABLE};
     long[][] columns = new long[width][300 * wordCount];
