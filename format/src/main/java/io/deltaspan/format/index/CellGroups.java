@@ -30,6 +30,24 @@ public record CellGroups(int[] firstMembers) {
     }
   }
 
+  /**
+   * Joins the two halves of each range that {@link #divideMembers} split although it weighs at most
+   * {@code maxWeight}, but no ranges of a division into {@code minGroupCount} groups.
+   *
+   * @param weights per group
+   */
+  public CellGroups joinSmallGroups(long[] weights, long maxWeight, int minGroupCount) {
+    IntArrayList joined = IntArrayList.of(0);
+    for (int first = 0, count; first < weights.length; first += count) {
+      count = Integer.lowestOneBit(first | weights.length / minGroupCount);
+      while (count > 1 && Arrays.stream(weights, first, first + count).sum() > maxWeight) {
+        count /= 2;
+      }
+      joined.add(firstMembers[first + count]);
+    }
+    return new CellGroups(joined.toIntArray());
+  }
+
   public int countGroups() {
     return firstMembers.length - 1;
   }

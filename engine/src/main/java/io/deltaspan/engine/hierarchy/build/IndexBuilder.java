@@ -175,7 +175,12 @@ public final class IndexBuilder {
             Reductions.minValue(exchange, worker.getMemoryBudgetBytes()));
     List<IndexLevel> levels = new ArrayList<>();
     BuiltLevel top =
-        contractLevel(cores, planner.planFirstLevel(cellCount, coreArcCount), 0, cellCount + 1);
+        contractLevel(
+            cores,
+            planner.planFirstLevel(
+                cellCount, coreArcCount, groups -> countGroupArcs(cores, groups)),
+            0,
+            cellCount + 1);
     while (true) {
       IndexLevel level = top.level();
       levels.add(level);
@@ -185,7 +190,7 @@ public final class IndexBuilder {
       long arcCount = level.remainingArcCount();
       Optional<BuiltLevel> next =
           planner
-              .planUpperLevel(level.groups().countGroups(), arcCount)
+              .planUpperLevel(level)
               .map(groups -> contractLevel(members, groups, levels.size(), level.getEndPart()))
               .filter(built -> built.level().remainingArcCount() <= MAX_KEPT_ARC_SHARE * arcCount);
       if (next.isEmpty()) {

@@ -1,7 +1,10 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.format.index.CellGroups;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Chooses the group count of each level of an index (journal/index-levels.md).
@@ -22,25 +25,47 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
 
   private static final int MIN_MEMBERS_PER_UPPER_GROUP = 4;
 
-  /** Returns the groups of the cells, whose cores have {@code arcCount} arcs in total. */
-  CellGroups planFirstLevel(int cellCount, long arcCount) {
+  /** A level removes about half as many arcs as the one below, so no level follows such a one. */
+  private static final double MAX_PROMISING_KEPT_SHARE = 0.8;
+
+  /**
+   * Returns the groups of the cells, whose cores have {@code arcCount} arcs in total. If a few
+   * cells have most of them, the others still get groups of the usual size.
+   *
+   * @param arcCounter returns the arcs of each group of a division
+   */
+  CellGroups planFirstLevel(int cellCount, long arcCount, Function<CellGroups, long[]> arcCounter) {
     int parallelCount =
-        Integer.highestOneBit(Math.min(workerCount, cellCount / MIN_CELLS_PER_GROUP));
+        Integer.highestOneBit(Math.clamp(cellCount / MIN_CELLS_PER_GROUP, 1, workerCount));
     long groupCount = Math.max(parallelCount, countRequiredGroups(arcCount));
-    return CellGroups.divideMembers(
-        cellCount, (int) Math.min(groupCount, Integer.highestOneBit(cellCount)));
+    CellGroups groups =
+        CellGroups.divideMembers(
+            cellCount, (int) Math.min(groupCount, Integer.highestOneBit(cellCount)));
+    // Below the target, so that groups of about equal size stay as they are.
+    return groups.joinSmallGroups(
+        arcCounter.apply(groups), getTargetGroupArcs() * 3 / 4, parallelCount);
   }
 
-  /** Returns the groups of a further level, unless one group remains or they would be too large. */
-  Optional<CellGroups> planUpperLevel(int memberCount, long arcCount) {
+  /** Returns the groups of a further level, unless it would gain little or they are too large. */
+  Optional<CellGroups> planUpperLevel(IndexLevel below) {
+    int memberCount = below.groups().countGroups();
+    long arcCount = below.remainingArcCount();
+    boolean stalled =
+        below.groups().countMembers() >= 2 * memberCount
+            && arcCount > MAX_PROMISING_KEPT_SHARE * Arrays.stream(below.groupArcCounts()).sum();
     int groupCount =
-        Math.clamp(
-            countRequiredGroups(arcCount),
-            1,
-            Math.max(1, memberCount / MIN_MEMBERS_PER_UPPER_GROUP));
-    return memberCount > 1 && arcCount / groupCount <= getMaxGroupArcs()
+        Integer.highestOneBit(
+            Math.clamp(
+                countRequiredGroups(arcCount),
+                1,
+                Math.max(1, memberCount / MIN_MEMBERS_PER_UPPER_GROUP)));
+    return memberCount > 1 && !stalled && arcCount / groupCount <= getMaxGroupArcs()
         ? Optional.of(CellGroups.divideMembers(memberCount, groupCount))
         : Optional.empty();
+  }
+
+  private long getTargetGroupArcs() {
+    return Math.min(TARGET_GROUP_ARCS, getMaxGroupArcs());
   }
 
   private long getMaxGroupArcs() {
@@ -49,7 +74,7 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
 
   /** Returns the smallest power of two for which the mean group is within the target. */
   private long countRequiredGroups(long arcCount) {
-    long count = Math.ceilDiv(arcCount, Math.min(TARGET_GROUP_ARCS, getMaxGroupArcs()));
+    long count = Math.ceilDiv(arcCount, getTargetGroupArcs());
     return count <= 1 ? 1 : 2 * Long.highestOneBit(count - 1);
   }
 }
