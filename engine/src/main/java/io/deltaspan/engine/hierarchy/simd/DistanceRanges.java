@@ -18,16 +18,18 @@ final class DistanceRanges {
     Arrays.fill(minima, UNREACHABLE);
   }
 
+  /** The JIT compiler vectorizes a loop only if arrays of one type share their index. */
   void addRows(DistanceRows rows, int from, int to) {
+    long[] distances = new long[minima.length];
     for (int row = from; row < to; row++) {
-      addRow(rows.getArray(), row * rows.getWidth());
+      System.arraycopy(rows.getArray(), row * distances.length, distances, 0, distances.length);
+      addRow(distances);
     }
   }
 
-  /** The JIT compiler vectorizes this loop. */
-  private void addRow(long[] distances, int start) {
-    for (int source = 0; source < minima.length; source++) {
-      addDistance(source, distances[start + source]);
+  private void addRow(long[] distances) {
+    for (int source = 0; source < distances.length; source++) {
+      addDistance(source, distances[source]);
     }
   }
 

@@ -29,6 +29,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
   private static final int LENGTH = SPECIES.length();
   static final int NARROW_LENGTH = NARROW_VECTOR_COUNT * LENGTH;
   private static final int WIDE_LENGTH = WIDE_VECTOR_COUNT * LENGTH;
+  private static final int WIDE_STRIDE = WIDE_ROW_BYTES / Integer.BYTES;
 
   private static final int INFINITY_SHIFT = 30;
   private static final int INFINITY = 1 << INFINITY_SHIFT;
@@ -68,7 +69,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
   void resetLanes(int slotCount) {
     offsets =
         IntArrays.ensureCapacity(
-            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowLength), 0);
+            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowStride), 0);
     Arrays.setAll(foldedBases, lane -> DistanceChecksum.foldDistance(bases[lane]));
     for (int[] summary : List.of(reachedCounts, maxOffsets, checksums, wrappingSums, highSums)) {
       Arrays.fill(summary, 0);
@@ -79,12 +80,12 @@ public final class IntLaneSweep extends OffsetLaneSweep {
 
   @Override
   void setOffset(int slot, int lane, long offset) {
-    offsets[FIRST_INDEX + slot * rowLength + lane] = (int) offset;
+    offsets[FIRST_INDEX + slot * rowStride + lane] = (int) offset;
   }
 
   @Override
   void loadLanes(int slot, long[] distances, int start) {
-    int row = FIRST_INDEX + slot * rowLength;
+    int row = FIRST_INDEX + slot * rowStride;
     for (int lane = 0; lane < sourceCount; lane++) {
       // UNREACHABLE minus any base is at least infinity.
       offsets[row + lane] = (int) Math.min(distances[start + lane] - bases[lane], INFINITY);
@@ -92,12 +93,12 @@ public final class IntLaneSweep extends OffsetLaneSweep {
   }
 
   @Override
-  void storeLanes(int slot, long[] distances, int start) {
-    int row = FIRST_INDEX + slot * rowLength;
+  void storeLanes(int slot, long[] distances) {
+    int row = FIRST_INDEX + slot * rowStride;
     for (int lane = 0; lane < sourceCount; lane++) {
       long offset = offsets[row + lane];
       // Infinity gives UNREACHABLE, without a branch.
-      distances[start + lane] = (bases[lane] + offset) | ((INFINITY - 1 - offset) >> 63 >>> 1);
+      distances[lane] = (bases[lane] + offset) | ((INFINITY - 1 - offset) >> 63 >>> 1);
     }
   }
 
@@ -137,7 +138,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
     int[] arcs = program.inArcs().arcs;
     int[] slots = program.slots();
     for (int position = from; position < to; position++) {
-      int row = FIRST_INDEX + initialSlot * WIDE_LENGTH;
+      int row = FIRST_INDEX + initialSlot * WIDE_STRIDE;
       IntVector min0 = fromArray(SPECIES, rows, row);
       IntVector min1 = fromArray(SPECIES, rows, row + LENGTH);
       IntVector min2 = fromArray(SPECIES, rows, row + 2 * LENGTH);
@@ -156,7 +157,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
       IntVector min15 = fromArray(SPECIES, rows, row + 15 * LENGTH);
       int end = 2 * starts[position + 1];
       for (int index = 2 * starts[position]; index < end; index += 2) {
-        row = FIRST_INDEX + arcs[index] * WIDE_LENGTH;
+        row = FIRST_INDEX + arcs[index] * WIDE_STRIDE;
         IntVector weight = IntVector.broadcast(SPECIES, arcs[index + 1]);
         min0 = fromArray(SPECIES, rows, row).add(weight).min(min0);
         min1 = fromArray(SPECIES, rows, row + LENGTH).add(weight).min(min1);
@@ -175,7 +176,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
         min14 = fromArray(SPECIES, rows, row + 14 * LENGTH).add(weight).min(min14);
         min15 = fromArray(SPECIES, rows, row + 15 * LENGTH).add(weight).min(min15);
       }
-      row = FIRST_INDEX + slots[position] * WIDE_LENGTH;
+      row = FIRST_INDEX + slots[position] * WIDE_STRIDE;
       TYPE.cast(min0).intoArray(rows, row);
       TYPE.cast(min1).intoArray(rows, row + LENGTH);
       TYPE.cast(min2).intoArray(rows, row + 2 * LENGTH);
@@ -198,8 +199,8 @@ public final class IntLaneSweep extends OffsetLaneSweep {
   @Override
   boolean summarizeBlock(SweepProgram program, int from, int to, int keySum) {
     for (int lane = 0; lane < sourceCount; lane += LENGTH) {
-      if (!summarizeReachedVector(program.slots(), from, to, lane, keySum)) {
-        summarizeVector(program.slots(), from, to, lane);
+      if (!summarizeReachedVector(from, to, lane, keySum)) {
+        summarizeVector(from, to, lane);
       }
     }
     if (to % FLUSH_INTERVAL == 0 || to == program.getPositionCount()) {
@@ -212,7 +213,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
    * Takes 7 operations per position instead of the 13 of {@link #summarizeVector}. Returns false,
    * and changes nothing, if any distance is infinite.
    */
-  private boolean summarizeReachedVector(int[] slots, int from, int to, int lane, int keySum) {
+  private boolean summarizeReachedVector(int from, int to, int lane, int keySum) {
     int[] rows = offsets;
     int firstIndex = FIRST_INDEX + lane;
     IntVector minimum = fromArray(SPECIES, minOffsets, lane);
@@ -221,7 +222,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
     IntVector wrappingSum = fromArray(SPECIES, wrappingSums, lane);
     IntVector highSum = fromArray(SPECIES, highSums, lane);
     for (int position = from; position < to; position++) {
-      IntVector offset = fromArray(SPECIES, rows, slots[position] * rowLength + firstIndex);
+      IntVector offset = fromArray(SPECIES, rows, rowOffsets[position - from] + firstIndex);
       minimum = offset.min(minimum);
       maximum = offset.max(maximum);
       checksum = offset.mul(vertexKeys[position - from]).add(checksum);
@@ -240,7 +241,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
     return true;
   }
 
-  private void summarizeVector(int[] slots, int from, int to, int lane) {
+  private void summarizeVector(int from, int to, int lane) {
     int[] rows = offsets;
     int firstIndex = FIRST_INDEX + lane;
     IntVector infinities = IntVector.broadcast(SPECIES, INFINITY);
@@ -252,7 +253,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
     IntVector wrappingSum = fromArray(SPECIES, wrappingSums, lane);
     IntVector highSum = fromArray(SPECIES, highSums, lane);
     for (int position = from; position < to; position++) {
-      IntVector value = fromArray(SPECIES, rows, slots[position] * rowLength + firstIndex);
+      IntVector value = fromArray(SPECIES, rows, rowOffsets[position - from] + firstIndex);
       IntVector reachedMask = value.sub(infinities).lanewise(VectorOperators.ASHR, 31);
       IntVector offset = value.and(reachedMask);
       IntVector key = IntVector.broadcast(SPECIES, vertexKeys[position - from]);

@@ -5,12 +5,8 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.SweepSummary;
 import io.deltaspan.engine.hierarchy.query.SweepTask;
-import io.deltaspan.engine.hierarchy.query.UpwardSearch;
 import io.deltaspan.format.index.SweepProgram;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import jdk.incubator.vector.VectorShape;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +29,6 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep {
   static final int MIN_SOURCE_COUNT = 3;
 
   private static final long[] UNREACHABLE_WORDS = {UNREACHABLE, 0};
-
-  /** The element {@code index} of an upward search's distances, for one lane at one position. */
-  private record Seed(int position, int lane, long[] distances, int index) {}
 
   /** Returns the pending sources that may fit in a lane, ascending. */
   int[] selectSources(SweepTask task) {
@@ -85,17 +78,11 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep {
     for (int slot = 0; slot < program.inputCount(); slot++) {
       loadRow(task.coreRows(), slot, sources);
     }
-    List<Seed> seeds = new ArrayList<>();
     for (int lane = 0; lane < sources.length; lane++) {
       loadDistance(program.slotCount(), lane, UNREACHABLE_WORDS, 0);
       loadDistance(program.slotCount() + 1, lane, UNREACHABLE_WORDS, 0);
-      UpwardSearch search = task.upwardSearches().get(sources[lane]);
-      for (int seed = 0; seed < search.positions().length; seed++) {
-        seeds.add(new Seed(search.positions()[seed], lane, search.distances(), seed));
-      }
     }
-    seeds.sort(Comparator.comparingInt(Seed::position));
-    if (!runProgram(task, seeds, sources)) {
+    if (!runProgram(task, sources)) {
       return false;
     }
     for (int lane = 0; lane < sources.length; lane++) {
@@ -104,14 +91,14 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep {
     return true;
   }
 
-  private boolean runProgram(SweepTask task, List<Seed> seeds, int[] sources) {
+  private boolean runProgram(SweepTask task, int[] sources) {
     SweepProgram program = task.program();
     int[] targets = task.targetPositions();
-    int seed = 0;
+    SeedQueue seeds = new SeedQueue(task, sources);
     int target = 0;
     for (int from = 0; from < program.getPositionCount(); from += SweepProgram.BLOCK_LENGTH) {
       int to = Math.min(program.getPositionCount(), from + SweepProgram.BLOCK_LENGTH);
-      seed = relaxBlock(program, Math.max(from, program.ownedCoreCount()), to, seeds, seed);
+      relaxBlock(program, Math.max(from, program.ownedCoreCount()), to, seeds);
       if (!summarizePositions(program, from, to)) {
         return false;
       }
@@ -122,27 +109,24 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep {
     return true;
   }
 
-  /** Relaxes {@code [from, to)} with the seeds from {@code firstSeed}; returns the next seed. */
-  private int relaxBlock(SweepProgram program, int from, int to, List<Seed> seeds, int firstSeed) {
+  private void relaxBlock(SweepProgram program, int from, int to, SeedQueue seeds) {
     int infinitySlot = program.slotCount();
     int seedSlot = infinitySlot + 1;
-    int position = from;
-    int seed = firstSeed;
-    while (seed < seeds.size() && seeds.get(seed).position() < to) {
-      int seedPosition = seeds.get(seed).position();
-      relaxPositions(program, position, seedPosition, infinitySlot);
-      int end = seed;
-      for (; end < seeds.size() && seeds.get(end).position() == seedPosition; end++) {
-        Seed entry = seeds.get(end);
-        loadDistance(seedSlot, entry.lane(), entry.distances(), entry.index());
-      }
-      position = seedPosition + 1;
-      relaxPositions(program, seedPosition, position, seedSlot);
-      for (; seed < end; seed++) {
-        loadDistance(seedSlot, seeds.get(seed).lane(), UNREACHABLE_WORDS, 0);
+    int start = from;
+    for (int position = from; position < to; position++) {
+      int firstLane = seeds.getFirstLane(position);
+      if (firstLane != SeedQueue.NONE) {
+        relaxPositions(program, start, position, infinitySlot);
+        for (int lane = firstLane; lane != SeedQueue.NONE; lane = seeds.getNextLane(lane)) {
+          loadDistance(seedSlot, lane, seeds.getDistances(lane), seeds.getIndex(lane));
+        }
+        start = position + 1;
+        relaxPositions(program, position, start, seedSlot);
+        for (int lane = firstLane; lane != SeedQueue.NONE; lane = seeds.advanceLane(lane)) {
+          loadDistance(seedSlot, lane, UNREACHABLE_WORDS, 0);
+        }
       }
     }
-    relaxPositions(program, position, to, infinitySlot);
-    return seed;
+    relaxPositions(program, start, to, infinitySlot);
   }
 }

@@ -25,6 +25,7 @@ public final class LongLaneSweep extends OffsetLaneSweep {
   private static final int LENGTH = SPECIES.length();
   private static final int NARROW_LENGTH = NARROW_VECTOR_COUNT * LENGTH;
   private static final int WIDE_LENGTH = WIDE_VECTOR_COUNT * LENGTH;
+  private static final int WIDE_STRIDE = WIDE_ROW_BYTES / Long.BYTES;
   private static final long INFINITY = DISTANCE_LIMIT;
 
   /** Begins a cache line, as in {@link IntLaneSweep}. */
@@ -66,7 +67,7 @@ public final class LongLaneSweep extends OffsetLaneSweep {
   void resetLanes(int slotCount) {
     offsets =
         LongArrays.ensureCapacity(
-            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowLength), 0);
+            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowStride), 0);
     for (long[] summary : List.of(reachedCounts, maxDistances, wrappingSums, highSums)) {
       Arrays.fill(summary, 0);
     }
@@ -76,7 +77,7 @@ public final class LongLaneSweep extends OffsetLaneSweep {
 
   @Override
   void setOffset(int slot, int lane, long offset) {
-    offsets[FIRST_INDEX + slot * rowLength + lane] = offset;
+    offsets[FIRST_INDEX + slot * rowStride + lane] = offset;
   }
 
   @Override
@@ -87,11 +88,11 @@ public final class LongLaneSweep extends OffsetLaneSweep {
   }
 
   @Override
-  void storeLanes(int slot, long[] distances, int start) {
-    int row = FIRST_INDEX + slot * rowLength;
+  void storeLanes(int slot, long[] distances) {
+    int row = FIRST_INDEX + slot * rowStride;
     for (int lane = 0; lane < sourceCount; lane++) {
       long offset = offsets[row + lane];
-      distances[start + lane] = offset == INFINITY ? UNREACHABLE : offset;
+      distances[lane] = offset == INFINITY ? UNREACHABLE : offset;
     }
   }
 
@@ -131,7 +132,7 @@ public final class LongLaneSweep extends OffsetLaneSweep {
     SweepArcs arcs = program.inArcs();
     int[] slots = program.slots();
     for (int position = from; position < to; position++) {
-      int row = FIRST_INDEX + initialSlot * WIDE_LENGTH;
+      int row = FIRST_INDEX + initialSlot * WIDE_STRIDE;
       LongVector min0 = fromArray(SPECIES, rows, row);
       LongVector min1 = fromArray(SPECIES, rows, row + LENGTH);
       LongVector min2 = fromArray(SPECIES, rows, row + 2 * LENGTH);
@@ -150,7 +151,7 @@ public final class LongLaneSweep extends OffsetLaneSweep {
       LongVector min15 = fromArray(SPECIES, rows, row + 15 * LENGTH);
       int end = starts[position + 1];
       for (int arc = starts[position]; arc < end; arc++) {
-        row = FIRST_INDEX + arcs.getSlot(arc) * WIDE_LENGTH;
+        row = FIRST_INDEX + arcs.getSlot(arc) * WIDE_STRIDE;
         LongVector weight = LongVector.broadcast(SPECIES, arcs.getWeight(arc));
         min0 = fromArray(SPECIES, rows, row).add(weight).min(min0);
         min1 = fromArray(SPECIES, rows, row + LENGTH).add(weight).min(min1);
@@ -169,7 +170,7 @@ public final class LongLaneSweep extends OffsetLaneSweep {
         min14 = fromArray(SPECIES, rows, row + 14 * LENGTH).add(weight).min(min14);
         min15 = fromArray(SPECIES, rows, row + 15 * LENGTH).add(weight).min(min15);
       }
-      row = FIRST_INDEX + slots[position] * WIDE_LENGTH;
+      row = FIRST_INDEX + slots[position] * WIDE_STRIDE;
       TYPE.cast(min0).intoArray(rows, row);
       TYPE.cast(min1).intoArray(rows, row + LENGTH);
       TYPE.cast(min2).intoArray(rows, row + 2 * LENGTH);
@@ -192,13 +193,13 @@ public final class LongLaneSweep extends OffsetLaneSweep {
   @Override
   boolean summarizeBlock(SweepProgram program, int from, int to, int keySum) {
     for (int lane = 0; lane < sourceCount; lane += LENGTH) {
-      summarizeVector(program.slots(), from, to, lane);
+      summarizeVector(from, to, lane);
     }
     return true;
   }
 
   /** Multiplies 32-bit halves, since AVX2 has no 64-bit multiplication. */
-  private void summarizeVector(int[] slots, int from, int to, int lane) {
+  private void summarizeVector(int from, int to, int lane) {
     long[] rows = offsets;
     int firstIndex = FIRST_INDEX + lane;
     LongVector ones = LongVector.broadcast(SPECIES, 1);
@@ -209,7 +210,7 @@ public final class LongLaneSweep extends OffsetLaneSweep {
     LongVector wrappingSum = fromArray(SPECIES, wrappingSums, lane);
     LongVector highSum = fromArray(SPECIES, highSums, lane);
     for (int position = from; position < to; position++) {
-      LongVector value = fromArray(SPECIES, rows, slots[position] * rowLength + firstIndex);
+      LongVector value = fromArray(SPECIES, rows, rowOffsets[position - from] + firstIndex);
       LongVector reachedMask = value.lanewise(VectorOperators.LSHR, 62).sub(ones);
       LongVector distance = value.and(reachedMask);
       IntVector halves = distance.sub(reachedMask).reinterpretAsInts();

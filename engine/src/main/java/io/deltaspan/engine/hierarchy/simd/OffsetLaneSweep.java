@@ -26,10 +26,13 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
     permits ShortLaneSweep, IntLaneSweep, LongLaneSweep {
   static final int NARROW_VECTOR_COUNT = 4;
   static final int WIDE_VECTOR_COUNT = 16;
-  public static final int WIDE_ROW_BYTES = WIDE_VECTOR_COUNT * SHAPE.vectorBitSize() / Byte.SIZE;
+  static final int VECTOR_BYTES = SHAPE.vectorBitSize() / Byte.SIZE;
+
+  /** One cache line of padding spreads a column of the rows over all sets of the cache. */
+  public static final int WIDE_ROW_BYTES = WIDE_VECTOR_COUNT * VECTOR_BYTES + 64;
 
   /** The lanes of a wide row of the narrowest type. */
-  public static final int MAX_LANE_COUNT = WIDE_ROW_BYTES / Short.BYTES;
+  public static final int MAX_LANE_COUNT = WIDE_VECTOR_COUNT * VECTOR_BYTES / Short.BYTES;
 
   /** The bound on the distances of any lane. It keeps a base plus an offset from wrapping. */
   static final long DISTANCE_LIMIT = 1L << 62;
@@ -39,8 +42,10 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
   private final int vectorLength;
   private final long infinity;
 
-  /** The checksum keys of the current block. */
+  /** Of the current block: the checksum keys, and the slots times {@link #rowStride}. */
   final int[] vertexKeys = new int[SweepProgram.BLOCK_LENGTH];
+
+  final int[] rowOffsets = new int[SweepProgram.BLOCK_LENGTH];
 
   /** By lane. */
   final long[] bases;
@@ -48,6 +53,7 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
   private final long[] gatheredDistances;
   private long[] basesBySource = new long[0];
   private long offsetLimit;
+  private boolean isWide;
 
   /**
    * The sweeps of one thread. Only one of them at a time has wide rows, which bounds the memory.
@@ -56,8 +62,8 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
 
   private boolean hasWideRows;
 
-  /** The lanes of a row in the current pass, and those of them that have a source. */
-  int rowLength;
+  /** The elements of a row in the current pass, and the lanes that have a source. */
+  int rowStride;
 
   int sourceCount;
 
@@ -78,7 +84,7 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
 
   abstract void releaseRows();
 
-  /** Provides {@code slotCount} rows of {@link #rowLength} lanes, and clears the summaries. */
+  /** Provides {@code slotCount} rows of {@link #rowStride} elements, and clears the summaries. */
   abstract void resetLanes(int slotCount);
 
   abstract void setOffset(int slot, int lane, long offset);
@@ -86,7 +92,7 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
   /** Sets the lanes that have a source to the consecutive distances from {@code start}. */
   abstract void loadLanes(int slot, long[] distances, int start);
 
-  abstract void storeLanes(int slot, long[] distances, int start);
+  abstract void storeLanes(int slot, long[] distances);
 
   abstract void relaxNarrowRows(SweepProgram program, int from, int to, int initialSlot);
 
@@ -174,12 +180,10 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
   @Override
   final void prepareLanes(SweepTask task, int[] sources, int slotCount) {
     sourceCount = sources.length;
-    rowLength =
-        sourceCount > NARROW_VECTOR_COUNT * vectorLength
-            ? bases.length
-            : NARROW_VECTOR_COUNT * vectorLength;
+    isWide = sourceCount > NARROW_VECTOR_COUNT * vectorLength;
+    rowStride = (isWide ? WIDE_ROW_BYTES / VECTOR_BYTES : NARROW_VECTOR_COUNT) * vectorLength;
     Arrays.setAll(bases, lane -> lane < sourceCount ? basesBySource[sources[lane]] : 0);
-    if (rowLength == bases.length) {
+    if (isWide) {
       for (OffsetLaneSweep sibling : siblings) {
         if (sibling.hasWideRows && !sibling.equals(this)) {
           sibling.releaseRows();
@@ -234,11 +238,11 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
   final void storeRow(int slot, DistanceRows targetRows, int row, int[] sources) {
     long[] distances = targetRows.getArray();
     int start = row * targetRows.getWidth();
+    storeLanes(slot, gatheredDistances);
     if (areConsecutive(sources)) {
-      storeLanes(slot, distances, start + sources[0]);
+      System.arraycopy(gatheredDistances, 0, distances, start + sources[0], sources.length);
       return;
     }
-    storeLanes(slot, gatheredDistances, 0);
     for (int lane = 0; lane < sources.length; lane++) {
       distances[start + sources[lane]] = gatheredDistances[lane];
     }
@@ -250,7 +254,7 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
 
   @Override
   final void relaxPositions(SweepProgram program, int from, int to, int initialSlot) {
-    if (rowLength == bases.length) {
+    if (isWide) {
       relaxWideRows(program, from, to, initialSlot);
     } else {
       relaxNarrowRows(program, from, to, initialSlot);
@@ -264,6 +268,7 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
     for (int position = from; position < to; position++) {
       int key = DistanceChecksum.getVertexKey(localIndexes[position]);
       vertexKeys[position - from] = key;
+      rowOffsets[position - from] = program.slots()[position] * rowStride;
       keySum += key;
     }
     return summarizeBlock(program, from, to, keySum);

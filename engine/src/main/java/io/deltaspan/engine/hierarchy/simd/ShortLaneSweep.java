@@ -42,6 +42,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
   private static final int LENGTH = SPECIES.length();
   private static final int NARROW_LENGTH = NARROW_VECTOR_COUNT * LENGTH;
   private static final int WIDE_LENGTH = WIDE_VECTOR_COUNT * LENGTH;
+  private static final int WIDE_STRIDE = WIDE_ROW_BYTES / Short.BYTES;
   private static final int INFINITY = 0xffff;
 
   /** Begins a cache line, as in {@link IntLaneSweep}. */
@@ -173,11 +174,6 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
     return distance < DISTANCE_LIMIT ? distance + shifts[slot] : distance;
   }
 
-  private short shiftWeight(int[] arcs, int arc) {
-    int shift = shifts[Math.min(arcs[2 * arc], shifts.length - 1)];
-    return (short) Math.min(arcs[2 * arc + 1] - shift, INFINITY);
-  }
-
   @Override
   void releaseRows() {
     offsets = new short[0];
@@ -187,7 +183,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
   void resetLanes(int slotCount) {
     offsets =
         ShortArrays.ensureCapacity(
-            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowLength), 0);
+            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowStride), 0);
     List.of(sums, checksums, infiniteCounts, infiniteKeySums).forEach(PairSums::clear);
     Arrays.fill(maxSuccessors, (short) 0);
     Arrays.fill(offsetSums, 0);
@@ -197,7 +193,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
 
   @Override
   void setOffset(int slot, int lane, long offset) {
-    offsets[FIRST_INDEX + slot * rowLength + lane] = (short) offset;
+    offsets[FIRST_INDEX + slot * rowStride + lane] = (short) offset;
   }
 
   @Override
@@ -206,7 +202,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
       loadMirrorLanes(slot, distances, start);
       return;
     }
-    int row = FIRST_INDEX + slot * rowLength;
+    int row = FIRST_INDEX + slot * rowStride;
     for (int lane = 0; lane < sourceCount; lane++) {
       offsets[row + lane] = (short) Math.min(distances[start + lane] - bases[lane], INFINITY);
     }
@@ -219,11 +215,11 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
   }
 
   @Override
-  void storeLanes(int slot, long[] distances, int start) {
-    int row = FIRST_INDEX + slot * rowLength;
+  void storeLanes(int slot, long[] distances) {
+    int row = FIRST_INDEX + slot * rowStride;
     for (int lane = 0; lane < sourceCount; lane++) {
       int offset = Short.toUnsignedInt(offsets[row + lane]);
-      distances[start + lane] = offset == INFINITY ? UNREACHABLE : bases[lane] + offset;
+      distances[lane] = offset == INFINITY ? UNREACHABLE : bases[lane] + offset;
     }
   }
 
@@ -233,21 +229,21 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
     int[] starts = program.inArcs().starts;
     int[] arcs = program.inArcs().arcs;
     int[] slots = program.slots();
+    int[] inputShifts = shifts;
+    int inputCount = program.inputCount();
     for (int position = from; position < to; position++) {
-      int arc = starts[position];
+      int row = FIRST_INDEX + initialSlot * NARROW_LENGTH;
+      ShortVector min0 = fromArray(SPECIES, rows, row);
+      ShortVector min1 = fromArray(SPECIES, rows, row + LENGTH);
+      ShortVector min2 = fromArray(SPECIES, rows, row + 2 * LENGTH);
+      ShortVector min3 = fromArray(SPECIES, rows, row + 3 * LENGTH);
       int end = starts[position + 1];
-      // The first arc replaces the row of infinities.
-      boolean skipsInitialRow = arc < end && initialSlot == program.slotCount();
-      int row = FIRST_INDEX + (skipsInitialRow ? arcs[2 * arc] : initialSlot) * NARROW_LENGTH;
-      ShortVector weight =
-          ShortVector.broadcast(SPECIES, skipsInitialRow ? shiftWeight(arcs, arc++) : 0);
-      ShortVector min0 = fromArray(SPECIES, rows, row).lanewise(SUADD, weight);
-      ShortVector min1 = fromArray(SPECIES, rows, row + LENGTH).lanewise(SUADD, weight);
-      ShortVector min2 = fromArray(SPECIES, rows, row + 2 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min3 = fromArray(SPECIES, rows, row + 3 * LENGTH).lanewise(SUADD, weight);
-      for (; arc < end; arc++) {
-        row = FIRST_INDEX + arcs[2 * arc] * NARROW_LENGTH;
-        weight = ShortVector.broadcast(SPECIES, shiftWeight(arcs, arc));
+      for (int arc = starts[position]; arc < end; arc++) {
+        int slot = arcs[2 * arc];
+        int shift = inputShifts[Math.min(slot, inputCount)];
+        row = FIRST_INDEX + slot * NARROW_LENGTH;
+        ShortVector weight =
+            ShortVector.broadcast(SPECIES, (short) Math.min(arcs[2 * arc + 1] - shift, INFINITY));
         min0 = fromArray(SPECIES, rows, row).lanewise(SUADD, weight).lanewise(UMIN, min0);
         min1 = fromArray(SPECIES, rows, row + LENGTH).lanewise(SUADD, weight).lanewise(UMIN, min1);
         min2 =
@@ -269,33 +265,33 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
     int[] starts = program.inArcs().starts;
     int[] arcs = program.inArcs().arcs;
     int[] slots = program.slots();
+    int[] inputShifts = shifts;
+    int inputCount = program.inputCount();
     for (int position = from; position < to; position++) {
-      int arc = starts[position];
+      int row = FIRST_INDEX + initialSlot * WIDE_STRIDE;
+      ShortVector min0 = fromArray(SPECIES, rows, row);
+      ShortVector min1 = fromArray(SPECIES, rows, row + LENGTH);
+      ShortVector min2 = fromArray(SPECIES, rows, row + 2 * LENGTH);
+      ShortVector min3 = fromArray(SPECIES, rows, row + 3 * LENGTH);
+      ShortVector min4 = fromArray(SPECIES, rows, row + 4 * LENGTH);
+      ShortVector min5 = fromArray(SPECIES, rows, row + 5 * LENGTH);
+      ShortVector min6 = fromArray(SPECIES, rows, row + 6 * LENGTH);
+      ShortVector min7 = fromArray(SPECIES, rows, row + 7 * LENGTH);
+      ShortVector min8 = fromArray(SPECIES, rows, row + 8 * LENGTH);
+      ShortVector min9 = fromArray(SPECIES, rows, row + 9 * LENGTH);
+      ShortVector min10 = fromArray(SPECIES, rows, row + 10 * LENGTH);
+      ShortVector min11 = fromArray(SPECIES, rows, row + 11 * LENGTH);
+      ShortVector min12 = fromArray(SPECIES, rows, row + 12 * LENGTH);
+      ShortVector min13 = fromArray(SPECIES, rows, row + 13 * LENGTH);
+      ShortVector min14 = fromArray(SPECIES, rows, row + 14 * LENGTH);
+      ShortVector min15 = fromArray(SPECIES, rows, row + 15 * LENGTH);
       int end = starts[position + 1];
-      // The first arc replaces the row of infinities.
-      boolean skipsInitialRow = arc < end && initialSlot == program.slotCount();
-      int row = FIRST_INDEX + (skipsInitialRow ? arcs[2 * arc] : initialSlot) * WIDE_LENGTH;
-      ShortVector weight =
-          ShortVector.broadcast(SPECIES, skipsInitialRow ? shiftWeight(arcs, arc++) : 0);
-      ShortVector min0 = fromArray(SPECIES, rows, row).lanewise(SUADD, weight);
-      ShortVector min1 = fromArray(SPECIES, rows, row + LENGTH).lanewise(SUADD, weight);
-      ShortVector min2 = fromArray(SPECIES, rows, row + 2 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min3 = fromArray(SPECIES, rows, row + 3 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min4 = fromArray(SPECIES, rows, row + 4 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min5 = fromArray(SPECIES, rows, row + 5 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min6 = fromArray(SPECIES, rows, row + 6 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min7 = fromArray(SPECIES, rows, row + 7 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min8 = fromArray(SPECIES, rows, row + 8 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min9 = fromArray(SPECIES, rows, row + 9 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min10 = fromArray(SPECIES, rows, row + 10 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min11 = fromArray(SPECIES, rows, row + 11 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min12 = fromArray(SPECIES, rows, row + 12 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min13 = fromArray(SPECIES, rows, row + 13 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min14 = fromArray(SPECIES, rows, row + 14 * LENGTH).lanewise(SUADD, weight);
-      ShortVector min15 = fromArray(SPECIES, rows, row + 15 * LENGTH).lanewise(SUADD, weight);
-      for (; arc < end; arc++) {
-        row = FIRST_INDEX + arcs[2 * arc] * WIDE_LENGTH;
-        weight = ShortVector.broadcast(SPECIES, shiftWeight(arcs, arc));
+      for (int arc = starts[position]; arc < end; arc++) {
+        int slot = arcs[2 * arc];
+        int shift = inputShifts[Math.min(slot, inputCount)];
+        row = FIRST_INDEX + slot * WIDE_STRIDE;
+        ShortVector weight =
+            ShortVector.broadcast(SPECIES, (short) Math.min(arcs[2 * arc + 1] - shift, INFINITY));
         min0 = fromArray(SPECIES, rows, row).lanewise(SUADD, weight).lanewise(UMIN, min0);
         min1 = fromArray(SPECIES, rows, row + LENGTH).lanewise(SUADD, weight).lanewise(UMIN, min1);
         min2 =
@@ -339,7 +335,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
                 .lanewise(SUADD, weight)
                 .lanewise(UMIN, min15);
       }
-      row = FIRST_INDEX + slots[position] * WIDE_LENGTH;
+      row = FIRST_INDEX + slots[position] * WIDE_STRIDE;
       TYPE.cast(min0).intoArray(rows, row);
       TYPE.cast(min1).intoArray(rows, row + LENGTH);
       TYPE.cast(min2).intoArray(rows, row + 2 * LENGTH);
@@ -366,7 +362,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
     keySum += blockKeySum;
     boolean hasInfinity = false;
     for (int lane = 0; lane < sourceCount; lane += LENGTH) {
-      if (!summarizeVector(program.slots(), from, to, lane)) {
+      if (!summarizeVector(from, to, lane)) {
         hasInfinity = true;
         for (int position = from; position < to; position++) {
           if (!addMaximum(program.slots()[position], lane)) {
@@ -386,7 +382,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
    * Takes eight operations per position. Returns false if a lane has an infinite offset; its
    * maximum is then omitted.
    */
-  private boolean summarizeVector(int[] slots, int from, int to, int lane) {
+  private boolean summarizeVector(int from, int to, int lane) {
     short[] rows = offsets;
     int firstIndex = FIRST_INDEX + lane;
     ShortVector maximum = ShortVector.zero(SPECIES);
@@ -395,7 +391,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
     IntVector pairChecksum = IntVector.fromArray(INT_SPECIES, checksums.pairs, lane / 2);
     IntVector oddChecksum = IntVector.fromArray(INT_SPECIES, checksums.odds, lane / 2);
     for (int position = from; position < to; position++) {
-      ShortVector offset = fromArray(SPECIES, rows, slots[position] * rowLength + firstIndex);
+      ShortVector offset = fromArray(SPECIES, rows, rowOffsets[position - from] + firstIndex);
       IntVector pairs = offset.reinterpretAsInts();
       IntVector odds = pairs.lanewise(LSHR, 16);
       IntVector key = IntVector.broadcast(INT_SPECIES, vertexKeys[position - from]);
@@ -419,7 +415,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
   /** Adds one position's finite offsets to the maxima. Returns false if any offset is infinite. */
   private boolean addMaximum(int slot, int lane) {
     ShortVector successor =
-        fromArray(SPECIES, offsets, FIRST_INDEX + slot * rowLength + lane).add((short) 1);
+        fromArray(SPECIES, offsets, FIRST_INDEX + slot * rowStride + lane).add((short) 1);
     fromArray(SPECIES, maxSuccessors, lane)
         .lanewise(UMAX, successor)
         .intoArray(maxSuccessors, lane);
@@ -436,11 +432,11 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
     ShortVector minimum = ShortVector.broadcast(SPECIES, (short) INFINITY);
     for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
       minimum =
-          fromArray(SPECIES, offsets, arcs.getSlot(arc) * rowLength + firstIndex)
+          fromArray(SPECIES, offsets, arcs.getSlot(arc) * rowStride + firstIndex)
               .lanewise(UMIN, minimum);
     }
     ShortVector isInfinite =
-        fromArray(SPECIES, offsets, program.slots()[position] * rowLength + firstIndex)
+        fromArray(SPECIES, offsets, program.slots()[position] * rowStride + firstIndex)
             .lanewise(SUSUB, (short) (INFINITY - 1));
     ShortVector isInexact = isInfinite.lanewise(UMIN, TYPE.cast(minimum).add((short) 1));
     isInexact.neg().or(fromArray(SPECIES, maxSuccessors, lane)).intoArray(maxSuccessors, lane);
@@ -448,7 +444,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
 
   private void countInfinities(int slot, int lane, int key) {
     IntVector pairs =
-        fromArray(SPECIES, offsets, FIRST_INDEX + slot * rowLength + lane)
+        fromArray(SPECIES, offsets, FIRST_INDEX + slot * rowStride + lane)
             .lanewise(SUSUB, (short) (INFINITY - 1))
             .reinterpretAsInts();
     IntVector odds = pairs.lanewise(LSHR, 16);

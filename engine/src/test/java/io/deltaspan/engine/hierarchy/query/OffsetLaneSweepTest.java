@@ -36,7 +36,7 @@ class OffsetLaneSweepTest {
   @ValueSource(ints = {128, 256, 512})
   void matchesScalarSweepAtEveryVectorWidth(int vectorBits) throws Exception {
     assertThat(ChildJvm.runMain(Checks.class, "-Ddeltaspan.vectorBits=" + vectorBits).lines())
-        .contains("bytes of a wide row: " + 2 * vectorBits);
+        .contains("most lanes: " + vectorBits);
   }
 
   static final class Checks {
@@ -47,7 +47,7 @@ class OffsetLaneSweepTest {
       checkRealisticCell();
       checkLimitOfShortLanes();
       new PairLaneSweepTest().matchesScalarSweepBelowLimit(4503599627370420L, -60, 2, 0, true);
-      System.out.println("bytes of a wide row: " + OffsetLaneSweep.WIDE_ROW_BYTES);
+      System.out.println("most lanes: " + OffsetLaneSweep.MAX_LANE_COUNT);
     }
   }
 

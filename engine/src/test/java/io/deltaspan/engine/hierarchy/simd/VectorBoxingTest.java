@@ -62,7 +62,7 @@ class VectorBoxingTest {
       System.out.println(measureAllocation(2, () -> buildProgram(DistanceLayout.FIXED_POINT)));
       DistanceLayout integers = DistanceLayout.FIXED_POINT;
       // One wide pass and one narrow pass of each type.
-      int rowBytes = OffsetLaneSweep.WIDE_ROW_BYTES * 5 / 4;
+      int rowBytes = OffsetLaneSweep.MAX_LANE_COUNT * Short.BYTES * 5 / 4;
       System.out.println(measureSweep(new ShortLaneSweep(), integers, rowBytes / Short.BYTES));
       System.out.println(measureSweep(new IntLaneSweep(), integers, rowBytes / Integer.BYTES));
       System.out.println(measureSweep(new LongLaneSweep(), integers, rowBytes / Long.BYTES));
