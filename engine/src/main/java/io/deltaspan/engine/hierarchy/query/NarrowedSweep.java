@@ -4,6 +4,7 @@ import static io.deltaspan.format.DistanceLayout.WORD_BITS;
 import static io.deltaspan.format.DistanceLayout.WORD_MASK;
 import static io.deltaspan.format.WeightFormat.OVERFLOW;
 
+import org.jspecify.annotations.Nullable;
 import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
 import io.deltaspan.format.DistanceLayout;
@@ -31,7 +32,13 @@ final class NarrowedSweep {
   private DistanceLayout pairLayout = DistanceLayout.ofExactSums(2, 0);
   private PairLaneSweep pairSweep = new PairLaneSweep(pairLayout);
 
-  NarrowedSweep(DistanceLayout layout) {
+  /** The last task's arcs, which the tasks of further blocks of sources share. */
+ private @Nullable SweepArcs wideArcs;
+
+ private long[] weightBits = new long[0];
+ private @Nullable SweepProgram pairProgram;
+
+ NarrowedSweep(DistanceLayout layout) {
     this.layout = layout;
     wordCount = layout.getWordCount();
   }
@@ -48,12 +55,22 @@ final class NarrowedSweep {
     if (width < MIN_SOURCE_COUNT) {
       return;
     }
-    int shift = findLowestBit(task);
+    if (!task.program().inArcs().equals(wideArcs)) {
+ wideArcs = task.program().inArcs();
+ weightBits = new long[wordCount];
+ collectBits(wideArcs.getWeightWords(), wideArcs.getWeightWords().length, weightBits);
+ pairProgram = null;
+ }
+ int shift = findLowestBit(task);
     if (pairLayout.getUnitExponent() != layout.getUnitExponent() + shift) {
       pairLayout = DistanceLayout.ofExactSums(2, layout.getUnitExponent() + shift);
       pairSweep = new PairLaneSweep(pairLayout);
-    }
-    DistanceRows coreRows = new DistanceRows(pairLayout);
+ pairProgram = null;
+ }
+ if (pairProgram == null) {
+ pairProgram = narrowProgram(task.program(), shift);
+ }
+ DistanceRows coreRows = new DistanceRows(pairLayout);
     coreRows.resize(task.program().inputCount(), width);
     shiftWords(
         task.coreRows().getArray(),
@@ -72,8 +89,7 @@ final class NarrowedSweep {
     DistanceRows targetRows = new DistanceRows(pairLayout);
     targetRows.resize(task.targetPositions().length, width);
     pairSweep.sweepSources(
-        new SweepTask(
-            narrowProgram(task.program(), shift),
+        new SweepTask(pairProgram,
             coreRows,
             searches,
             task.targetPositions(),
@@ -92,9 +108,7 @@ final class NarrowedSweep {
    * Returns the index of the lowest set bit of any weight, input or seed, from the last word on.
    */
   private int findLowestBit(SweepTask task) {
-    long[] usedBits = new long[wordCount];
-    long[] weights = task.program().inArcs().getWeightWords();
-    collectBits(weights, weights.length, usedBits);
+    long[] usedBits = weightBits.clone();
     collectBits(
         task.coreRows().getArray(),
         task.program().countInputWords() * task.coreRows().getWidth(),
