@@ -4,7 +4,6 @@ import static io.deltaspan.format.DistanceLayout.WORD_BITS;
 import static io.deltaspan.format.DistanceLayout.WORD_MASK;
 import static io.deltaspan.format.WeightFormat.OVERFLOW;
 
-import org.jspecify.annotations.Nullable;
 import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
 import io.deltaspan.format.DistanceLayout;
@@ -13,6 +12,7 @@ import io.deltaspan.format.index.SweepProgram;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sweeps distances of more than two words with a {@link PairLaneSweep}. A snapshot's words hold the
@@ -33,12 +33,12 @@ final class NarrowedSweep {
   private PairLaneSweep pairSweep = new PairLaneSweep(pairLayout);
 
   /** The last task's arcs, which the tasks of further blocks of sources share. */
- private @Nullable SweepArcs wideArcs;
+  private @Nullable SweepArcs wideArcs;
 
- private long[] weightBits = new long[0];
- private @Nullable SweepProgram pairProgram;
+  private long[] weightBits = new long[0];
+  private @Nullable SweepProgram pairProgram;
 
- NarrowedSweep(DistanceLayout layout) {
+  NarrowedSweep(DistanceLayout layout) {
     this.layout = layout;
     wordCount = layout.getWordCount();
   }
@@ -56,21 +56,21 @@ final class NarrowedSweep {
       return;
     }
     if (!task.program().inArcs().equals(wideArcs)) {
- wideArcs = task.program().inArcs();
- weightBits = new long[wordCount];
- collectBits(wideArcs.getWeightWords(), wideArcs.getWeightWords().length, weightBits);
- pairProgram = null;
- }
- int shift = findLowestBit(task);
+      wideArcs = task.program().inArcs();
+      weightBits = new long[wordCount];
+      collectBits(wideArcs.getWeightWords(), wideArcs.getWeightWords().length, weightBits);
+      pairProgram = null;
+    }
+    int shift = findLowestBit(task);
     if (pairLayout.getUnitExponent() != layout.getUnitExponent() + shift) {
       pairLayout = DistanceLayout.ofExactSums(2, layout.getUnitExponent() + shift);
       pairSweep = new PairLaneSweep(pairLayout);
- pairProgram = null;
- }
- if (pairProgram == null) {
- pairProgram = narrowProgram(task.program(), shift);
- }
- DistanceRows coreRows = new DistanceRows(pairLayout);
+      pairProgram = null;
+    }
+    if (pairProgram == null) {
+      pairProgram = narrowProgram(task.program(), shift);
+    }
+    DistanceRows coreRows = new DistanceRows(pairLayout);
     coreRows.resize(task.program().inputCount(), width);
     shiftWords(
         task.coreRows().getArray(),
@@ -89,12 +89,8 @@ final class NarrowedSweep {
     DistanceRows targetRows = new DistanceRows(pairLayout);
     targetRows.resize(task.targetPositions().length, width);
     pairSweep.sweepSources(
-        new SweepTask(pairProgram,
-            coreRows,
-            searches,
-            task.targetPositions(),
-            targetRows,
-            task.summaries()));
+        new SweepTask(
+            pairProgram, coreRows, searches, task.targetPositions(), targetRows, task.summaries()));
     shiftWords(
         targetRows.getArray(),
         2,

@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import static io.deltaspan.format.DistanceLayout.WORD_BITS;
+import static io.deltaspan.format.DistanceLayout.WORD_MASK;
 import static io.deltaspan.format.WeightFormat.OVERFLOW;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
@@ -25,24 +27,32 @@ final class ScalarSweep {
       layout.copyDistance(values, position, distances, program.localIndexes()[position]);
     }
     UpwardSearch seeds = input.upwardSearch();
-    int seed = seeds.positions().length - 1;
-    long[] sum = new long[wordCount];
-    for (int position = program.ownedCoreCount();
-        position < program.getPositionCount();
-        position++) {
-      int localIndex = program.localIndexes()[position];
-      if (wordCount == 1) {
-        distances[localIndex] = relaxArcs(program.inArcs(), position, values);
-      } else {
-        distances[localIndex * wordCount] = UNREACHABLE;
-        relaxWords(layout, program.inArcs(), position, values, sum, distances, localIndex);
-      }
-      if (seed >= 0 && seeds.positions()[seed] == position) {
-        layout.lowerDistance(distances, localIndex, seeds.distances(), seed--);
-      }
-      layout.copyDistance(distances, localIndex, values, program.slots()[position]);
+    int from = program.ownedCoreCount();
+    for (int seed = seeds.positions().length - 1; seed >= 0; seed--) {
+      int position = seeds.positions()[seed];
+      relaxPositions(layout, program, from, position + 1, values, distances);
+      layout.lowerDistance(values, program.slots()[position], seeds.distances(), seed);
+      layout.copyDistance(
+          values, program.slots()[position], distances, program.localIndexes()[position]);
+      from = position + 1;
     }
+    relaxPositions(layout, program, from, program.getPositionCount(), values, distances);
     return distances;
+  }
+
+  /** Stores each position's distance in {@code values} by slot, and in {@code distances}. */
+  private static void relaxPositions(
+      DistanceLayout layout,
+      SweepProgram program,
+      int from,
+      int to,
+      long[] values,
+      long[] distances) {
+    switch (layout.getWordCount()) {
+      case 1 -> relaxSingles(program, from, to, values, distances);
+      case 2 -> relaxPairs(program, from, to, values, distances);
+      default -> relaxWords(layout, program, from, to, values, distances);
+    }
   }
 
   /** Sweeps one source of a task. */
@@ -78,23 +88,66 @@ final class ScalarSweep {
         DistanceChecksum.computeChecksum(distances, distances.length));
   }
 
-  /** Lowers one of {@code distances} to the sums over the arcs; {@code sum} is a buffer. */
   private static void relaxWords(
       DistanceLayout layout,
-      SweepArcs arcs,
-      int position,
+      SweepProgram program,
+      int from,
+      int to,
       long[] values,
-      long[] sum,
-      long[] distances,
-      int localIndex) {
-    for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
-      int slot = arcs.getSlot(arc);
-      long key = values[slot * sum.length];
-      if (key != UNREACHABLE
-          && layout.add(key, arcs.getWeight(arc)) <= distances[localIndex * sum.length]) {
-        layout.addDistances(values, slot, arcs.getWeightWords(), arc, sum, 0);
-        layout.lowerDistance(distances, localIndex, sum, 0);
+      long[] distances) {
+    SweepArcs arcs = program.inArcs();
+    long[] sum = layout.createDistances(1);
+    for (int position = from; position < to; position++) {
+      int localIndex = program.localIndexes()[position];
+      distances[localIndex * sum.length] = UNREACHABLE;
+      for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
+        int slot = arcs.getSlot(arc);
+        long key = values[slot * sum.length];
+        if (key != UNREACHABLE
+            && layout.add(key, arcs.getWeight(arc)) <= distances[localIndex * sum.length]) {
+          layout.addDistances(values, slot, arcs.getWeightWords(), arc, sum, 0);
+          layout.lowerDistance(distances, localIndex, sum, 0);
+        }
       }
+      layout.copyDistance(distances, localIndex, values, program.slots()[position]);
+    }
+  }
+
+  /** Like {@link #relaxWords} for two words, without its unpredictable branches and short loops. */
+  private static void relaxPairs(
+      SweepProgram program, int from, int to, long[] values, long[] distances) {
+    SweepArcs arcs = program.inArcs();
+    long[] weights = arcs.getWeightWords();
+    for (int position = from; position < to; position++) {
+      long minKey = UNREACHABLE;
+      long minLow = 0;
+      int end = arcs.starts[position + 1];
+      for (int arc = arcs.starts[position]; arc < end; arc++) {
+        int offset = 2 * arcs.getSlot(arc);
+        long lowSum = values[offset + 1] + weights[2 * arc + 1];
+        long key = values[offset] + weights[2 * arc] + (lowSum >>> WORD_BITS);
+        long low = lowSum & WORD_MASK;
+        if (key < 0 || key >= OVERFLOW) {
+          key = Math.max(values[offset], OVERFLOW);
+          low = 0;
+        }
+        long isLess = (key - minKey + ((low - minLow) >> 63)) >> 63;
+        minKey += (key - minKey) & isLess;
+        minLow += (low - minLow) & isLess;
+      }
+      values[2 * program.slots()[position]] = minKey;
+      values[2 * program.slots()[position] + 1] = minLow;
+      distances[2 * program.localIndexes()[position]] = minKey;
+      distances[2 * program.localIndexes()[position] + 1] = minLow;
+    }
+  }
+
+  private static void relaxSingles(
+      SweepProgram program, int from, int to, long[] values, long[] distances) {
+    for (int position = from; position < to; position++) {
+      long distance = relaxArcs(program.inArcs(), position, values);
+      values[program.slots()[position]] = distance;
+      distances[program.localIndexes()[position]] = distance;
     }
   }
 
