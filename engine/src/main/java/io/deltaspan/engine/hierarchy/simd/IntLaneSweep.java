@@ -39,7 +39,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
 
   /**
    * The index of the first row. It begins a cache line in an array that has a compact header and
-   * its own G1 region, as wide rows do on a node; in any other array it is merely slower.
+   * its own G1 region, as wide rows have; in any other array it is merely slower.
    */
   private static final int FIRST_INDEX = 13;
 
@@ -68,8 +68,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
   @Override
   void resetLanes(int slotCount) {
     offsets =
-        IntArrays.ensureCapacity(
-            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowStride), 0);
+        IntArrays.ensureCapacity(offsets, FIRST_INDEX + countElements(slotCount, Integer.BYTES), 0);
     Arrays.setAll(foldedBases, lane -> DistanceChecksum.foldDistance(bases[lane]));
     for (int[] summary : List.of(reachedCounts, maxOffsets, checksums, wrappingSums, highSums)) {
       Arrays.fill(summary, 0);

@@ -66,8 +66,7 @@ public final class LongLaneSweep extends OffsetLaneSweep {
   @Override
   void resetLanes(int slotCount) {
     offsets =
-        LongArrays.ensureCapacity(
-            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowStride), 0);
+        LongArrays.ensureCapacity(offsets, FIRST_INDEX + countElements(slotCount, Long.BYTES), 0);
     for (long[] summary : List.of(reachedCounts, maxDistances, wrappingSums, highSums)) {
       Arrays.fill(summary, 0);
     }

@@ -37,6 +37,13 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
   /** The bound on the distances of any lane. It keeps a base plus an offset from wrapping. */
   static final long DISTANCE_LIMIT = 1L << 62;
 
+  /**
+   * An array of this size exceeds half a G1 region, so it starts one and its rows are aligned. A
+   * region has at most 32 MiB, and is otherwise 1/2048 of the heap, rounded up to a power of two.
+   */
+  private static final int ALIGNED_ARRAY_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 2048, 1 << 19, 1 << 24);
+
   private static final SweepSummary UNREACHED = new SweepSummary(0, UNREACHABLE, 0, 0, 0, 0);
 
   private final int vectorLength;
@@ -199,6 +206,12 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
     }
     clearUnusedLanes(slotCount - 2);
     clearUnusedLanes(slotCount - 1);
+  }
+
+  /** Returns the array length for {@code slotCount} rows of the current pass. */
+  final int countElements(int slotCount, int elementBytes) {
+    return Math.max(
+        Math.multiplyExact(slotCount, rowStride), isWide ? ALIGNED_ARRAY_BYTES / elementBytes : 0);
   }
 
   private void clearUnusedLanes(int slot) {

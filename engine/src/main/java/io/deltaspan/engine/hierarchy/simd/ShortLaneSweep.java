@@ -182,8 +182,7 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
   @Override
   void resetLanes(int slotCount) {
     offsets =
-        ShortArrays.ensureCapacity(
-            offsets, FIRST_INDEX + Math.multiplyExact(slotCount, rowStride), 0);
+        ShortArrays.ensureCapacity(offsets, FIRST_INDEX + countElements(slotCount, Short.BYTES), 0);
     List.of(sums, checksums, infiniteCounts, infiniteKeySums).forEach(PairSums::clear);
     Arrays.fill(maxSuccessors, (short) 0);
     Arrays.fill(offsetSums, 0);
