@@ -60,6 +60,7 @@ final class TestCluster implements AutoCloseable {
   private final ControlTimings timings;
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<Integer, String> zones = new ConcurrentHashMap<>();
+  private volatile int port = 1;
   private volatile FakeStepDriver.Hook hook = (_, _, _) -> {};
 
   TestCluster(Path directory, int faultTolerance, ControlTimings timings) {
@@ -105,6 +106,11 @@ final class TestCluster implements AutoCloseable {
     zones.put(index, zone);
   }
 
+  /** Changes the addresses, and the join addresses, with which nodes start next. */
+  void setPort(int newPort) {
+    port = newPort;
+  }
+
   Path getDirectory(int index) {
     return directory.resolve("node" + index);
   }
@@ -123,7 +129,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void startNode(int index) {
-    RpcEndpoint endpoint = network.openEndpoint(getAddress(index));
+    RpcEndpoint endpoint = network.openEndpoint("node" + index + ":" + port);
     BlobStore store = new BlobStore(getDirectory(index).resolve("blobs"));
     BlobClient blobClient = new BlobClient(endpoint, store);
     ControlNode.Settings settings =
@@ -132,12 +138,12 @@ final class TestCluster implements AutoCloseable {
             "machine" + index,
             zones.get(index),
             "http",
-            List.of(getAddress(0), getAddress(1), getAddress(2)),
+            List.of("node0:" + port, "node1:" + port, "node2:" + port),
             1,
             1,
             NODE_MEMORY_BYTES,
             faultTolerance);
-    StepDriver driver = new FakeStepDriver(getAddress(index), blobClient, () -> hook);
+    StepDriver driver = new FakeStepDriver(endpoint.getAddress(), blobClient, () -> hook);
     nodes.put(
         index,
         new Node(

@@ -7,6 +7,7 @@ import static io.deltaspan.control.TestRequests.assertFails;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
@@ -85,6 +86,34 @@ class VoterLossTest {
       control.resumeCluster();
       assertThat(cluster.awaitJob(job).state()).isEqualTo(JobState.COMPLETE);
       waitUntil("the first result is deleted", () -> listBlobs(cluster, resultId).isEmpty());
+    }
+  }
+
+  @Test
+  void findsARebuiltLeaderThatIsNotAJoinAddress() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, TIMINGS)) {
+      IntStream.of(0, 3, 4).forEach(cluster::startNode);
+      cluster.waitUntilHealthy();
+      SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+      IntStream.of(0, 3, 4).forEach(cluster::killNode);
+      cluster.wipeNode(0);
+      cluster.setPort(2);
+      IntStream.range(0, 5).forEach(cluster::startNode);
+
+      ControlNode seed = cluster.getNode(0).control();
+      waitUntil("both logs are found", () -> countLogs(seed) == 2);
+      seed.rebuildCatalog(false);
+      cluster.waitUntilHealthy();
+      assertThat(seed.getControlPlane().getSnapshot("roads").load().artifactId())
+          .isEqualTo(snapshot.load().artifactId());
+    }
+  }
+
+  private static int countLogs(ControlNode node) {
+    try {
+      return node.rebuildCatalog(true).logAddresses().size();
+    } catch (DeltaspanException _) {
+      return 0;
     }
   }
 

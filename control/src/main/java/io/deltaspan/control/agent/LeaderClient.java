@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -157,7 +158,21 @@ public final class LeaderClient {
     }
   }
 
-  private synchronized void acceptHint(NodeProtocol.LeaderHint hint) {
+  /**
+   * Sends {@code hint} to join addresses that are not among {@code registeredAddresses}. After all
+   * addresses have changed, the other nodes know only these, and the leader need not be one of
+   * them.
+   */
+  void announceLeader(NodeProtocol.LeaderHint hint, Set<String> registeredAddresses) {
+    List<String> addresses = new ArrayList<>(joinAddresses);
+    addresses.removeAll(registeredAddresses);
+    Collections.shuffle(addresses);
+    for (String address : addresses.subList(0, Math.min(addresses.size(), DISCOVERY_FAN_OUT))) {
+      var _ = endpoint.call(address, NodeProtocol.ANNOUNCE_LEADER, hint, getDiscoveryTimeout());
+    }
+  }
+
+  synchronized void acceptHint(NodeProtocol.LeaderHint hint) {
     if (!hint.voterAddresses().isEmpty()) {
       hintedVoterAddresses = hint.voterAddresses();
     }

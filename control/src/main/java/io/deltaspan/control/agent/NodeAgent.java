@@ -15,6 +15,7 @@ import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +76,12 @@ public final class NodeAgent {
   public void start(ReplicatedLog log, TaskGroup tasks) {
     endpoint.register(NodeProtocol.PROBE, this::answerProbe);
     endpoint.register(NodeProtocol.FIND_LEADER, _ -> leader.getHint(log.findLeaderAddress()));
+    endpoint.register(
+        NodeProtocol.ANNOUNCE_LEADER,
+        hint -> {
+          leader.acceptHint(hint);
+          return true;
+        });
     endpoint.register(NodeProtocol.RUN_STEP, steps::runStep);
     endpoint.register(
         NodeProtocol.UPDATE_FENCE,
@@ -86,6 +93,7 @@ public final class NodeAgent {
     endpoint.register(NodeProtocol.MAKE_COPIES, blobs::makeCopies);
     endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
     tasks.startLoop("agent", new Signal(), MAINTENANCE_INTERVAL, this::maintainRegistration);
+    tasks.startLoop("announcer", new Signal(), MAINTENANCE_INTERVAL, () -> announceLeadership(log));
     tasks.startLoop("collector", collectionRequests, MAINTENANCE_INTERVAL, this::collectGarbage);
   }
 
@@ -184,6 +192,15 @@ public final class NodeAgent {
     List<String> voterAddresses = directory.voterAddresses();
     if (!voterAddresses.isEmpty()) {
       identity.updateCluster(Objects.requireNonNull(identity.getClusterId()), voterAddresses);
+    }
+  }
+
+  private void announceLeadership(ReplicatedLog log) {
+    String address = endpoint.getAddress();
+    if (nodeId != 0 && log.findLeaderAddress().filter(address::equals).isPresent()) {
+      leader.announceLeader(
+          new NodeProtocol.LeaderHint(address, log.getVoterAddresses()),
+          getKnownNodes().stream().map(each -> each.node().address()).collect(Collectors.toSet()));
     }
   }
 

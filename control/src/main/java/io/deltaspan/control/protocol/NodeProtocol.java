@@ -167,6 +167,8 @@ public final class NodeProtocol {
       RpcMethod.forJson("control.probe", Probe.class, Heartbeat.class);
   public static final RpcMethod<Boolean, LeaderHint> FIND_LEADER =
       RpcMethod.forJson("control.find_leader", Boolean.class, LeaderHint.class);
+  public static final RpcMethod<LeaderHint, Boolean> ANNOUNCE_LEADER =
+      RpcMethod.forJson("control.announce_leader", LeaderHint.class, Boolean.class);
 
   public static final RpcMethod<StepRequest, StepOutcome> RUN_STEP =
       RpcMethod.forJson("control.run_step", StepRequest.class, StepOutcome.class);
