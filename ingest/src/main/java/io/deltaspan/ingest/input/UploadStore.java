@@ -21,6 +21,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -43,20 +45,31 @@ public final class UploadStore {
   static final int FILE_OVERHEAD_BYTES = 4096;
 
   private final Path directory;
-  private final long capacityBytes;
+
+  /** Returns the limit of the stored bytes, given their current number. */
+  private final LongUnaryOperator capacity;
+
   private final Duration expiry;
   private final AtomicLong usedBytes = new AtomicLong();
   private Instant nextExpiryCheck = Instant.MIN;
 
-  /** Opens a store that may fill half of the disk space that is free now. */
+  /** Opens a store that may fill half of the space that other files leave at each upload. */
   public UploadStore(Path directory) {
-    this(directory, measureUsableBytes(directory) / 2, DEFAULT_EXPIRY);
+    this(directory, directory.toFile()::getUsableSpace);
+  }
+
+  UploadStore(Path directory, LongSupplier freeBytes) {
+    this(directory, storedBytes -> (storedBytes + freeBytes.getAsLong()) / 2, DEFAULT_EXPIRY);
   }
 
   /** Opens a store whose chunks are deleted when unused for {@code expiry}. */
   public UploadStore(Path directory, long capacityBytes, Duration expiry) {
+    this(directory, _ -> capacityBytes, expiry);
+  }
+
+  private UploadStore(Path directory, LongUnaryOperator capacity, Duration expiry) {
     this.directory = directory;
-    this.capacityBytes = capacityBytes;
+    this.capacity = capacity;
     this.expiry = expiry;
     try {
       Files.createDirectories(directory);
@@ -191,6 +204,7 @@ public final class UploadStore {
   }
 
   private long reserveBytes(long byteCount) {
+    long capacityBytes = capacity.applyAsLong(usedBytes.get());
     if (usedBytes.addAndGet(byteCount) > capacityBytes) {
       usedBytes.addAndGet(-byteCount);
       throw new DeltaspanException(
@@ -225,14 +239,6 @@ public final class UploadStore {
   private static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.toList();
-    }
-  }
-
-  private static long measureUsableBytes(Path directory) {
-    try {
-      return Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +60,18 @@ class UploadStoreTest {
     store.deleteChunks(List.of(chunk.chunkId(), chunk.chunkId()));
     assertFailsWith(ErrorCode.BUSY, () -> storeZeros(store, 25_001));
     assertThat(storeZeros(store, 25_000).sizeBytes()).isEqualTo(25_000);
+  }
+
+  @Test
+  void followsTheFreeDiskSpaceAfterItWasOpened() {
+    AtomicLong freeBytes = new AtomicLong();
+    UploadStore store = new UploadStore(directory, freeBytes::get);
+    assertFailsWith(ErrorCode.BUSY, () -> storeZeros(store, 20_000));
+
+    freeBytes.set(60_000);
+    assertThat(storeZeros(store, 20_000).sizeBytes()).isEqualTo(20_000);
+    freeBytes.set(35_000);
+    assertFailsWith(ErrorCode.BUSY, () -> storeZeros(store, 20_000));
   }
 
   @Test
