@@ -59,6 +59,24 @@ every ordinary distance is then 0, the search degrades to Bellman-Ford, and it r
 more words the buckets now use the rounded distance, which restores 1.01 relaxations per arc and costs about a fifth where the
 first word was good. With two words the first one has at least 52 of at most 113 bits, and stays the key.
 
+## Distances of more than 104 bits in the index
+
+A weight like 1e-15, the noise of a subtraction, gives every distance behind it more bits than a pair of doubles has. Such
+sources fell to the scalar sweep. `TripleLaneSweep` takes them in lanes of three integer words: the borrows of one
+subtraction compare two sums, and only a vertex needs a carry. Its rounding and summaries are scalar, and have not been
+profiled. A kernel for any word count would keep its minima in memory instead of registers, and was not built.
+
+Wall time of `sssp` with 128 sources on `float-20`, two nodes of two workers, on a busy host, in seconds. The command's start
+is included. The exports of four sources were identical before, after, and without the index.
+
+| Weights | Before | After |
+|---|---|---|
+| As generated, two words | 1.5, 1.0 | 2.8, 1.1, 1.1 |
+| Every 1000th weight is 1.2e-15 | 10.0, 10.2 | 4.1, 3.0, 2.4 |
+| Every 1000th weight is 1e30 | 12.7, 13.5 | 1.4, 1.5, 1.2 |
+
+The runs did not alternate, and "after" also has the narrowed sweep (exact-sweep.md), which is what serves the last row.
+
 ## Checks
 
 `ExactDijkstra` adds `BigInteger` numerators and shares no code with `DistanceLayout`. `RandomGraphs.createExactGraph` draws

@@ -41,6 +41,7 @@ record ResultReadTimer(
   private static final int PATH_COUNT = 100;
 
   void timePointReads() {
+    boolean float64 = client.getSnapshot(Workload.SNAPSHOT).weightType().equals("float64");
     List<Distance> samples = checker.listPointSamples();
     timeRequests(
         "reads",
@@ -51,7 +52,7 @@ record ResultReadTimer(
         "path",
         samples.subList(0, Math.min(PATH_COUNT, samples.size())),
         sample -> client.getPath(jobId, sample.source(), sample.vertex()),
-        ResultReadTimer::sumPath);
+        path -> sumPath(path, float64));
   }
 
   /** Times {@code request} alone, and then compares its response with the oracle's sample. */
@@ -73,17 +74,24 @@ record ResultReadTimer(
   }
 
   /** Checks that the edges are consecutive, and returns their last vertex and total weight. */
-  private static Distance sumPath(ShortestPath path) {
+  private static Distance sumPath(ShortestPath path, boolean float64) {
     String vertex = path.source();
-    long length = 0;
+    BigDecimal length = BigDecimal.ZERO;
     for (ShortestPath.Edge edge : path.edges()) {
       AnswerChecker.requireEqual("path vertex", vertex, edge.source());
       vertex = edge.target();
-      length += Long.parseLong(edge.weight());
+      length =
+          length.add(
+              float64
+                  ? new BigDecimal(Double.parseDouble(edge.weight()))
+                  : new BigDecimal(edge.weight()));
     }
     return path.distance() == null
         ? new Distance(path.source(), path.vertex(), null)
-        : new Distance(path.source(), vertex, Long.toString(length));
+        : new Distance(
+            path.source(),
+            vertex,
+            (float64 ? WeightFormat.FLOAT64 : WeightFormat.INTEGER).formatSum(length));
   }
 
   /** Exports as many depots as give about {@link #EXPORT_ROW_COUNT} rows, to synced files. */

@@ -59,6 +59,13 @@ class BenchmarkCommandTest {
   }
 
   @Test
+  void checksFullPrecisionWeightsAgainstExactSums() {
+    int exitCode = runBenchmark("--model=float --scale=12 --jobs=reads,tables,export,no-index,mst");
+    assertThat(exitCode).as(output.toString()).isZero();
+    assertThat(output.toString()).contains("depots s", "table s", "8 depots by Dijkstra");
+  }
+
+  @Test
   void reportsScaleFailuresWithRemedyOnAndOff() {
     int exitCode =
         BenchmarkCommand.createCommandLine()

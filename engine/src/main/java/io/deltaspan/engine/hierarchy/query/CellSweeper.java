@@ -4,6 +4,7 @@ import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.simd.LaneSweep;
 import io.deltaspan.engine.hierarchy.simd.OffsetLaneSweep;
 import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
+import io.deltaspan.engine.hierarchy.simd.TripleLaneSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import java.util.ArrayList;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sweeps a cell for any number of sources, each in the narrowest arithmetic that is exact for it:
- * lanes of 16, 32 or 64 bits, then the scalar sweep; for several words, pairs of doubles and then
- * the scalar sweep. An instance belongs to one thread.
+ * lanes of 16, 32 or 64 bits, then the scalar sweep; for several words, pairs of doubles, triples
+ * of words and then the scalar sweep. An instance belongs to one thread.
  */
 public final class CellSweeper {
   /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
@@ -28,12 +29,17 @@ public final class CellSweeper {
   private final DistanceLayout layout;
   private final List<LaneSweep> laneSweeps;
   private final @Nullable NarrowedSweep narrowedSweep;
+  private final @Nullable TripleLaneSweep tripleSweep;
 
   public CellSweeper(DistanceLayout layout) {
     this.layout = layout;
     laneSweeps = HAS_VECTOR_INTRINSICS ? createLaneSweeps(layout) : List.of();
     narrowedSweep =
         HAS_VECTOR_INTRINSICS && layout.getWordCount() > 2 ? new NarrowedSweep(layout) : null;
+    tripleSweep =
+        HAS_VECTOR_INTRINSICS && TripleLaneSweep.isApplicable(layout)
+            ? new TripleLaneSweep(layout)
+            : null;
   }
 
   DistanceLayout getLayout() {
@@ -66,6 +72,9 @@ public final class CellSweeper {
     return program.inArcs().wordCount
             * ((long) Long.BYTES * GroupOwners.BLOCK_WIDTH * program.slotCount()
                 + 8L * program.getPositionCount())
+        + (program.inArcs().wordCount > 1
+            ? (long) TripleLaneSweep.ROW_BYTES * program.slotCount()
+            : 0)
         + (program.inArcs().wordCount > 2 ? NarrowedSweep.estimateBytes(program) : 0);
   }
 
@@ -87,6 +96,9 @@ public final class CellSweeper {
     }
     if (narrowedSweep != null) {
       narrowedSweep.sweepSources(task);
+    }
+    if (tripleSweep != null) {
+      tripleSweep.sweepSources(task);
     }
     for (int source : task.listPendingSources()) {
       ScalarSweep.sweepSource(layout, task, source);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The vector loops cover one block each. They are short and called often, so the JIT compiler
  * reaches them early, and a block's distances are summarized while they are in the cache.
  */
-public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep {
+public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep, TripleLaneSweep {
   /** Tests set this property to run the kernels of other processors, emulated if necessary. */
   static final String VECTOR_BITS_PROPERTY = "deltaspan.vectorBits";
 

@@ -5,19 +5,25 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
+import io.deltaspan.engine.hierarchy.simd.TripleLaneSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepArcs;
 import io.deltaspan.format.index.SweepProgram;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Compares the sweep of pairs of doubles with the scalar sweep, on words that provoke carries. */
+/**
+ * Compares the sweeps of pairs and of triples with the scalar sweep, on words that provoke carries.
+ */
 class PairLaneSweepTest {
   private static final int SOURCE_COUNT = 77;
   private static final int INPUT_COUNT = 5;
@@ -47,7 +53,60 @@ class PairLaneSweepTest {
       long firstKey, int unitExponent, int wordCount, int zeroBitCount, boolean crossesLimit) {
     SplittableRandom random = new SplittableRandom(firstKey + unitExponent);
     DistanceLayout layout = DistanceLayout.ofExactSums(wordCount, unitExponent - zeroBitCount);
-    UnaryOperator<long[]> widener = pairs -> widenPairs(pairs, wordCount, zeroBitCount);
+    assertThat(wordCount > 2 || PairLaneSweep.isApplicable(layout)).isTrue();
+    long limit = Double.doubleToLongBits(Math.scalb(1.0, unitExponent + 104));
+    int[] pendingSources =
+        compareWithScalarSweep(
+            layout,
+            wordCount == 2
+                ? new PairLaneSweep(layout)::sweepSources
+                : new NarrowedSweep(layout)::sweepSources,
+            pairs -> widenPairs(pairs, wordCount, zeroBitCount),
+            firstKey,
+            (task, source) ->
+                Objects.requireNonNull(task.summaries()[source]).maxDistance() < limit,
+            random);
+    assertThat(pendingSources).hasSizeBetween(crossesLimit ? 5 : 0, crossesLimit ? 60 : 0);
+  }
+
+  /** The last keys cross the limit of 2^61. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "0, 3", "2305843009213693876, 2", "2305843009213693876, 3"})
+  void triplesMatchScalarSweepBelowLimit(long firstKey, int wordCount) {
+    SplittableRandom random = new SplittableRandom(firstKey + wordCount);
+    DistanceLayout layout = DistanceLayout.ofExactSums(wordCount, -120);
+    long keyLimit = 1L << 61;
+    UnaryOperator<long[]> widener =
+        pairs ->
+            IntStream.range(0, pairs.length / 2 * wordCount)
+                .mapToLong(
+                    offset ->
+                        offset % wordCount == 0
+                            ? Math.min(pairs[offset / wordCount * 2], keyLimit - 1)
+                            : LOW_WORDS[random.nextInt(LOW_WORDS.length)])
+                .toArray();
+    int[] pendingSources =
+        compareWithScalarSweep(
+            layout,
+            new TripleLaneSweep(layout)::sweepSources,
+            widener,
+            firstKey,
+            (task, source) ->
+                Arrays.stream(task.targetRows().copyColumn(source))
+                    .allMatch(word -> word < keyLimit || word == UNREACHABLE),
+            random);
+    assertThat(pendingSources).hasSizeBetween(firstKey > 0 ? 5 : 0, firstKey > 0 ? 60 : 0);
+  }
+
+  /** Returns the sources that {@code sweep} leaves; {@code isExact} tests the scalar result. */
+  private static int[] compareWithScalarSweep(
+      DistanceLayout layout,
+      Consumer<SweepTask> sweep,
+      UnaryOperator<long[]> widener,
+      long firstKey,
+      BiPredicate<SweepTask, Integer> isExact,
+      SplittableRandom random) {
+    int wordCount = layout.getWordCount();
     SweepProgram program = drawProgram(random, wordCount, widener);
     DistanceRows coreRows = new DistanceRows(layout);
     coreRows.resize(INPUT_COUNT, SOURCE_COUNT);
@@ -71,18 +130,12 @@ class PairLaneSweepTest {
     SweepTask expected = createTask(layout, program, coreRows, searches);
     SweepTask actual = createTask(layout, program, coreRows, searches);
 
-    if (wordCount == 2) {
-      assertThat(PairLaneSweep.isApplicable(layout)).isTrue();
-      new PairLaneSweep(layout).sweepSources(actual);
-    } else {
-      new NarrowedSweep(layout).sweepSources(actual);
-    }
+    sweep.accept(actual);
 
-    long limit = Double.doubleToLongBits(Math.scalb(1.0, unitExponent + 104));
     for (int source = 0; source < SOURCE_COUNT; source++) {
       ScalarSweep.sweepSource(layout, expected, source);
       SweepSummary summary = Objects.requireNonNull(expected.summaries()[source]);
-      if (summary.maxDistance() < limit) {
+      if (isExact.test(expected, source)) {
         assertThat(actual.summaries()[source]).isEqualTo(summary);
         assertThat(actual.targetRows().copyColumn(source))
             .isEqualTo(expected.targetRows().copyColumn(source));
@@ -90,8 +143,7 @@ class PairLaneSweepTest {
         assertThat(actual.summaries()[source]).isNull();
       }
     }
-    assertThat(actual.listPendingSources())
-        .hasSizeBetween(crossesLimit ? 5 : 0, crossesLimit ? 60 : 0);
+    return actual.listPendingSources();
   }
 
   private static SweepTask createTask(

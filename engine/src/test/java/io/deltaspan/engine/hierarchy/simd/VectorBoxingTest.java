@@ -46,12 +46,14 @@ class VectorBoxingTest {
             .mapToLong(Long::parseLong)
             .toArray();
 
-    assertThat(allocatedBytes).hasSize(5);
+    assertThat(allocatedBytes).hasSize(6);
     assertThat(allocatedBytes[0]).as("bytes of a contraction").isLessThan(20_000_000);
     assertThat(allocatedBytes[1]).as("bytes of a 16-bit sweep").isLessThan(400_000);
     assertThat(allocatedBytes[2]).as("bytes of a 32-bit sweep").isLessThan(200_000);
     assertThat(allocatedBytes[3]).as("bytes of a 64-bit sweep").isLessThan(200_000);
     assertThat(allocatedBytes[4]).as("bytes of a sweep of two words").isLessThan(200_000);
+    // Each of the 16 lanes has 32 KiB of accumulators.
+    assertThat(allocatedBytes[5]).as("bytes of a sweep of triples").isLessThan(800_000);
   }
 
   /** Prints the bytes that a compiled contraction and a compiled sweep allocate. */
@@ -69,6 +71,7 @@ class VectorBoxingTest {
       // The grid's weights then are subnormal doubles.
       DistanceLayout pairs = new WeightFormat(true, 0, new WordScale(2, -1074)).toDistanceLayout();
       System.out.println(measureSweep(new PairLaneSweep(pairs), pairs, 64));
+      System.out.println(measureSweep(new TripleLaneSweep(pairs), pairs, 16));
     }
 
     private static SweepProgram buildProgram(DistanceLayout layout) {
