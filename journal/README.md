@@ -43,6 +43,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [More levels for the index](index-levels.md)
 - [One JVM in a hundred boxed its vectors](vector-boxing.md)
 - [Rows of 256 sources](wide-rows.md)
+- [16-bit lanes, and wide rows everywhere](short-lanes.md)
 - [Passing distances between the levels of the index](distance-rows.md)
 - [Moving cells from slow machines: tried and removed](cell-balancing.md)
 

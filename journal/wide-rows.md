@@ -42,11 +42,11 @@ In Java, on eight threads that took the variants in turn, so each column compare
 A longer row has the same number of misses for four times the sources, and the processor fetches its 16 lines together. The gain needs
 both alignment and one loop; earlier trials of either alone had shown nothing ([index-levels.md](index-levels.md)). A loop over
 parts would have served every width with one kernel, but loses the gain, so `WideIntLaneSweep` repeats the loop of `IntLaneSweep`.
-AVX2 has 16 registers and keeps the narrow rows.
+AVX2 has 16 registers and kept the narrow rows, which was [a wrong guess](short-lanes.md).
 
 A Java array cannot be aligned on request. An array of 15 MB starts a G1 region, so its element 13 starts a cache line.
 
-Not built: 16-bit lanes, which would halve the work but fit only cells that span fewer than 65,536 weight units.
+[16-bit lanes](short-lanes.md) came later. They fit only cells that span fewer than 65,536 weight units.
 
 ## Gain by itself
 
