@@ -267,3 +267,87 @@ The checker's other reports were examined one by one:
 Not covered: Parquet, server-side exports, tokens, drains, clock skew, more than eight nodes, processors without AVX-512, a full
 disk or a power loss during a spill, and the 3-minute stall bounds. The checker accepts any `INPUT_LOST`; each followed a fault.
 That a job used wide rows, lanes or a partial sweep is inferred from the documented thresholds.
+
+# Fourth check: the upgrade, true redundancy, placement groups and the last resort
+
+By a checker who wrote none of the changes, with a new client, oracles and checker that are not in the repository. The checks were
+written from the documents; the source was read while they ran. It found **no wrong answer, one loss of data and three
+faults of availability**. All four are fixed.
+
+## Further promises and checks
+
+The promises of the first check apply, and these:
+
+| Promise | Check | Outcome |
+|---|---|---|
+| A rolling upgrade is refused and changes nothing | The new build on a voter and a worker; names, modes, times and SHA-256 of all files | Exit code 2, no change, and the release rejoined |
+| Everything survives the full stop | 346 jobs, some unfinished; tokens; a key of the release | All complete and exact. The 66 exports made with the release have the same SHA-256 |
+| The depot run passes on the upgraded cluster | Every row of 500 depots on `transport-20` | Equal to Dijkstra's |
+| A cluster that the release cannot start, starts | 3,036 jobs of 500 depots, restarted on 512 MiB: `OutOfMemoryError` | It served after 21 s, and had moved all details 15 s later. Two voters were then wiped, and every job was readable and exact in its sampled sources |
+| `redundancy full` means that any two machines can be lost | Voters are wiped within 0.5 s of a full status | See the faults, and finding 1 |
+| A zone can be lost | Three zones of three machines, added to existing data; the leader's zone is wiped | Twice, without a lost part |
+| Full disks allow a restart, reads and deletions | At most 100 KB free on every disk, under load | A leader within seconds, 200 deletions, submissions refused; finding 3 |
+| The last resort loses nothing that survives | All addresses changed; later again, with one log of five and three wiped disks | Finding 2. After its fix, all 814 recorded jobs reread, and the cluster was suspended until `resume` |
+| Pages equal the unpaged list | Pages of 100 among 3,064 jobs | Equal; median 35 ms, at most 98 ms |
+| Keys, roles, revoked names, the dashboard's token | 48 assertions, among them 22 requests with each of five tokens, and 32 racing submissions | All hold |
+| Requests cannot take a node down | On the leader (2 GiB): 40 bodies of 16 MB, 40 tables of a million targets, 40 exports, 24 uploads of 60 MB, 2,100 half-sent requests | Only 200 and 429; no change of leader; the slowest status took 1.2 s |
+| Safe defaults | 200-byte ids on 512 MiB; `>>` and a 0600 file in the CLI and Python; modes after the upgrade; an unresolvable host name | All hold |
+
+## Method
+
+Two clusters of nine virtual machines (2 cores, 8 GiB, AMD EPYC, TLS) were formed with 68553c8 and upgraded in place, the first
+to `b906544` and the second to `b7b573b`. They later got builds with each fix, the last just before `31af316`. Ten clients per cluster, with uneven node
+choice and result popularity, loaded, queried, cancelled, exported, reindexed and deleted. The graphs were `transport-20` (first cluster only) and five
+of 600 to 68,000 vertices with integer, decimal or float64 weights and 62-bit or text ids, one of them directed.
+
+**The checker can fail.** It reported planted changes of rows, a row count, a distance, a summary, a lost job and a list. Changed
+bytes and a stale state were first planted in a job's only observation, where nothing contradicts them; in a repeated one, both were reported.
+
+## Results
+
+| | First cluster (2 GiB heaps) | Second (512 MiB, zones) |
+|---|---|---|
+| Records | 62,139 | 35,736 |
+| Jobs acknowledged and recorded | 6,901 | 2,109 |
+| Queries complete / cancelled on request / failed | 6,067 / 222 / 10 | 1,816 / 86 / 0 |
+| Loads complete / `INPUT_LOST` | 597 / 5 | 207 / 0 |
+| Exports (repeated ones); million rows | 22,564 (11,669); 2,481 | 8,713 (5,530); 185 |
+| Distances; reindex requests; job deletions | 2,083; 348; 3,621 | 569; 123; 1,108 |
+| `DATA_LOST` responses, all from finding 1 | 201, and the 10 failed jobs | 0 |
+| **Wrong answers, lost jobs** | **0** | **0** |
+
+| Fault under load, first cluster | Rounds |
+|---|---|
+| Two voters wiped at the first full status after: `raft/` deleted under a voter; a voter, the leader or a worker wiped; an empty node joined; the leader paused | 2; 1, 1, 1; 1; 1 |
+| The same after `raft/` deleted under the leader, `blobs/` deleted, and a drain. The two machines saw different statuses, so they were wiped singly | 1 each |
+| The leader and a voter rolled back | 2 |
+| Two machines cut off; in one direction | 2; 2 |
+| Power loss of all machines: intact disks; two old; two empty; during the repair of those | 2 each |
+
+Without a power loss of all machines or full disks, no interval without a finished job exceeded 15 s while the clients ran, except under finding 3.
+
+## Findings
+
+1. **Restored files counted as copies before they were durable** (`b7b573b`). Two data directories were restored with `cp -a`, and the
+   status showed full redundancy. A minute later all machines lost power and two others were wiped. The restored blobs were
+   empty, and about 800 parts had no copy; they returned once the backups were copied in again. Since `58fcfa2` a node calls `syncfs` before it uses
+   existing files, and the same faults lost nothing. An `fsync` per file would take one call for each of up to 600,000 blobs. Syncing only recent
+   files would have failed here, where a restore was still unsynced after four minutes. The test uses Linux's count of cancelled writes.
+2. **After a rebuild at new addresses, the cluster stayed unreachable** unless the best log was on a `--join` node. The leader knew only old
+   addresses, and the others only the join addresses. Since `77711eb` a leader announces itself to join
+   addresses that are not registered; redundancy was then full 11 s after the rebuild.
+3. **A node that had started on a full disk refused every upload until its next restart**, with `BUSY`, while the status was full. Its
+   limit was half of the space that was free at the start. Since `31af316` it is measured at each upload, and the repeated check passed.
+4. **Concurrent `reindex` requests could get `CONFLICT`** instead of the running build. `4e3e93f` fixes it.
+5. **Not fixed: many small blobs are repaired slowly.** A move copies one blob at a time. Under load, restoring about 10,000 parts took 40 to 80 s, and
+   three rounds ended before redundancy was full again. Each wiped voter took 5 to 12 s to count again, one after the other.
+
+Not covered: 100,000 kept jobs and the catalog's limit, a wipe while old details are being moved, unequal disks, damaged blobs or Raft files
+other than deleted ones, the retry of a failed index build, `install-node` and systemd, routes, Parquet, exact sums of doubles, and the upgrade to a commit after `b7b573b`.
+
+## Review of the tests that were changed after failures
+
+| Change | Opinion |
+|---|---|
+| `ClusterLifecycleTest` deletes all jobs before it expects the blobs to be gone | Weaker: it would pass if the details of a load kept the snapshot's parts. Since `9e0930b` at most two new blobs may remain before that deletion, which holds |
+| `WrongResultTest` skips artifacts of one part | As strict: no assertion changed, and replacing the wrong blob would fail the test |
