@@ -324,8 +324,6 @@ bytes and a stale state were first planted in a job's only observation, where no
 | Two machines cut off; in one direction | 2; 2 |
 | Power loss of all machines: intact disks; two old; two empty; during the repair of those | 2 each |
 
-Without a power loss of all machines or full disks, no interval without a finished job exceeded 15 s while the clients ran, except under finding 3.
-
 ## Findings
 
 1. **Restored files counted as copies before they were durable** (`b7b573b`). Two data directories were restored with `cp -a`, and the
@@ -335,12 +333,12 @@ Without a power loss of all machines or full disks, no interval without a finish
    files would have failed here, where a restore was still unsynced after four minutes. The test uses Linux's count of cancelled writes.
 2. **After a rebuild at new addresses, the cluster stayed unreachable** unless the best log was on a `--join` node. The leader knew only old
    addresses, and the others only the join addresses. Since `77711eb` a leader announces itself to join
-   addresses that are not registered; redundancy was then full 11 s after the rebuild.
+   addresses that are not registered; redundancy was then full 11 s after the rebuild. That repetition started from the one log that the first rebuild had left.
 3. **A node that had started on a full disk refused every upload until its next restart**, with `BUSY`, while the status was full. Its
    limit was half of the space that was free at the start. Since `31af316` it is measured at each upload, and the repeated check passed.
 4. **Concurrent `reindex` requests could get `CONFLICT`** instead of the running build. `4e3e93f` fixes it.
 5. **Not fixed: many small blobs are repaired slowly.** A move copies one blob at a time. Under load, restoring about 10,000 parts took 40 to 80 s, and
-   three rounds ended before redundancy was full again. Each wiped voter took 5 to 12 s to count again, one after the other.
+   several rounds were skipped or cut short because redundancy was not full in time. Each wiped voter took 5 to 12 s to count again, one after the other.
 
 Not covered: 100,000 kept jobs and the catalog's limit, a wipe while old details are being moved, unequal disks, damaged blobs or Raft files
 other than deleted ones, the retry of a failed index build, `install-node` and systemd, routes, Parquet, exact sums of doubles, and the upgrade to a commit after `b7b573b`.
