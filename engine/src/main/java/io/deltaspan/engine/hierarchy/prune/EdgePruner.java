@@ -46,6 +46,9 @@ public final class EdgePruner {
   /** The labels of a vertex, and its share of the halos and ghosts. */
   private static final int BYTES_PER_VERTEX = 24;
 
+  /** The graphs and candidates of the one cell that a worker searches at a time. */
+  private static final int SEARCH_BYTES_PER_EDGE = 80;
+
   private final Exchange exchange;
   private final AssignedSnapshot snapshot;
   private final SortedMap<Integer, CellEdges> cells = new TreeMap<>();
@@ -97,7 +100,8 @@ public final class EdgePruner {
     worker.reportProgress("prune", 0);
     SnapshotLayout layout = snapshot.layout();
     HubEdgePruner hubPruner = new HubEdgePruner(layout);
-    long freeBytes = worker.getMemoryBudgetBytes();
+    long maxEdgeCount = Arrays.stream(layout.cellEdgeCounts()).max().orElse(0);
+    long freeBytes = worker.getMemoryBudgetBytes() - SEARCH_BYTES_PER_EDGE * maxEdgeCount;
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       if (freeBytes >= 0) {
         exchange.checkAborted();
