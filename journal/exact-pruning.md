@@ -41,3 +41,29 @@ the cluster size and the arcs that one search may scan; * marks a round for cut 
 - A first guess was to stop after any round that removes less than 10% of the cut edges. The second round is near that, and the third
   gains 30%, so the rule now looks at the total.
 - On `terminals-20`, 4 landmarks leave a top graph of 463,000 arcs, 16 leave 439,000, and none 639,000.
+- With every hub as a landmark, the first level of `terminals-22` leaves 7.9 instead of 10.9 million arcs. That bound is quadratic in the hubs, so it was not kept.
+
+## Results
+
+Scale 22, 4 workers and 256 sources in one process. Times are thread CPU on a busy host, one run each, and vary by a third.
+"After" includes the new [partition](long-arcs.md) and the changes of the contraction at that time.
+
+| Shape | Boundary, % | Arcs of the top graph | Build, s | ns per distance |
+|---|---|---|---|---|
+| `transport` (not pruned) | 0.76 → 0.77 | 74 → 56 | 41 → 37 | 1.7 → 1.1 |
+| `skips` | 95 → 19 | no index → 0 | 72 | about 690 → 2.1 |
+| `express` | 9.3 → 8.3 | 25 million, not used → 0 | 79 → 71 | about 600 → 2.2 |
+| `flights` | 5.2 → 3.3 | 1.5 → 1.5 million | 56 → 64 | 11 → 7.5 |
+| `terminals` | 0.78 → 0.77 | 26 million, not used → 11 million | 84 → 73 | about 350 → 43 |
+
+The times of the plain search are from two sources. `express-24` takes 2.9 ns, and `express-22` with unequal directions and 10% one-way edges
+5.0 ns. `terminals-24` keeps 53 million arcs and takes 150 ns: its top graph grows faster than the snapshot.
+`flights` pays for a first round that removes 0.3% of its cut edges, about 1.4 µs per vertex.
+
+## When to build no index
+
+If `skips` and `express` keep only the direction in which each edge is listed, few links have a detour that these searches find: the rounds remove 10% and 37%
+of the cut edges, and larger limits 41% of those of `express`. The index then took 138 and 77 s at scale 20, and was not used.
+A rule on the pruned boundary cannot tell this from `flights`, whose boundary is also wide. A contracted sample can: the cells keep 110% and
+100% of their edges, against 8% for `flights` and 6% for `express` with unequal directions. The build now ends after 23 and 43 s, with one
+of three cells per worker as the sample. A sample that contracts is kept, so it costs one barrier.

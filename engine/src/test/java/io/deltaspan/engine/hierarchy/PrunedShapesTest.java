@@ -8,6 +8,7 @@ import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.hierarchy.prune.EdgePruner;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
@@ -19,6 +20,7 @@ import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,38 @@ class PrunedShapesTest {
         .allMatch(result -> result.cells().isEmpty());
   }
 
+  /** Further links to anywhere keep the borders wide, so a sample is contracted first. */
+  @Test
+  void keepsSampleOfCellsThatContract() {
+    TestGraph graph = generateGraph("flights", 15, Variant.UNDIRECTED);
+    long[] targets = graph.edges().targets();
+    for (int edge = 0; edge < targets.length; edge += 45) {
+      targets[edge] = edge % (1 << 15);
+      graph.edges().weights()[edge] = 1100;
+    }
+    TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 12_000));
+    long boundaryVertexCount = pruneSnapshot(snapshot).getFirst().boundaryVertexCount();
+    assertThat(EdgePruner.hasWideBorders(snapshot.layout(), boundaryVertexCount)).isTrue();
+    assertThat(IndexBuilder.isWorthBuilding(snapshot.layout())).isTrue();
+    MemoryArtifact index = new MemoryArtifact();
+    IndexOutput output = buildIfWorthwhile(snapshot, index).orElseThrow();
+    new IndexedJobs(graph, snapshot, index, output)
+        .verifyWave(graph.drawVertexIds(3, new SplittableRandom(1)), 2, 1, false);
+  }
+
+  /** Some of the eight workers have no cell. */
+  private static Optional<IndexOutput> buildIfWorthwhile(
+      TestSnapshot snapshot, MemoryArtifact index) {
+    List<Optional<IndexOutput>> outputs =
+        TestWorkers.runWorkers(
+            8,
+            0,
+            index,
+            worker -> IndexBuilder.buildIndexIfWorthwhile(worker, snapshot.assignCells(8), index));
+    assertThat(outputs).containsOnly(outputs.getFirst());
+    return outputs.getFirst();
+  }
+
   /** Two regions of a random graph cut less than half of its edges, and few are detours. */
   @Test
   void writesNoIndexIfBordersStayWide() {
@@ -125,14 +159,7 @@ class PrunedShapesTest {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 2, NO_HUBS, 0);
     assertThat(IndexBuilder.isWorthBuilding(snapshot.layout())).isTrue();
     MemoryArtifact index = new MemoryArtifact();
-    assertThat(
-            TestWorkers.runWorkers(
-                2,
-                0,
-                index,
-                worker ->
-                    IndexBuilder.buildIndexIfWorthwhile(worker, snapshot.assignCells(2), index)))
-        .allMatch(output -> output.isEmpty());
+    assertThat(buildIfWorthwhile(snapshot, index)).isEmpty();
     assertThat(index.getPartCount()).isZero();
   }
 }

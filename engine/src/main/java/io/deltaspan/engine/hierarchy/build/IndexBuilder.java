@@ -18,6 +18,7 @@ import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
@@ -29,6 +30,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -45,6 +47,11 @@ public final class IndexBuilder {
 
   /** A power-law graph has at least one hub among this many vertices. */
   private static final int MAX_POWER_LAW_VERTICES_PER_HUB = 10_000;
+
+  /**
+   * With wide borders, upper levels cannot make up for cells that keep this share of their edges.
+   */
+  private static final double MAX_CORE_EDGE_SHARE = 0.75;
 
   private static final double CELL_PROGRESS_SHARE = 0.9;
 
@@ -63,9 +70,15 @@ public final class IndexBuilder {
   private final IndexCache cache;
   private final Map<Integer, SweepProgram> warmUpPrograms = new TreeMap<>();
   private final List<AssignedLevel> assignedLevels = new ArrayList<>();
+  private final EdgePruner.Result pruned;
   private long sweepArcCount;
 
+  /** The edges of the cells contracted so far, before pruning; a two-way row counts twice. */
+  private long inputEdgeCount;
+
+  /** Collective: prunes the snapshot. */
   private IndexBuilder(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
+    pruned = EdgePruner.pruneEdges(worker, snapshot);
     this.cache = cache;
     this.worker = worker;
     this.snapshot = snapshot;
@@ -87,20 +100,21 @@ public final class IndexBuilder {
   }
 
   /**
-   * Collective: builds the index like {@link #buildIndex}, unless most vertices are still on wide
-   * borders after pruning. Then it writes nothing, since the contraction would leave most arcs.
+   * Collective: builds the index like {@link #buildIndex}, but writes nothing if the borders are
+   * still wide after pruning and a sample, the first cell of each worker, hardly contracts.
    */
   public static Optional<IndexOutput> buildIndexIfWorthwhile(
       Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
-    SnapshotLayout layout = snapshot.layout();
-    if (!isWorthBuilding(layout)) {
+    if (!isWorthBuilding(snapshot.layout())) {
       return Optional.empty();
     }
-    EdgePruner.Result pruned = EdgePruner.pruneEdges(worker, snapshot);
-    return pruned.boundaryVertexCount() > layout.vertexCount() / 2
-            && EdgePruner.hasWideBorders(layout, pruned.boundaryVertexCount())
-        ? Optional.empty()
-        : Optional.of(new IndexBuilder(worker, snapshot, cache).contractSnapshot(pruned));
+    IndexBuilder builder = new IndexBuilder(worker, snapshot, cache);
+    Map<Integer, CellIndex> sample = new HashMap<>();
+    if (EdgePruner.hasWideBorders(snapshot.layout(), builder.pruned.boundaryVertexCount())
+        && builder.contractSample(sample) > MAX_CORE_EDGE_SHARE) {
+      return Optional.empty();
+    }
+    return Optional.of(builder.contractSnapshot(sample));
   }
 
   /**
@@ -113,32 +127,43 @@ public final class IndexBuilder {
     if (!snapshot.layout().weightFormat().toDistanceLayout().isAssociative()) {
       throw new IllegalArgumentException("a snapshot with float64 weights cannot be indexed");
     }
-    return new IndexBuilder(worker, snapshot, cache)
-        .contractSnapshot(EdgePruner.pruneEdges(worker, snapshot));
+    return new IndexBuilder(worker, snapshot, cache).contractSnapshot(new HashMap<>());
   }
 
-  private IndexOutput contractSnapshot(EdgePruner.Result pruned) {
-    IndexOutput output = contractLevels(contractCells(pruned.cells()));
+  /** Collective: adds this worker's first cell, and returns the share of edges that all keep. */
+  private double contractSample(Map<Integer, CellIndex> sample) {
+    int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
+    long coreEdgeCount = 0;
+    if (cellIndexes.length > 0) {
+      CellIndex index = contractCell(cellIndexes[0]);
+      sample.put(cellIndexes[0], index);
+      coreEdgeCount = countPrimaryEdges(index.core().layout(), index.core().sources());
+    }
+    long[] totals =
+        exchange.allReduce(new long[] {coreEdgeCount, inputEdgeCount}, Exchange.Reducer.SUM);
+    return (double) totals[0] / Math.max(1, totals[1]);
+  }
+
+  /** Counts a cut edge only in the cell of its source. */
+  private static long countPrimaryEdges(CellLayout layout, int[] sources) {
+    int firstGhost = layout.getFirstGhost();
+    return Arrays.stream(sources).filter(source -> source < firstGhost).count();
+  }
+
+  private IndexOutput contractSnapshot(Map<Integer, CellIndex> sample) {
+    IndexOutput output = contractLevels(contractCells(sample));
     if (output.useful()) {
       WarmUpWave.runWave(worker, snapshot, warmUpPrograms, assignedLevels);
     }
     return output;
   }
 
-  private List<CoreCell> contractCells(Map<Integer, PrunedCell> prunedCells) {
+  private List<CoreCell> contractCells(Map<Integer, CellIndex> sample) {
     int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
     List<CoreCell> cores = new ArrayList<>();
     for (int cellIndex : cellIndexes) {
-      // Bypasses the cache: indexed jobs do not read the cell again.
-      Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
-      PrunedCell pruned = prunedCells.get(cellIndex);
-      if (pruned != null) {
-        cell = pruned.filterCell(cell);
-      }
-      CellIndex index = contractGraph(CoreCell.fromCell(cell, arithmetic), new BitSet());
-      if (pruned != null) {
-        pruned.restoreIndexes(index.program().localIndexes());
-      }
+      CellIndex index =
+          Objects.requireNonNullElseGet(sample.remove(cellIndex), () -> contractCell(cellIndex));
       int cellCount = snapshot.layout().countCells();
       worker.writePart(cellIndex, index.encodePart(cellCount));
       cache.putDecoded(
@@ -151,6 +176,21 @@ public final class IndexBuilder {
       worker.reportProgress("contract", CELL_PROGRESS_SHARE * cores.size() / cellIndexes.length);
     }
     return cores;
+  }
+
+  private CellIndex contractCell(int cellIndex) {
+    // Bypasses the cache: indexed jobs do not read the cell again.
+    Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
+    inputEdgeCount += countPrimaryEdges(cell.layout(), cell.edgeSources());
+    PrunedCell prunedCell = pruned.cells().get(cellIndex);
+    if (prunedCell != null) {
+      cell = prunedCell.filterCell(cell);
+    }
+    CellIndex index = contractGraph(CoreCell.fromCell(cell, arithmetic), new BitSet());
+    if (prunedCell != null) {
+      prunedCell.restoreIndexes(index.program().localIndexes());
+    }
+    return index;
   }
 
   private CellIndex contractGraph(CoreCell graph, BitSet blockedVertices) {
@@ -168,6 +208,7 @@ public final class IndexBuilder {
     int arcsPerEdge = directed ? 1 : 2;
     long coreEdgeCount = cores.stream().mapToLong(core -> core.sources().length).sum();
     long coreArcCount = Reductions.sumValue(exchange, arcsPerEdge * coreEdgeCount);
+    long snapshotArcCount = Reductions.sumValue(exchange, arcsPerEdge * inputEdgeCount);
     long totalSweepArcCount = Reductions.sumValue(exchange, sweepArcCount);
     LevelPlanner planner =
         new LevelPlanner(
@@ -210,7 +251,7 @@ public final class IndexBuilder {
         topArcCount,
         totalSweepArcCount,
         WorkCounters.collectTraffic(exchange),
-        MIN_ARC_REDUCTION * topArcCount <= arcsPerEdge * snapshot.layout().edgeCount());
+        MIN_ARC_REDUCTION * topArcCount <= snapshotArcCount);
   }
 
   private void writeLevel(BuiltLevel built) {
