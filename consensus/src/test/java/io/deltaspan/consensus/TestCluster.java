@@ -301,6 +301,8 @@ final class TestCluster implements AutoCloseable {
     return findLeader()
         .map(leader -> leader.log().checkVoters().exceptionally(_ -> null).join())
         .filter(check -> !check.changing() && check.verifiedAddresses().size() == 5)
+        // As in the cluster's status, five of six voters, between the steps of a change, are not.
+        .filter(check -> check.addresses().size() == 5)
         .isPresent();
   }
 
