@@ -46,6 +46,12 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [16-bit lanes, and wide rows everywhere](short-lanes.md)
 - [Passing distances between the levels of the index](distance-rows.md)
 - [Moving cells from slow machines: tried and removed](cell-balancing.md)
+- [Exact sums of doubles](exact-sums.md)
+- [The index's queries on exact sums](exact-sweep.md)
+- [Ties and exact weights in the contraction](index-ties.md)
+- [Uniform regions: `raster`](uniform-regions.md)
+- [Pruning edges before the contraction](exact-pruning.md)
+- [Partitioning graphs with many long edges](long-arcs.md)
 
 ## Spanning trees and verification
 
