@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 The fault tests share their authors, oracles and host with the product. This check was written from the documents
-alone, by someone who wrote none of the product, and ran on separate virtual machines, where a power loss really drops
+alone, by a model that wrote none of the product, and ran on separate virtual machines, where a power loss really drops
 unsynced writes. It found no wrong answer, no lost snapshot or job, and no stall.
 
 ## Promises and checks
@@ -118,7 +118,7 @@ round 3, the tree and a sample of the depots were verified again. The tree was n
 
 # Second check: the features added since
 
-Again written from the documents by someone who wrote none of the product, with a new client, oracles and checker that
+Again written from the documents by a model that wrote none of the product, with a new client, oracles and checker that
 are not in the repository. It ran on **one shared host**, pinned to 12 cores, so SIGKILL kept the page cache and no missing
 fsync could show. It found no wrong answer, no lost snapshot or job, and no stall, and one wrong refusal.
 
@@ -194,7 +194,7 @@ No limit on a run with all remedies was loosened in `ScaleFailureTest`.
 
 # Third check: spilling loads, wide sweeps and partial sweeps
 
-Again by a checker who wrote none of the product and read none of its source, with a new client, oracles and checker that
+Again by a model that wrote none of the product and read none of its source, with a new client, oracles and checker that
 are not in the repository. It found **no wrong answer and no lost snapshot or job**, and two faults of availability, which
 `71d16d8` fixes.
 
@@ -270,7 +270,7 @@ That a job used wide rows, lanes or a partial sweep is inferred from the documen
 
 # Fourth check: the upgrade, true redundancy, placement groups and the last resort
 
-By a checker who wrote none of the changes, with a new client, oracles and checker that are not in the repository. The checks were
+By a model that wrote none of the changes, with a new client, oracles and checker that are not in the repository. The checks were
 written from the documents; the source was read while they ran. It found **no wrong answer, one loss of data and three
 faults of availability**. All four are fixed.
 

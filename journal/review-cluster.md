@@ -1,6 +1,6 @@
 # Review of the cluster modules
 
-A reader who wrote none of it read all main source of `common`, `transport`, `storage`, `consensus` and `control`,
+A model that wrote none of it read all main source of `common`, `transport`, `storage`, `consensus` and `control`,
 beside the sources of Ratis 3.3.1 and of Netty 4.2.21's `netty-transport`. The sources of Netty's other modules were not
 available; the epoll handler was checked in its bytecode, and the TLS code only through its tests.
 

@@ -1,6 +1,6 @@
 # Review of `graph` and `engine`
 
-All main source of both modules was read by someone who had not written it, for exactness first and then for structure.
+All main source of both modules was read by a model that had not written it, for exactness first and then for structure.
 
 ## Exactness
 

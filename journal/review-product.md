@@ -1,6 +1,6 @@
 # Review of the input, HTTP and benchmark code
 
-A reviewer who had not written the code read all main source of `api`, `formats`, `server`, `benchmarks`, `test-support` and
+A model that had not written the code read all main source of `api`, `formats`, `server`, `benchmarks`, `test-support` and
 `system-tests`, and checked its assumptions against hardwood 1.1.0.Beta3 (source at its tag), the JDK 25 HTTP server (source)
 and Jackson and FastCSV (behavior). Nothing here was timed.
 
