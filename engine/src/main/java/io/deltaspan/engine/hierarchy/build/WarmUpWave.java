@@ -9,6 +9,7 @@ import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.UpwardSearch;
 import io.deltaspan.engine.hierarchy.query.WaveSweep;
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.DiscardingWorker;
@@ -28,6 +29,9 @@ import java.util.function.DoubleConsumer;
 final class WarmUpWave {
   /** The cells that each worker sweeps. */
   static final int CELL_COUNT = 2;
+
+  /** A distance that takes the 32-bit kernel. */
+  private static final long BEYOND_SHORT_LANES = 1 << 20;
 
   /**
    * Replaces the search of the top graph, whose parts other nodes cannot read before the commit.
@@ -70,20 +74,31 @@ final class WarmUpWave {
           new ZeroDistances(levels.getLast()), Arrays.copyOf(sourceAddresses, width));
     }
     DistanceLayout layout = snapshot.layout().weightFormat().toDistanceLayout();
-    programsByCell
-        .values()
-        .forEach(program -> sweepWidestPass(layout, program, worker.getMemoryBudgetBytes()));
+    for (SweepProgram program : programsByCell.values()) {
+      int width = CellSweeper.choosePassWidth(program, worker.getMemoryBudgetBytes());
+      sweepInputs(layout, program, width, 0);
+      if (layout.isFixedPoint()) {
+        // A few cells of any job take the other kernels, and one cold cell delays the whole job.
+        for (int laneCount : new int[] {width, GroupOwners.BLOCK_WIDTH - 1}) {
+          sweepInputs(layout, program, laneCount, BEYOND_SHORT_LANES);
+          sweepInputs(layout, program, laneCount, WeightFormat.UNREACHABLE);
+        }
+      }
+    }
   }
 
-  private static void sweepWidestPass(
-      DistanceLayout layout, SweepProgram program, long memoryBudgetBytes) {
-    int width = CellSweeper.choosePassWidth(program, memoryBudgetBytes);
-    DistanceRows zeros = new DistanceRows(layout);
-    zeros.resize(program.inputCount(), width);
+  /** Sweeps from the distance 0 at the first input, and {@code distance} at the others. */
+  private static void sweepInputs(
+      DistanceLayout layout, SweepProgram program, int width, long distance) {
+    DistanceRows inputs = new DistanceRows(layout);
+    inputs.resize(program.inputCount(), width);
+    if (program.inputCount() > 0) {
+      Arrays.fill(inputs.getArray(), width, program.inputCount() * width, distance);
+    }
     new CellSweeper(layout)
         .sweepRows(
             program,
-            zeros,
+            inputs,
             Collections.nCopies(width, UpwardSearch.EMPTY),
             new int[0],
             new DistanceRows(layout));
