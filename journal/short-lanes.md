@@ -77,3 +77,19 @@ On AVX-512, these measurements miss both goals. A warm job on `transport-24` has
 fell from 0.43 to 0.33 of the relaxation's time, and the relaxation is unchanged. It waits for rows that miss L2, so fewer arcs or an order with fewer
 live rows are the next steps. On small graphs the upward searches, which do not grow with the graph, take a sixth of the workers' time. Rows from a group to
 a cell on the same worker still pass through the codec.
+
+## The first job
+
+The CPU time of one node hid a regression in wall time. On eight nodes and `transport-25`, the first job after the index took 4.41, 3.87 and 4.26 s, against the
+release's 2.69, 2.43 and 2.48 s. The warm-up swept inputs of 0, which now reach only the wide 16-bit kernel. In a compilation log, seven nodes were quiet for 3 s while one
+still compiled and deoptimized the code for narrow rows and infinite offsets.
+
+Warming up the wide 32-bit kernel alone was the first guess, and showed no gain (3.6 and 5.3 s, the second with the log). The warm-up now also sweeps unreachable inputs and narrow rows. Alternating on an idle machine:
+
+| | Index, s | First job, s |
+|---|---|---|
+| Before | 20.7, 18.9, 17.8 | 3.65, 3.58, 2.96 |
+| After | 22.1, 21.1, 19.2 | 2.86, 2.68, 2.49 |
+
+So the job gains 0.8 s, and the index step pays 1.4 to 2.2 s. It is kept because the job's time is the number that analysts wait for, but the first night as a whole is about 1 s longer.
+Sweeping only the first blocks of one cell should cut that cost, and was not tried.
