@@ -7,7 +7,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>deltaspan-runtime</artifactId>
-  <description>What an algorithm needs to run on many workers: the exchange and its collectives.</description>
+  <description>What an algorithm needs to run on many nodes: collectives and tasks.</description>
   <dependencies>
     <dependency>
       <groupId>io.deltaspan</groupId>

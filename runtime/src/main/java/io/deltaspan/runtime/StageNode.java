@@ -1,0 +1,29 @@
+package io.deltaspan.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What a {@link TaskSet} gets from its node, so that tasks can share deterministic intermediate
+ * values instead of computing them again. Any other node may be slow or lost, so every value needs
+ * a second source. Thread-safe.
+ */
+public interface StageNode {
+  int getNodeId();
+
+  /** Returns the nodes of the stage, the same on all of them. */
+  int[] listNodeIds();
+
+  /**
+   * Returns the nodes of the stage that hold a part of the snapshot, or that stand in for its
+   * holders: at least one, the preferred one first, and the same on all nodes.
+   */
+  int[] listHolderIds(int snapshotPart);
+
+  /** Calls {@link TaskSet#handleRequest} on a node, after the stage has started there. */
+  CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout);
+
+  /** Runs {@code function} on the node's executor, before the stage's waiting tasks. */
+  <T> CompletableFuture<T> submitWork(long memoryBytes, Supplier<T> function);
+}

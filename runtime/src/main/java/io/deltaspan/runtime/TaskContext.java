@@ -1,0 +1,16 @@
+package io.deltaspan.runtime;
+
+/** What one run of a task gets from its node. */
+public interface TaskContext {
+  /**
+   * Writes one of the task's output parts in the background. The caller must not change {@code
+   * content} afterwards.
+   */
+  void writePart(int partIndex, byte[] content);
+
+  /**
+   * Throws if the stage has ended or another run has finished the task. It reads one volatile
+   * field; a task calls it at least every few tens of milliseconds.
+   */
+  void checkCancelled();
+}

@@ -1,0 +1,89 @@
+package io.deltaspan.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.common.MemoryPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TaskExecutorTest {
+  private final MemoryPool memory = new MemoryPool(1 << 20, "tasks");
+  private final AtomicLong clock = new AtomicLong();
+  private final TaskExecutor executor = new TaskExecutor(1, memory, clock::get);
+  private final CompletableFuture<Boolean> gate = new CompletableFuture<>();
+  private final List<String> order = new CopyOnWriteArrayList<>();
+  private final List<CompletableFuture<Boolean>> results = new ArrayList<>();
+
+  @AfterEach
+  void closeExecutor() {
+    executor.close();
+  }
+
+  @Test
+  void sharesTimeEquallyBetweenQueuesWithUnequalTasks() {
+    blockThread();
+    submitTasks("long", Priority.NORMAL, 100, 40);
+    submitTasks("short", Priority.NORMAL, 100, 10);
+    runAllTasks();
+    assertThat(Collections.frequency(order.subList(0, 50), "short")).isBetween(39, 41);
+  }
+
+  @Test
+  void prefersHighPriorityWithoutStarvingLowPriority() {
+    blockThread();
+    submitTasks("low", Priority.LOW, 10, 10);
+    submitTasks("high", Priority.HIGH, 1000, 10);
+    runAllTasks();
+    assertThat(Collections.frequency(order.subList(0, 1000), "low")).isBetween(3, 5);
+  }
+
+  @Test
+  void skipsCancelledTask() {
+    blockThread();
+    submitTasks("cancelled", Priority.NORMAL, 1, 10);
+    results.removeLast().cancel(false);
+    submitTasks("kept", Priority.NORMAL, 1, 10);
+    runAllTasks();
+    assertThat(order).containsExactly("kept");
+  }
+
+  @Test
+  void reservesMemoryWhileTaskRunsAndReleasesItAfterFailure() {
+    CompletableFuture<?> result =
+        executor
+            .createQueue(Priority.NORMAL)
+            .submitTask(1 << 20, () -> memory.reserveBytes(1024, Duration.ZERO));
+    assertThatThrownBy(result::join).hasMessageContaining("memory for tasks");
+    memory.reserveBytes(1 << 20, Duration.ZERO).close();
+  }
+
+  private void blockThread() {
+    results.add(executor.createQueue(Priority.NORMAL).submitTask(0, gate::join));
+  }
+
+  private void submitTasks(String name, Priority priority, int taskCount, long durationMillis) {
+    TaskExecutor.Queue queue = executor.createQueue(priority);
+    for (int index = 0; index < taskCount; index++) {
+      results.add(
+          queue.submitTask(
+              0,
+              () -> {
+                clock.addAndGet(durationMillis * 1_000_000);
+                return order.add(name);
+              }));
+    }
+  }
+
+  private void runAllTasks() {
+    gate.complete(true);
+    results.forEach(CompletableFuture::join);
+  }
+}
