@@ -1,285 +1,71 @@
 package io.deltaspan.engine.deltastepping;
 
-import static io.deltaspan.format.WeightFormat.UNREACHABLE;
-
-import io.deltaspan.common.ByteReader;
-import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.DoubleConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's part of a bulk-synchronous Δ-stepping search (Meyer and Sanders, 2003) from a wave
- * of sources that share supersteps. It computes the distances of sequential Dijkstra, saturated at
- * {@link WeightFormat#OVERFLOW}, on any graph that is given as one {@link SearchGraph} per cell.
+ * Bulk-synchronous Δ-stepping (Meyer and Sanders, 2003) for any {@link DistanceTable}. All searches
+ * of the table share their supersteps.
  *
- * <p>In a superstep each source has a current bucket ({@link BucketSchedule}). The worker relaxes
- * each source's bucket in each of its cells to a local fixpoint ({@link CellSearch}), as far as its
- * {@link WorkBudget} reaches, and spends any rest of that on later buckets. A ghost's slot combines
- * the updates to it by minimum and remembers the last value sent; improved ghosts go to their
- * owners after the visit ({@link GhostUpdates}). Improved hubs are reduced on the barrier ({@link
- * SuperstepReport}), after which every cell relaxes its own share of the hub's arcs. The barrier
- * also yields each source's smallest pending distance, which selects the next non-empty bucket and
- * detects termination.
+ * <p>In a superstep each search has a current bucket ({@link BucketSchedule}), which every worker
+ * relaxes as far as its {@link WorkBudget} reaches. The barrier reduces a {@link SuperstepReport}.
+ * That yields the improved hubs and each search's smallest pending distance, which selects the next
+ * non-empty bucket and detects termination.
  *
- * <p>Departures from the paper: Δ adapts per source; a bucket opens before the previous ones are
- * final; and light arcs precede heavy ones in chunks of ascending weight instead of two classes, so
- * a vertex of low degree is scanned only once. The search is label-correcting, so none of these
- * choices, nor the order of messages, affects the result.
+ * <p>Departures from the paper: Δ adapts per search, and a bucket opens before the previous ones
+ * are final. The search is label-correcting, so neither these choices nor the order of messages
+ * affect the result.
  */
-public final class DeltaStepping implements WaveSearch {
-  private final Exchange exchange;
-  private final DistanceLayout arithmetic;
-  private final int[] rankOfCell;
-  private final SearchGraph[] graphs;
-  private final Int2IntOpenHashMap graphIndexOfCell = new Int2IntOpenHashMap();
-
-  /** Per source and graph; null until the source reaches the cell. */
-  private final @Nullable CellDistances[][] states;
-
-  private final BucketSchedule[] schedules;
-  private final CellSearch search;
-  private final WorkBudget budget;
-  private final HubSlots hubSlots;
-  private final GhostUpdates ghostUpdates;
-  private final IntArrayList withheldHubs = new IntArrayList();
-  private final HubProposals improvedHubs;
+final class DeltaStepping {
+  private DeltaStepping() {}
 
   /**
-   * All workers pass the same {@code rankOfCell}, {@code format} and {@code sourceCount}.
+   * Collective: relaxes {@code table} until no worker has a pending distance. Returns cluster-wide
+   * work counters; the traffic counters are zero ({@link WorkCounters#collectTraffic} has them).
    *
-   * @param graphs the graphs of exactly the cells that {@code rankOfCell} assigns to this worker
+   * @param progressListener receives the share of all searches' arcs that was reached
    */
-  public DeltaStepping(
+  static WorkCounters runSearch(
       Exchange exchange,
-      int[] rankOfCell,
-      List<SearchGraph> graphs,
+      DistanceTable table,
       WeightFormat format,
-      int sourceCount,
-      SearchOptions options) {
-    this.exchange = exchange;
-    arithmetic = format.toDistanceLayout();
-    this.rankOfCell = rankOfCell;
-    this.graphs = graphs.toArray(SearchGraph[]::new);
-    graphIndexOfCell.defaultReturnValue(-1);
-    for (int index = 0; index < this.graphs.length; index++) {
-      graphIndexOfCell.put(this.graphs[index].layout.cellIndex(), index);
-    }
-    ghostUpdates = new GhostUpdates(rankOfCell, exchange.getRank());
-    hubSlots = HubSlots.build(this.graphs);
-    states = new CellDistances[sourceCount][graphs.size()];
-    schedules = new BucketSchedule[sourceCount];
-    Arrays.setAll(schedules, _ -> new BucketSchedule(format, options, BucketLimits.SINGLE_SOURCE));
-    budget = new WorkBudget(options, exchange.getWorkerCount(), sourceCount);
-    search =
-        new CellSearch(format, graphs.stream().mapToInt(SearchGraph::getSlotCount).max().orElse(0));
-    improvedHubs = new HubProposals(arithmetic);
-  }
-
-  /** Starts each source at distance 0 from its {@link VertexAddress}. All workers call this. */
-  public void addSources(long[] sourceAddresses) {
-    for (int source = 0; source < schedules.length; source++) {
-      int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
-      if (rankOfCell[cellIndex] == exchange.getRank()) {
-        addSeed(
-            source,
-            cellIndex,
-            VertexAddress.getLocalIndex(sourceAddresses[source]),
-            new long[arithmetic.getWordCount()]);
-      }
-    }
-  }
-
-  @Override
-  public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {
-    int graphIndex = graphIndexOfCell.get(cellIndex);
-    CellLayout layout = graphs[graphIndex].layout;
-    if (Objects.checkIndex(localIndex, layout.getFirstGhost()) < layout.firstHub()) {
-      getState(graphIndex, source).offerDistance(localIndex, distance, 0);
-    } else {
-      improvedHubs.proposeDistance(
-          source, layout.hubIndexes()[localIndex - layout.firstHub()], distance, 0);
-    }
-  }
-
-  @Override
-  public WorkCounters runSearch(DoubleConsumer progressListener) {
-    Exchange.Reducer reducer =
-        SuperstepReport.createReducer(schedules.length, arithmetic.getWordCount());
-    long localArcCount = Arrays.stream(graphs).mapToLong(SearchGraph::getArcCount).sum();
-    long arcCount = Reductions.sumValue(exchange, localArcCount);
+      SearchOptions options,
+      DoubleConsumer progressListener) {
+    int searchCount = table.getSearchCount();
+    BucketSchedule[] schedules = new BucketSchedule[searchCount];
+    Arrays.setAll(schedules, _ -> new BucketSchedule(format, options, table.getBucketLimits()));
+    WorkBudget budget = new WorkBudget(options, exchange.getWorkerCount(), searchCount);
+    Exchange.Reducer reducer = SuperstepReport.createReducer(searchCount, table::mergeHubUpdates);
+    long arcCount = Reductions.sumValue(exchange, table.getArcCount());
+    double searchArcCount = Math.max(1, (double) arcCount * searchCount);
     long busiestWork = 0;
     long totalWork = 0;
     long reachedArcCount = 0;
-    boolean finished = false;
-    while (!finished) {
-      SuperstepReport report =
-          new SuperstepReport(
-              schedules.length,
-              exchange.runSuperstep(this::visitCells, this::receiveGhostUpdates, reducer));
-      report.visitHubUpdates(arithmetic.getWordCount(), this::applyHubUpdate);
-      finished = true;
-      for (int source = 0; source < schedules.length; source++) {
-        schedules[source].advanceBucket(report, source, arcCount);
-        finished &= schedules[source].isFinished();
-        reachedArcCount += report.getReachedArcCount(source);
+    do {
+      long[] reduction =
+          exchange.runSuperstep(
+              outbox -> {
+                SuperstepReport local = new SuperstepReport(searchCount);
+                return local.encode(table.relaxBuckets(outbox, schedules, budget, local));
+              },
+              (_, records) -> table.receiveUpdates(records),
+              reducer);
+      SuperstepReport report = new SuperstepReport(searchCount, reduction);
+      table.applyHubUpdates(report.getHubUpdates());
+      for (int search = 0; search < searchCount; search++) {
+        schedules[search].advanceBucket(report, search, arcCount);
+        reachedArcCount += report.getReachedArcCount(search);
       }
-      budget.updateLimits(report, (double) arcCount * schedules.length);
+      budget.updateLimits(report, searchArcCount);
       busiestWork += report.getBusiestWork();
       totalWork += report.getTotalWork();
-      progressListener.accept(reachedArcCount / Math.max(1, (double) arcCount * schedules.length));
-    }
+      progressListener.accept(Math.min(1, reachedArcCount / searchArcCount));
+    } while (!Arrays.stream(schedules).allMatch(BucketSchedule::isFinished));
     return WorkCounters.ofWork(busiestWork, totalWork, exchange.getWorkerCount())
         .withRelaxations(totalWork, reachedArcCount);
-  }
-
-  @Override
-  public long[] takeDistances(int cellIndex, int source) {
-    int graphIndex = graphIndexOfCell.get(cellIndex);
-    long[] distances = getState(graphIndex, source).distances;
-    states[source][graphIndex] = null;
-    return distances;
-  }
-
-  private CellDistances getState(int graphIndex, int source) {
-    CellDistances state = states[source][graphIndex];
-    if (state == null) {
-      state = new CellDistances(arithmetic, graphs[graphIndex].getSlotCount());
-      states[source][graphIndex] = state;
-    }
-    return state;
-  }
-
-  private long[] visitCells(Exchange.Outbox outbox) {
-    SuperstepReport report = new SuperstepReport(schedules.length);
-    ghostUpdates.beginSuperstep();
-    for (int pass = 0; pass < budget.getPassCount(); pass++) {
-      // Serving the first sources first staggers sources whose wavefronts would coincide.
-      for (int source = 0; source < schedules.length; source++) {
-        visitCellsOfSource(outbox, report, pass, source);
-      }
-    }
-    // A worker with nothing else to send defers nothing: a sparse search would only get longer.
-    sendUnsentGhosts(outbox, report, !ghostUpdates.hasRemoteDestination());
-    // The first call may have added a destination after it deferred other updates to it.
-    sendUnsentGhosts(outbox, report, false);
-    for (int source = 0; source < schedules.length; source++) {
-      for (CellDistances state : states[source]) {
-        if (state != null) {
-          report.addPendingDistance(source, state.minimum);
-          state.superstepArcCount = 0;
-        }
-      }
-    }
-    return report.encode(improvedHubs.takeUpdates(report));
-  }
-
-  private void visitCellsOfSource(
-      Exchange.Outbox outbox, SuperstepReport report, int pass, int source) {
-    BucketSchedule schedule = schedules[source];
-    long threshold = budget.getThreshold(pass, schedule);
-    for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
-      CellDistances state = states[source][graphIndex];
-      if (state == null || state.minimum >= threshold) {
-        continue;
-      }
-      long arcLimit =
-          Math.min(
-              budget.getArcLimit(pass) - report.getTotalWork(),
-              schedule.getArcLimit() - state.superstepArcCount);
-      if (arcLimit > 0) {
-        SearchGraph graph = graphs[graphIndex];
-        state.enterEpoch(schedule.getEpoch());
-        if (pass > 1) {
-          // A hub's distance is not relaxed far ahead: if it improves, all cells repeat their work.
-          state.removePending(graph.layout.firstHub(), graph.layout.getFirstGhost(), withheldHubs);
-        }
-        search.visitCell(graph, state, threshold, arcLimit);
-        withheldHubs.forEach((int slot) -> state.markPending(slot, state.getPriority(slot)));
-        withheldHubs.clear();
-        state.largestDistance = Math.max(state.largestDistance, search.largestDistance);
-        state.superstepArcCount += search.scannedArcCount;
-        report.addVisit(source, search, state.superstepArcCount);
-        exchange.recordWork(
-            search.scannedArcCount, search.scannedArcCount - search.reachedArcCount);
-        collectImprovedHubs(graph.layout, state.distances, source);
-        collectImprovedGhosts(graph.layout, state);
-        report.addPendingDistance(source, sendGhosts(outbox, graph, state, source, false));
-        exchange.checkAborted();
-      }
-    }
-  }
-
-  private int pollOutgoingSlot(int from, int to) {
-    return CellDistances.pollSlot(search.outgoingBits, from, to);
-  }
-
-  private void collectImprovedHubs(CellLayout layout, long[] distances, int source) {
-    int end = layout.getFirstGhost();
-    for (int slot = layout.firstHub(); (slot = pollOutgoingSlot(slot, end)) < end; ) {
-      improvedHubs.proposeDistance(
-          source, layout.hubIndexes()[slot - layout.firstHub()], distances, slot);
-    }
-  }
-
-  private void collectImprovedGhosts(CellLayout layout, CellDistances state) {
-    int end = layout.getLocalCount();
-    for (int slot = layout.getFirstGhost(); (slot = pollOutgoingSlot(slot, end)) < end; ) {
-      state.unsentGhosts.set(slot - layout.getFirstGhost());
-    }
-  }
-
-  private void sendUnsentGhosts(Exchange.Outbox outbox, SuperstepReport report, boolean sendAll) {
-    for (int source = 0; source < schedules.length; source++) {
-      for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
-        CellDistances state = states[source][graphIndex];
-        if (state != null && !state.unsentGhosts.isEmpty()) {
-          report.addPendingDistance(
-              source, sendGhosts(outbox, graphs[graphIndex], state, source, sendAll));
-        }
-      }
-    }
-  }
-
-  /** Returns the smallest distance that was sent or deferred. */
-  private long sendGhosts(
-      Exchange.Outbox outbox, SearchGraph graph, CellDistances state, int source, boolean sendAll) {
-    BucketSchedule schedule = schedules[source];
-    long dueDistance = sendAll ? UNREACHABLE : schedule.getDueDistance(state.largestDistance);
-    return ghostUpdates.sendUpdates(
-        outbox, graph.layout, state, source, schedule.getMinimum(), dueDistance);
-  }
-
-  private void receiveGhostUpdates(int senderRank, ByteReader records) {
-    while (records.hasRemaining()) {
-      int graphIndex = graphIndexOfCell.get(records.getVarInt());
-      int source = records.getVarInt();
-      GhostUpdates.readUpdates(
-          records, getState(graphIndex, source), schedules[source].getMinimum());
-    }
-  }
-
-  /**
-   * Gives a reduced hub distance to the hub's slot in every cell. A slot never exceeds the hub's
-   * last reduced distance and only improved slots are proposed, so every update is an improvement.
-   */
-  private void applyHubUpdate(int source, int hubIndex, long[] distance) {
-    int end = hubSlots.getFirstEntry(hubIndex + 1);
-    for (int entry = hubSlots.getFirstEntry(hubIndex); entry < end; entry++) {
-      CellDistances state = getState(hubSlots.graphIndexes()[entry], source);
-      int slot = hubSlots.slots()[entry];
-      arithmetic.copyDistance(distance, 0, state.distances, slot);
-      state.markPending(slot, state.getPriority(slot));
-    }
   }
 }

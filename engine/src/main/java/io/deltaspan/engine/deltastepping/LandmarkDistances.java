@@ -40,8 +40,8 @@ record LandmarkDistances(
   /** Collective: searches {@code graphs}, which are this worker's cells in ascending order. */
   static LandmarkDistances compute(
       Exchange exchange, AssignedSnapshot snapshot, List<SearchGraph> graphs) {
-    DeltaStepping search =
-        new DeltaStepping(
+    CellTable search =
+        new CellTable(
             exchange,
             snapshot.rankOfCell(),
             graphs,

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping;
 
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.LaneFormat;
@@ -30,11 +31,14 @@ import java.util.function.DoubleConsumer;
  * broadcasts it on the next barrier. The search is label-correcting, so neither the buckets nor the
  * order of messages affect the result.
  */
-final class LaneSearch {
+final class LaneSearch implements DistanceTable {
   private final Exchange exchange;
   private final LaneGraph graph;
   private final long originKey;
   private final LaneBlock[] blocks;
+
+  /** The running phase ends when no smaller key is pending. */
+  private long keyLimit;
 
   /** {@code tables} has the savings of each block; {@code originKey} is the largest offset. */
   LaneSearch(
@@ -55,39 +59,54 @@ final class LaneSearch {
 
   /** Collective: runs the search. Returns the cluster-wide work, without the reached arcs. */
   WorkCounters runSearch(WeightFormat format, long delta, DoubleConsumer progressListener) {
-    long arcCount = blocks.length * Reductions.sumValue(exchange, graph.getArcCount());
-    Exchange.Reducer reducer = HubBroadcast.createReducer(SuperstepReport.createReducer(1, 1));
-    long busiestWork = 0;
-    long totalWork = 0;
+    SearchOptions options = SearchOptions.withInitialDelta(delta);
     // The approach to the landmark is sparse and ends abruptly, so its Δ must not carry over.
-    for (long keyLimit : new long[] {originKey, WeightFormat.UNREACHABLE}) {
-      BucketSchedule schedule =
-          new BucketSchedule(format, SearchOptions.withInitialDelta(delta), BucketLimits.LANES);
-      do {
-        long[] reduction =
-            exchange.runSuperstep(
-                outbox -> relaxBucket(outbox, schedule, keyLimit),
-                (_, records) -> LaneBlock.receiveUpdates(blocks, records),
-                reducer);
-        LaneBlock.receiveHubBroadcast(blocks, HubBroadcast.readRecords(reduction));
-        SuperstepReport total = new SuperstepReport(1, HubBroadcast.readReport(reduction));
-        schedule.advanceBucket(total, 0, arcCount);
-        busiestWork += total.getBusiestWork();
-        totalWork += total.getTotalWork();
-        progressListener.accept(Math.min(1, totalWork / (arcCount + 1.0)));
-      } while (schedule.getMinimum() < keyLimit);
-    }
+    keyLimit = originKey;
+    WorkCounters work = DeltaStepping.runSearch(exchange, this, format, options, _ -> {});
+    keyLimit = WeightFormat.UNREACHABLE;
+    work = work.add(DeltaStepping.runSearch(exchange, this, format, options, progressListener));
     long relaxationCount = Arrays.stream(blocks).mapToLong(LaneBlock::getRelaxationCount).sum();
-    return WorkCounters.ofWork(busiestWork, totalWork, exchange.getWorkerCount())
-        .withRelaxations(Reductions.sumValue(exchange, relaxationCount), 0);
+    return work.withRelaxations(
+        Reductions.sumValue(exchange, relaxationCount) - work.relaxationCount(),
+        -work.reachedArcCount());
   }
 
-  private long[] relaxBucket(Exchange.Outbox outbox, BucketSchedule schedule, long keyLimit) {
-    SuperstepReport report = new SuperstepReport(1);
+  @Override
+  public int getSearchCount() {
+    return 1;
+  }
+
+  @Override
+  public long getArcCount() {
+    return (long) blocks.length * graph.getArcCount();
+  }
+
+  @Override
+  public BucketLimits getBucketLimits() {
+    return BucketLimits.LANES;
+  }
+
+  @Override
+  public long[] relaxBuckets(
+      Exchange.Outbox outbox,
+      BucketSchedule[] schedules,
+      WorkBudget budget,
+      SuperstepReport report) {
     ByteWriter broadcast = new ByteWriter();
     for (LaneBlock block : blocks) {
-      block.relaxBucket(outbox, schedule, keyLimit, report, broadcast);
+      block.relaxBucket(outbox, schedules[0], keyLimit, report, broadcast);
     }
-    return HubBroadcast.createOperand(report.encode(new long[0]), broadcast);
+    report.ignorePendingFrom(0, keyLimit);
+    return HubBroadcast.createOperand(broadcast);
+  }
+
+  @Override
+  public void receiveUpdates(ByteReader records) {
+    LaneBlock.receiveUpdates(blocks, records);
+  }
+
+  @Override
+  public void applyHubUpdates(long[] updates) {
+    LaneBlock.receiveHubBroadcast(blocks, HubBroadcast.readRecords(updates));
   }
 }

@@ -23,7 +23,7 @@ final class SuperstepReport {
   private static final int REACHED_ARCS = 5;
   private static final int SOURCE_LENGTH = 6;
 
-  /** The header, the fields of each source, then hub keys in order, each with its distance. */
+  /** The header, the fields of each source, then the hub updates. */
   private final long[] words;
 
   private final int firstHubWord;
@@ -41,14 +41,17 @@ final class SuperstepReport {
     firstHubWord = getSourceOffset(sourceCount);
   }
 
-  static long packHubKey(int source, int hubIndex) {
-    return (long) source << 32 | hubIndex;
-  }
-
   /** Records a distance that is pending here, or was sent to another cell. */
   void addPendingDistance(int source, long distance) {
     int offset = getSourceOffset(source) + MINIMUM;
     words[offset] = Math.min(words[offset], distance);
+  }
+
+  /** Reports the source as finished here unless a distance below {@code limit} is pending. */
+  void ignorePendingFrom(int source, long limit) {
+    if (getMinimum(source) >= limit) {
+      words[getSourceOffset(source) + MINIMUM] = UNREACHABLE;
+    }
   }
 
   /** {@code cellArcCount} includes the earlier visits of this cell and source in the superstep. */
@@ -79,15 +82,14 @@ final class SuperstepReport {
     words[BUSIEST_WORK] += scannedArcCount;
   }
 
-  /** Returns the operand of the barrier, with the {@code hubUpdates} of {@link HubProposals}. */
+  /** Returns the operand of the barrier. */
   long[] encode(long[] hubUpdates) {
     long[] operand = Arrays.copyOf(words, firstHubWord + hubUpdates.length);
     System.arraycopy(hubUpdates, 0, operand, firstHubWord, hubUpdates.length);
     return operand;
   }
 
-  /** A hub's distance has {@code wordCount} words. */
-  static Exchange.Reducer createReducer(int sourceCount, int wordCount) {
+  static Exchange.Reducer createReducer(int sourceCount, Exchange.Reducer hubReducer) {
     int firstHubWord = getSourceOffset(sourceCount);
     return (left, right) -> {
       left[TOTAL_WORK] += right[TOTAL_WORK];
@@ -101,33 +103,13 @@ final class SuperstepReport {
           left[field] += right[field];
         }
       }
-      return right.length == firstHubWord
-          ? left
-          : mergeHubDistances(left, right, firstHubWord, 1 + wordCount);
+      if (right.length == firstHubWord) {
+        return left;
+      }
+      SuperstepReport merged = new SuperstepReport(sourceCount, left);
+      long[] rightUpdates = new SuperstepReport(sourceCount, right).getHubUpdates();
+      return merged.encode(hubReducer.merge(merged.getHubUpdates(), rightUpdates));
     };
-  }
-
-  private static long[] mergeHubDistances(long[] left, long[] right, int firstHubWord, int stride) {
-    long[] merged = Arrays.copyOf(left, left.length + right.length - firstHubWord);
-    int length = firstHubWord;
-    int leftIndex = firstHubWord;
-    int rightIndex = firstHubWord;
-    while (leftIndex < left.length || rightIndex < right.length) {
-      long leftKey = leftIndex < left.length ? left[leftIndex] : Long.MAX_VALUE;
-      long rightKey = rightIndex < right.length ? right[rightIndex] : Long.MAX_VALUE;
-      boolean takesLeft =
-          leftKey != rightKey
-              ? leftKey < rightKey
-              : Arrays.compare(
-                      left, leftIndex, leftIndex + stride, right, rightIndex, rightIndex + stride)
-                  < 0;
-      System.arraycopy(
-          takesLeft ? left : right, takesLeft ? leftIndex : rightIndex, merged, length, stride);
-      length += stride;
-      leftIndex += leftKey <= rightKey ? stride : 0;
-      rightIndex += rightKey <= leftKey ? stride : 0;
-    }
-    return Arrays.copyOf(merged, length);
   }
 
   long getTotalWork() {
@@ -163,17 +145,8 @@ final class SuperstepReport {
     return words[getSourceOffset(source) + REPEATED_ARCS];
   }
 
-  /** Receives a reduced hub distance, in an array that the next call overwrites. */
-  interface HubConsumer {
-    void acceptDistance(int source, int hubIndex, long[] distance);
-  }
-
-  void visitHubUpdates(int wordCount, HubConsumer consumer) {
-    long[] distance = new long[wordCount];
-    for (int offset = firstHubWord; offset < words.length; offset += 1 + wordCount) {
-      System.arraycopy(words, offset + 1, distance, 0, wordCount);
-      consumer.acceptDistance((int) (words[offset] >>> 32), (int) words[offset], distance);
-    }
+  long[] getHubUpdates() {
+    return Arrays.copyOfRange(words, firstHubWord, words.length);
   }
 
   private static int getSourceOffset(int source) {

@@ -41,8 +41,8 @@ public final class WaveRunner {
     }
     List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
     int width = describeCosts(graphs, exchange.getWorkerCount()).chooseWidth(worker, request);
-    DeltaStepping search =
-        new DeltaStepping(
+    CellTable search =
+        new CellTable(
             exchange,
             snapshot.rankOfCell(),
             graphs,
@@ -113,7 +113,7 @@ public final class WaveRunner {
   }
 
   private static byte[] encodeCell(
-      DeltaStepping search,
+      CellTable search,
       CellLayout layout,
       DistanceLayout arithmetic,
       long[] sourceAddresses,

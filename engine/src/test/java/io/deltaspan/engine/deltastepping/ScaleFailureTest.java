@@ -176,8 +176,8 @@ class ScaleFailureTest {
 
     private WorkCounters runWorker(Exchange exchange, SearchOptions options, long[][][] output) {
       AssignedSnapshot assigned = snapshot.assignCells(workerCount);
-      DeltaStepping search =
-          new DeltaStepping(
+      CellTable search =
+          new CellTable(
               exchange,
               assigned.rankOfCell(),
               SearchGraph.loadOwned(exchange, assigned),

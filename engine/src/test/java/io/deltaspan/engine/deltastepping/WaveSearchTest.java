@@ -72,7 +72,7 @@ class WaveSearchTest {
           SearchOptions options = SearchOptions.withInitialDelta(0);
           for (WaveSearch search :
               List.of(
-                  new DeltaStepping(exchange, ranks, own, format, seeds.size(), options),
+                  new CellTable(exchange, ranks, own, format, seeds.size(), options),
                   new ReplicatedSearch(
                       exchange,
                       (cell, _) -> ranks[cell],

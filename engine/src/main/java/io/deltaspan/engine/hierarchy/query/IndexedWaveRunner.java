@@ -1,7 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.deltastepping.DeltaStepping;
+import io.deltaspan.engine.deltastepping.CellTable;
 import io.deltaspan.engine.deltastepping.ReplicatedSearch;
 import io.deltaspan.engine.deltastepping.SearchGraph;
 import io.deltaspan.engine.deltastepping.SearchOptions;
@@ -37,7 +37,7 @@ import java.util.TreeMap;
  * IndexedWaveReader} repeats it.
  *
  * <p>If the top graph or the upper levels exceed the memory budget, the wave uses only the first
- * level, and searches what that leaves with {@link DeltaStepping}.
+ * level, and searches what that leaves with {@link CellTable}.
  */
 public final class IndexedWaveRunner {
   private static final double ESTIMATED_NANOS_PER_TOP_ARC = 40;
@@ -74,7 +74,7 @@ public final class IndexedWaveRunner {
   private final Map<Integer, SweepProgram> programsByCell = new TreeMap<>();
   private final List<AssignedLevel> levels = new ArrayList<>();
 
-  /** This worker's share of the graph that {@link DeltaStepping} searches, if it is used. */
+  /** This worker's share of the graph that {@link CellTable} searches, if it is used. */
   private final List<SearchGraph> distributedGraphs = new ArrayList<>();
 
   private IndexedWaveRunner(Worker worker, AssignedSnapshot snapshot, PartSource indexParts) {
@@ -107,7 +107,7 @@ public final class IndexedWaveRunner {
         DISTRIBUTED_IMBALANCE * searcherCount >= workerCount ? MAX_TOP_BYTES : SMALL_TOP_BYTES);
   }
 
-  /** Searches a top graph of more than {@code maxReplicatedBytes} with {@link DeltaStepping}. */
+  /** Searches a top graph of more than {@code maxReplicatedBytes} with {@link CellTable}. */
   public static WaveOutput runWave(
       Worker worker,
       AssignedSnapshot snapshot,
@@ -226,7 +226,7 @@ public final class IndexedWaveRunner {
     }
     int[] rankOfGroup = new int[owners.groupCount()];
     Arrays.setAll(rankOfGroup, group -> owners.getRank(group, 0));
-    return new DeltaStepping(
+    return new CellTable(
         exchange,
         rankOfGroup,
         distributedGraphs,
