@@ -212,6 +212,7 @@ final class JobCopier implements AutoCloseable {
               blobs,
               assignment.artifactId(),
               part -> assignment.selectHolders(part, first.id()),
+              assignment.participants().stream().map(NodeRecord::node).toList(),
               1 << 24);
       CompletableFuture<StepResult> result =
           CompletableFuture.supplyAsync(

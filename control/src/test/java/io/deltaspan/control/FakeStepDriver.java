@@ -54,6 +54,7 @@ final class FakeStepDriver implements StepDriver {
             blobClient,
             assignment.artifactId(),
             part -> assignment.selectHolders(part, nodes.get(rank).id()),
+            nodes,
             1 << 20);
     CompletableFuture<StepResult> result = new CompletableFuture<>();
     Thread.startVirtualThread(

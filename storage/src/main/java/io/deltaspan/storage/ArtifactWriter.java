@@ -1,12 +1,13 @@
 package io.deltaspan.storage;
 
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
-import io.deltaspan.transport.PeerUnreachableException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -18,17 +19,26 @@ public final class ArtifactWriter {
   private final BlobClient client;
   private final long artifactId;
   private final IntFunction<List<StorageNode>> replicasOfPart;
+  private final List<StorageNode> spareNodes;
   private final int windowBytes;
   private final Semaphore window;
   private final List<PartPlacement> placements = Collections.synchronizedList(new ArrayList<>());
+  private final Map<Integer, Future<?>> pendingWrites = new ConcurrentHashMap<>();
   private final CompletableFuture<DeltaspanException> firstFailure = new CompletableFuture<>();
 
-  /** {@code windowBytes} bounds the content that is written but not yet durable. */
+  /**
+   * Creates a writer.
+   *
+   * @param spareNodes the nodes that may take a copy that is late or fails
+   * @param windowBytes bounds the content that is written but not yet durable
+   */
   public ArtifactWriter(
       BlobClient client,
       long artifactId,
       IntFunction<List<StorageNode>> replicasOfPart,
+      List<StorageNode> spareNodes,
       int windowBytes) {
+    this.spareNodes = spareNodes;
     this.client = client;
     this.artifactId = artifactId;
     this.replicasOfPart = replicasOfPart;
@@ -38,37 +48,38 @@ public final class ArtifactWriter {
 
   /** Starts to write a part; blocks while the window is full. */
   public void writePart(int partIndex, byte[] content) {
+    var _ = startWrite(partIndex, content);
+  }
+
+  /** Like {@link #writePart}; the result names the nodes on which the part became durable. */
+  public CompletableFuture<PartPlacement> startWrite(int partIndex, byte[] content) {
     List<StorageNode> nodes = replicasOfPart.apply(partIndex);
     // The minimum charge bounds the number of concurrent writes of small parts.
     int charge = Math.clamp(content.length, windowBytes / 32, windowBytes);
     acquireWindow(charge);
-    List<CompletableFuture<byte[]>> copies =
-        client.writeCopies(new BlobId(artifactId, partIndex), content, nodes, BlobClient.TIMEOUT);
-    int[] nodeIds = nodes.stream().mapToInt(StorageNode::id).toArray();
-    placements.add(
-        new PartPlacement(partIndex, content.length, Manifest.computeDigest(content), nodeIds));
-    CompletableFuture<?>[] outcomes = new CompletableFuture<?>[nodes.size()];
-    for (int index = 0; index < outcomes.length; index++) {
-      StorageNode node = nodes.get(index);
-      outcomes[index] =
-          copies.get(index).handle((_, failure) -> failure != null && recordFailure(node, failure));
-    }
-    var _ = CompletableFuture.allOf(outcomes).thenRun(() -> window.release(charge));
-  }
-
-  private boolean recordFailure(StorageNode node, Throwable failure) {
-    DeltaspanException cause = DeltaspanException.from(failure);
-    // Every node would refuse a part of that size, so another attempt cannot succeed.
-    return abort(
-        cause.getCode() == ErrorCode.TOO_LARGE
-            ? cause
-            : new PeerUnreachableException(
-                node.address(), "replica write failed: " + cause.getMessage()));
+    CompletableFuture<PartPlacement> write =
+        client.writeReplicas(
+            new BlobId(artifactId, partIndex), content, nodes, spareNodes, BlobClient.TIMEOUT);
+    pendingWrites.put(partIndex, write);
+    return write.whenComplete(
+        (placement, failure) -> {
+          pendingWrites.remove(partIndex);
+          if (failure == null) {
+            placements.add(placement);
+          } else {
+            abort(DeltaspanException.from(failure));
+          }
+          window.release(charge);
+        });
   }
 
   /** Makes waiting and later calls throw {@code cause}; returns whether it is the first failure. */
   public boolean abort(DeltaspanException cause) {
-    return firstFailure.complete(cause);
+    boolean isFirst = firstFailure.complete(cause);
+    if (isFirst) {
+      pendingWrites.values().forEach(write -> write.cancel(false));
+    }
+    return isFirst;
   }
 
   /** Waits until every part is durable on all its nodes. Call it after the last write. */

@@ -5,13 +5,13 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.transport.rpc.HedgedCaller;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Reads and writes blobs on any node, and serves this node's store to the others. */
 public final class BlobClient {
@@ -38,10 +38,16 @@ public final class BlobClient {
 
   private final RpcEndpoint endpoint;
   private final BlobStore store;
+  private final HedgedCaller writes;
+  private final HedgedCaller rangeReads;
+  private final HedgedCaller blobReads;
 
   public BlobClient(RpcEndpoint endpoint, BlobStore store) {
     this.endpoint = endpoint;
     this.store = store;
+    writes = new HedgedCaller(endpoint, Duration.ofMillis(300));
+    rangeReads = new HedgedCaller(endpoint, Duration.ofMillis(50));
+    blobReads = new HedgedCaller(endpoint, Duration.ofMillis(150));
     endpoint.registerDiskHandler(
         READ, request -> store.readRange(request.id(), request.offset(), request.length()));
     endpoint.registerDiskHandler(
@@ -53,13 +59,26 @@ public final class BlobClient {
         });
   }
 
-  /** Starts a write on each node; each future completes when that node's copy is durable. */
-  public List<CompletableFuture<byte[]>> writeCopies(
-      BlobId id, byte[] content, List<StorageNode> nodes, Duration timeout) {
+  /**
+   * Makes one durable copy for each of {@code holders}. A copy that is late or fails goes to one of
+   * {@code spareNodes} on another machine instead. Cancelling the result stops further copies.
+   */
+  public CompletableFuture<PartPlacement> writeReplicas(
+      BlobId id,
+      byte[] content,
+      List<StorageNode> holders,
+      List<StorageNode> spareNodes,
+      Duration timeout) {
     byte[] request = new WriteRequest(id, content).encode();
-    return nodes.stream()
-        .map(node -> endpoint.call(node.address(), WRITE, request, timeout))
-        .toList();
+    int sizeBytes = content.length;
+    CompletableFuture<int[]> copies =
+        new ReplicatedWrite(endpoint, holders, spareNodes, sizeBytes)
+            .start(writes, address -> endpoint.call(address, WRITE, request, timeout));
+    long digest = Manifest.computeDigest(content);
+    CompletableFuture<PartPlacement> placement =
+        copies.thenApply(nodeIds -> new PartPlacement(id.partIndex(), sizeBytes, digest, nodeIds));
+    var _ = placement.whenComplete((_, _) -> copies.cancel(false));
+    return placement;
   }
 
   public boolean hasLocalCopy(BlobId id) {
@@ -67,50 +86,43 @@ public final class BlobClient {
   }
 
   /**
-   * Reads from the local copy, or else from the first of {@code holders} that has an intact one.
-   * Fails with {@code DATA_LOST} if all lack it, and {@code UNAVAILABLE} if some did not answer.
+   * Reads from the local copy, or else with a hedged call to {@code holders}. Fails with {@code
+   * DATA_LOST} if all lack it, and {@code UNAVAILABLE} if some did not answer.
    */
   public byte[] readRange(BlobId id, int offset, int length, List<StorageNode> holders) {
-    List<Supplier<byte[]>> reads = new ArrayList<>();
-    if (store.containsBlob(id)) {
-      reads.add(() -> store.readRange(id, offset, length));
-    }
-    ReadRequest request = new ReadRequest(id, offset, length);
-    for (StorageNode holder : holders) {
-      reads.add(() -> Futures.awaitResult(endpoint.call(holder.address(), READ, request, TIMEOUT)));
-    }
-    ErrorCode code = ErrorCode.DATA_LOST;
-    List<String> causes = new ArrayList<>();
-    for (Supplier<byte[]> read : reads) {
-      try {
-        return read.get();
-      } catch (DeltaspanException failure) {
-        code = failure.getCode() == ErrorCode.DATA_LOST ? code : failure.getCode();
-        causes.add(failure.getMessage());
+    List<DeltaspanException> failures = new ArrayList<>();
+    try {
+      if (store.containsBlob(id)) {
+        return store.readRange(id, offset, length);
       }
+    } catch (DeltaspanException failure) {
+      failures.add(failure);
+    }
+    List<String> addresses = holders.stream().map(StorageNode::address).toList();
+    try {
+      return Futures.awaitResult(
+          (length == Integer.MAX_VALUE ? blobReads : rangeReads)
+              .callAny(addresses, READ, new ReadRequest(id, offset, length), TIMEOUT));
+    } catch (DeltaspanException failure) {
+      failures.add(failure);
     }
     throw new DeltaspanException(
-        code,
+        failures.stream()
+            .map(DeltaspanException::getCode)
+            .filter(code -> code != ErrorCode.DATA_LOST)
+            .findFirst()
+            .orElse(ErrorCode.DATA_LOST),
         "part %d of artifact %d has no readable copy on a live node %s"
-            .formatted(id.partIndex(), id.artifactId(), causes));
+            .formatted(
+                id.partIndex(),
+                id.artifactId(),
+                failures.stream().map(DeltaspanException::getMessage).toList()));
   }
 
   /** Makes a durable, verified local copy of a blob from {@code sources}, unless there is one. */
   public void copyBlob(BlobId id, List<StorageNode> sources) {
-    if (!hasIntactCopy(id)) {
+    if (store.findContent(id).isEmpty()) {
       store.writeBlob(id, readRange(id, 0, Integer.MAX_VALUE, sources));
-    }
-  }
-
-  private boolean hasIntactCopy(BlobId id) {
-    try {
-      boolean isListed = store.containsBlob(id);
-      if (isListed) {
-        var _ = store.readRange(id, 0, Integer.MAX_VALUE);
-      }
-      return isListed;
-    } catch (DeltaspanException _) {
-      return false;
     }
   }
 }

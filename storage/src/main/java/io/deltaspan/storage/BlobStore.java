@@ -10,7 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,6 +44,9 @@ public final class BlobStore {
 
   private final AtomicLong lossCount = new AtomicLong();
 
+  /** The writes in progress. A second write of a blob waits for the first. */
+  private final Map<BlobId, CompletableFuture<Void>> pendingWrites = new ConcurrentHashMap<>();
+
   /** Opens or creates the store, and removes the files of unfinished writes. */
   public BlobStore(Path directory) {
     this.directory = directory;
@@ -54,8 +62,44 @@ public final class BlobStore {
     }
   }
 
-  /** Returns once the blob is durable. A disk failure is {@code UNAVAILABLE}. */
+  /**
+   * Returns once the blob is durable. An intact copy is never replaced: a duplicate write succeeds
+   * if its content is equal, and is a {@code CONFLICT} otherwise. A disk failure is {@code
+   * UNAVAILABLE}.
+   */
   public void writeBlob(BlobId id, byte[] content) {
+    CompletableFuture<Void> write = new CompletableFuture<>();
+    CompletableFuture<Void> previous = pendingWrites.put(id, write);
+    try {
+      if (previous != null) {
+        previous.join();
+      }
+      Optional<byte[]> stored = findContent(id);
+      if (stored.isEmpty()) {
+        writeFile(id, content);
+      } else if (!Arrays.equals(stored.get(), content)) {
+        throw new DeltaspanException(
+            ErrorCode.CONFLICT,
+            "%s has digest %x, and a duplicate write has digest %x"
+                .formatted(
+                    id, Manifest.computeDigest(stored.get()), Manifest.computeDigest(content)));
+      }
+    } finally {
+      pendingWrites.remove(id, write);
+      write.complete(null);
+    }
+  }
+
+  /** Returns the whole content, if this node has a listed copy that is intact and readable. */
+  Optional<byte[]> findContent(BlobId id) {
+    try {
+      return containsBlob(id) ? Optional.of(readRange(id, 0, Integer.MAX_VALUE)) : Optional.empty();
+    } catch (DeltaspanException _) {
+      return Optional.empty();
+    }
+  }
+
+  private void writeFile(BlobId id, byte[] content) {
     try {
       if (!Files.isDirectory(directory)) {
         DurableFiles.createDirectories(directory);

@@ -37,7 +37,7 @@ class ArtifactWriterTest {
           });
       List<StorageNode> nodes =
           List.of(new StorageNode(1, "machine", "zone", endpoint.getAddress(), 0));
-      ArtifactWriter writer = new ArtifactWriter(client, 7, _ -> nodes, 1024);
+      ArtifactWriter writer = new ArtifactWriter(client, 7, _ -> nodes, nodes, 1024);
       writer.writePart(0, new byte[10]);
       assertThatThrownBy(writer::awaitDurable)
           .isInstanceOfSatisfying(

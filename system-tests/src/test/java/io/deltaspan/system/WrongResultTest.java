@@ -97,7 +97,10 @@ class WrongResultTest {
     byte[] content = replacement.apply(List.copyOf(parts.values()));
     List<BlobStore> replicas = stores.stream().filter(store -> store.containsBlob(part)).toList();
     assertThat(replicas).hasSize(2);
-    replicas.forEach(store -> store.writeBlob(part, content));
+    for (BlobStore store : replicas) {
+      store.deleteBlob(part);
+      store.writeBlob(part, content);
+    }
     cluster.startNodes();
   }
 

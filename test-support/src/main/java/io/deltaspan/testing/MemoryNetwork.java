@@ -2,6 +2,7 @@ package io.deltaspan.testing;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.transport.rpc.PeerHealth;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
@@ -53,6 +54,7 @@ public final class MemoryNetwork {
   private final class Endpoint implements RpcEndpoint {
     private final String address;
     private final Map<String, Function<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
+    private final PeerHealth peerHealth = new PeerHealth();
     private volatile boolean closed;
     private volatile int timeoutScale = 1;
 
@@ -73,6 +75,11 @@ public final class MemoryNetwork {
     @Override
     public void setTimeoutScale(int scale) {
       timeoutScale = scale;
+    }
+
+    @Override
+    public PeerHealth getPeerHealth() {
+      return peerHealth;
     }
 
     @Override

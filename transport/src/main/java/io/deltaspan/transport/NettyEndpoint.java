@@ -7,6 +7,7 @@ import io.deltaspan.transport.connection.LinkFaults;
 import io.deltaspan.transport.connection.Message;
 import io.deltaspan.transport.connection.Network;
 import io.deltaspan.transport.exchange.ExchangeRouter;
+import io.deltaspan.transport.rpc.PeerHealth;
 import io.deltaspan.transport.rpc.RpcClient;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
@@ -39,6 +40,7 @@ public final class NettyEndpoint implements RpcEndpoint {
           (task, _) -> task.run());
 
   private final RpcServer server = new RpcServer(executor);
+  private final PeerHealth peerHealth = new PeerHealth();
   private final Network network;
   private final RpcClient client;
   private final int diskThreadCount;
@@ -95,6 +97,11 @@ public final class NettyEndpoint implements RpcEndpoint {
   @Override
   public void setTimeoutScale(int scale) {
     network.setTimeoutScale(Math.max(minTimeoutScale, scale));
+  }
+
+  @Override
+  public PeerHealth getPeerHealth() {
+    return peerHealth;
   }
 
   /** Returns the number of connections that this node has initiated and not closed. */

@@ -15,15 +15,11 @@ import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Writes the blobs that the leader itself produces, and commits the artifacts of steps. */
 record ArtifactPublisher(
@@ -31,8 +27,6 @@ record ArtifactPublisher(
     BlobClient blobs,
     InventoryCollector inventories,
     Reconciler reconciler) {
-
-  private static final Logger LOG = LoggerFactory.getLogger(ArtifactPublisher.class);
 
   /** Artifacts without a snapshot share this many tables of one group, with negative ids. */
   private static final int SHARED_TABLE_COUNT = 64;
@@ -104,38 +98,14 @@ record ArtifactPublisher(
     }
   }
 
-  /**
-   * Returns once the blob is durable on enough of {@code nodes}. A node whose write fails is
-   * replaced by another: no other write may have shown that its disk is failing.
-   */
+  /** Returns once the blob is durable on enough of {@code nodes}. */
   private PartPlacement writeBlob(
       BlobId id, byte[] content, List<StorageNode> nodes, int[] preferredIds, long key) {
     int replicaCount = context.catalog().getSettings().countReplicas();
-    List<StorageNode> candidates = new ArrayList<>(nodes);
-    Set<StorageNode> writtenNodes = new HashSet<>();
-    while (true) {
-      context.checkLeading();
-      List<StorageNode> holders =
-          ReplicaSelector.selectNodes(candidates, preferredIds, key, replicaCount);
-      List<StorageNode> targets =
-          holders.stream().filter(node -> !writtenNodes.contains(node)).toList();
-      if (targets.isEmpty()) {
-        return new PartPlacement(
-            id.partIndex(), content.length, Manifest.computeDigest(content), listIds(holders));
-      }
-      List<CompletableFuture<byte[]>> copies =
-          blobs.writeCopies(id, content, targets, context.timings().callTimeout());
-      for (int index = 0; index < targets.size(); index++) {
-        StorageNode target = targets.get(index);
-        try {
-          Futures.awaitResult(copies.get(index));
-          writtenNodes.add(target);
-        } catch (DeltaspanException failure) {
-          LOG.warn("cannot write {} to node {}: {}", id, target.id(), failure.getMessage());
-          candidates.remove(target);
-        }
-      }
-    }
+    context.checkLeading();
+    List<StorageNode> holders = ReplicaSelector.selectNodes(nodes, preferredIds, key, replicaCount);
+    return Futures.awaitResult(
+        blobs.writeReplicas(id, content, holders, nodes, context.timings().callTimeout()));
   }
 
   private static int[] listIds(List<StorageNode> nodes) {

@@ -85,6 +85,7 @@ public final class NodeStepDriver implements StepDriver {
             blobs,
             assignment.artifactId(),
             part -> assignment.selectHolders(part, self.node().id()),
+            assignment.participants().stream().map(NodeRecord::node).toList(),
             (int) Math.min(MAX_WRITE_WINDOW_BYTES, config.memoryBytes() / 32));
     StepExecution execution =
         new StepExecution(

@@ -17,6 +17,8 @@ public interface RpcEndpoint extends AutoCloseable {
 
   void setTimeoutScale(int scale);
 
+  PeerHealth getPeerHealth();
+
   /** Serves {@code method}. Handlers run on pool threads and may block. */
   <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler);
 
