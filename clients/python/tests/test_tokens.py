@@ -31,6 +31,17 @@ def test_limits_each_token_to_its_role(cluster, client, snapshot_name):
             reader.load_snapshot(f"{snapshot_name}-copy", EDGES, directed=True)
 
 
+def test_limits_the_priority_to_that_of_the_token(cluster, client, snapshot_name):
+    client.load_snapshot(snapshot_name, EDGES, directed=True, priority="high")
+    assert client.submit_reindex(snapshot_name, priority="high").priority == "high"
+    with connect(cluster, client.create_token("nightly", max_priority="high")) as nightly:
+        assert nightly.run_sssp(snapshot_name, [0], priority="high").job.priority == "high"
+    with connect(cluster, client.create_token("daytime")) as daytime:
+        assert daytime.run_mst(snapshot_name, priority="low").job.priority == "low"
+        with pytest.raises(deltaspan.ForbiddenError, match="priority high"):
+            daytime.submit_mst(snapshot_name, priority="high")
+
+
 def test_inherits_data_only_on_request(cluster, client, snapshot_name):
     with connect(cluster, client.create_token("lee")) as first:
         first.load_snapshot(snapshot_name, EDGES, directed=True)

@@ -18,7 +18,7 @@ from deltaspan.errors import ConflictError, InvalidInputError, NotFoundError
 from deltaspan.inputs import Input, list_inputs
 from deltaspan.loading import Load, add_graph_options, format_columns
 from deltaspan.messages import translate_options
-from deltaspan.models import ClusterStatus, Job, JobState, PrunePlan, Snapshot
+from deltaspan.models import ClusterStatus, Job, JobState, Priority, PrunePlan, Snapshot
 from deltaspan.results import MstResult, SsspResult
 from deltaspan.session import Session
 from deltaspan.tokens import TokenMethods
@@ -89,6 +89,7 @@ class Client(TokenMethods):
         if_absent: bool = False,
         allow_missing_fingerprint: bool = False,
         wait_for_index: bool = False,
+        priority: Priority | None = None,
     ) -> Snapshot:
         """Store a graph as the snapshot ``name``, and return once it is durable.
 
@@ -122,6 +123,7 @@ class Client(TokenMethods):
             allow_missing_fingerprint: With ``if_absent``, accept a snapshot whose input was not
                 recorded.
             wait_for_index: Also wait for the index that accelerates shortest paths.
+            priority: The priority of the load and of its index build.
         """
         body = {
             "name": name,
@@ -141,6 +143,7 @@ class Client(TokenMethods):
             "allow_missing_newline": allow_missing_newline or None,
             "allow_uncommitted_files": allow_uncommitted_files or None,
             "all_partitions": all_partitions or None,
+            "priority": priority,
         }
         items = list_inputs(data)
         body = add_graph_options(items, body)
@@ -155,9 +158,14 @@ class Client(TokenMethods):
             logger.warning("snapshot '%s': %s", name, translate_options(note))
         return snapshot
 
-    def generate_snapshot(self, name: str, model: str, *, scale: int, seed: int = 1) -> Snapshot:
+    def generate_snapshot(
+        self, name: str, model: str, *, scale: int, seed: int = 1, priority: Priority | None = None
+    ) -> Snapshot:
         """Generate a graph of about ``2**scale`` vertices on the nodes."""
-        self._run_job("generate", {"name": name, "model": model, "scale": scale, "seed": seed})
+        self._run_job(
+            "generate",
+            {"name": name, "model": model, "scale": scale, "seed": seed, "priority": priority},
+        )
         return self.get_snapshot(name)
 
     def wait_for_index(self, snapshot: Snapshot | str) -> Snapshot:
@@ -168,15 +176,19 @@ class Client(TokenMethods):
                 return current
             self._session.wait_until_finished(current.index_job_id)
 
-    def submit_reindex(self, snapshot: Snapshot | str) -> Job:
+    def submit_reindex(self, snapshot: Snapshot | str, *, priority: Priority | None = None) -> Job:
         """Submit a new build of the snapshot's index, or return the one that is under way."""
         path = format_path("snapshots", _get_name(snapshot), "reindex")
-        request = create_post(path, {}, str(uuid.uuid4()))
+        request = create_post(
+            f"{path}?priority={priority}" if priority else path, {}, str(uuid.uuid4())
+        )
         return Job.model_validate_json(self._transport.send_request(request))
 
-    def reindex_snapshot(self, snapshot: Snapshot | str) -> Snapshot:
+    def reindex_snapshot(
+        self, snapshot: Snapshot | str, *, priority: Priority | None = None
+    ) -> Snapshot:
         """Build the snapshot's index again, and wait for it. Stored results do not change."""
-        self.wait_for_job(self.submit_reindex(snapshot))
+        self.wait_for_job(self.submit_reindex(snapshot, priority=priority))
         return self.get_snapshot(_get_name(snapshot))
 
     def list_snapshots(
@@ -195,9 +207,11 @@ class Client(TokenMethods):
         path = format_path("snapshots", _get_name(snapshot))
         self._transport.send_request(Request("DELETE", path))
 
-    def run_sssp(self, snapshot: Snapshot | str, sources: VertexIds) -> SsspResult:
+    def run_sssp(
+        self, snapshot: Snapshot | str, sources: VertexIds, *, priority: Priority | None = None
+    ) -> SsspResult:
         """Compute the distances from each of ``sources`` to every vertex, and wait for them."""
-        return self.get_sssp_result(self.submit_sssp(snapshot, sources))
+        return self.get_sssp_result(self.submit_sssp(snapshot, sources, priority=priority))
 
     def submit_sssp(
         self,
@@ -206,6 +220,7 @@ class Client(TokenMethods):
         *,
         delta: Weight | str | None = None,
         use_index: bool = True,
+        priority: Priority | None = None,
         idempotency_key: str | None = None,
     ) -> Job:
         """Submit a shortest-path job. ``delta`` and ``use_index`` change only its run time.
@@ -218,6 +233,7 @@ class Client(TokenMethods):
             "sources": format_ids("sources", sources),
             "delta": format_weight(delta),
             "no_index": not use_index,
+            "priority": priority,
         }
         return self._session.submit_job("sssp", body, idempotency_key)
 
@@ -225,12 +241,19 @@ class Client(TokenMethods):
         """Wait for a shortest-path job, which any client may have submitted."""
         return SsspResult(self._session, *self._wait_for_result(job, "sssp", timeout))
 
-    def run_mst(self, snapshot: Snapshot | str) -> MstResult:
+    def run_mst(self, snapshot: Snapshot | str, *, priority: Priority | None = None) -> MstResult:
         """Compute the minimum spanning forest, and wait for it."""
-        return self.get_mst_result(self.submit_mst(snapshot))
+        return self.get_mst_result(self.submit_mst(snapshot, priority=priority))
 
-    def submit_mst(self, snapshot: Snapshot | str, *, idempotency_key: str | None = None) -> Job:
-        return self._session.submit_job("mst", {"snapshot": _get_name(snapshot)}, idempotency_key)
+    def submit_mst(
+        self,
+        snapshot: Snapshot | str,
+        *,
+        priority: Priority | None = None,
+        idempotency_key: str | None = None,
+    ) -> Job:
+        body = {"snapshot": _get_name(snapshot), "priority": priority}
+        return self._session.submit_job("mst", body, idempotency_key)
 
     def get_mst_result(self, job: Job | str, *, timeout: float | None = None) -> MstResult:
         """Wait for a spanning-forest job, which any client may have submitted."""

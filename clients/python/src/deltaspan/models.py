@@ -7,6 +7,7 @@ from pydantic import BaseModel, ConfigDict
 
 IdType = Literal["integer", "text"]
 WeightType = Literal["integer", "decimal", "float64"]
+Priority = Literal["low", "normal", "high"]
 JobState = Literal["queued", "running", "complete", "failed", "cancelled"]
 
 
@@ -81,6 +82,7 @@ class Job(Model):
     state: JobState
     snapshot: str
     user: str
+    priority: Priority = "normal"
     submitted_at: datetime
     progress: JobProgress | None = None
     summary: JobSummary | None = None

@@ -9,7 +9,7 @@ from urllib.parse import quote, urlencode
 
 from deltaspan import values
 from deltaspan.errors import InvalidInputError, VerificationError
-from deltaspan.models import Job, JobSummary, Snapshot
+from deltaspan.models import Job, JobSummary, Priority, Snapshot
 from deltaspan.rows import Rows
 from deltaspan.session import Session
 from deltaspan.transport import format_path
@@ -62,8 +62,9 @@ class _Result:
     def job_id(self) -> str:
         return self.job.job_id
 
-    def _run_verification(self, sources: list[str] | None) -> Job:
-        submitted = self._session.submit_job("verify", {"job_id": self.job_id, "sources": sources})
+    def _run_verification(self, sources: list[str] | None, priority: Priority | None) -> Job:
+        body = {"job_id": self.job_id, "sources": sources, "priority": priority}
+        submitted = self._session.submit_job("verify", body)
         job = self._session.wait_until_complete(submitted.job_id)
         summary = job.summary or JobSummary()
         if not summary.valid:
@@ -172,9 +173,11 @@ class SsspResult(_Result):
         """Return ``source, vertex, distance`` with the nearest source of each reached vertex."""
         return self.select_rows(targets=targets, nearest=True).to_pandas()
 
-    def verify_result(self, sources: VertexIds | None = None) -> Job:
+    def verify_result(
+        self, sources: VertexIds | None = None, *, priority: Priority | None = None
+    ) -> Job:
         """Check the distances by certificate on the cluster, or raise ``VerificationError``."""
-        return self._run_verification(_format_source_filter(sources))
+        return self._run_verification(_format_source_filter(sources), priority)
 
     def _fetch_pair(self, resource: str, source: VertexId, vertex: VertexId) -> Any:
         pair = {
@@ -239,6 +242,6 @@ class MstResult(_Result):
         """Return the rows of :meth:`select_rows`."""
         return self.select_rows().to_pandas()
 
-    def verify_result(self) -> Job:
+    def verify_result(self, *, priority: Priority | None = None) -> Job:
         """Check the forest by certificate on the cluster, or raise ``VerificationError``."""
-        return self._run_verification(None)
+        return self._run_verification(None, priority)

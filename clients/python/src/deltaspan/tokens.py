@@ -8,7 +8,7 @@ from typing import Literal
 from pydantic import Field
 
 from deltaspan.connector import Request
-from deltaspan.models import Model
+from deltaspan.models import Model, Priority
 from deltaspan.transport import Transport, create_post, format_path
 
 Role = Literal["monitor", "reader", "analyst", "admin"]
@@ -17,6 +17,7 @@ Role = Literal["monitor", "reader", "analyst", "admin"]
 class Identity(Model):
     user: str
     role: Role
+    max_priority: Priority
 
 
 class Token(Model):
@@ -24,6 +25,7 @@ class Token(Model):
 
     name: str
     role: Role
+    max_priority: Priority
     created_at: datetime
     token: str | None = Field(default=None, repr=False)
 
@@ -42,9 +44,16 @@ class TokenMethods:
         """Return the user and the role of this client's token."""
         return Identity.model_validate_json(self._transport.fetch_path("/v1/identity"))
 
-    def create_token(self, name: str, *, role: Role = "analyst", inherit: bool = False) -> Token:
+    def create_token(
+        self,
+        name: str,
+        *,
+        role: Role = "analyst",
+        max_priority: Priority | None = None,
+        inherit: bool = False,
+    ) -> Token:
         """Create a user's token. With ``inherit``, it owns the data of its revoked namesakes."""
-        body = {"name": name, "role": role, "inherit": inherit}
+        body = {"name": name, "role": role, "max_priority": max_priority, "inherit": inherit}
         request = create_post("/v1/tokens", body, str(uuid.uuid4()))
         return Token.model_validate_json(self._transport.send_request(request))
 

@@ -1,5 +1,6 @@
 package io.deltaspan.api;
 
+import io.deltaspan.common.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public record Job(
     String state,
     String snapshot,
     String user,
+    Priority priority,
     String submittedAt,
     @Nullable Progress progress,
     @Nullable Summary summary,

@@ -3,6 +3,7 @@ package io.deltaspan.api;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.Priority;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,9 @@ public record LoadRequest(
     @Nullable Long expectedEdgeCount,
     @Nullable Boolean allowMissingNewline,
     @Nullable Boolean allowUncommittedFiles,
-    @Nullable Boolean allPartitions) {
+    @Nullable Boolean allPartitions,
+    @Nullable Priority priority)
+    implements JobSubmission {
 
   /** Returns a request without files, whose other options have their defaults. */
   public static LoadRequest create(String name) {

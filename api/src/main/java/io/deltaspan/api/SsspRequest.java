@@ -1,8 +1,19 @@
 package io.deltaspan.api;
 
+import io.deltaspan.common.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Submits shortest paths from {@code sources}; {@code delta} is chosen automatically if absent. */
 public record SsspRequest(
-    String snapshot, List<String> sources, @Nullable String delta, boolean noIndex) {}
+    String snapshot,
+    List<String> sources,
+    @Nullable String delta,
+    boolean noIndex,
+    @Nullable Priority priority)
+    implements JobSubmission {
+  public SsspRequest(
+      String snapshot, List<String> sources, @Nullable String delta, boolean noIndex) {
+    this(snapshot, sources, delta, noIndex, null);
+  }
+}

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -50,6 +51,8 @@ final class GenerateCommand extends BaseCommand implements Runnable {
   @Option(names = "--wait-for-index", description = "Also wait until the index is built.")
   boolean waitForIndex;
 
+  @Mixin PriorityOption priority;
+
   @Override
   public void run() {
     requireUsage((name == null) != (outputFile == null), "pass either --name or --output");
@@ -73,7 +76,9 @@ final class GenerateCommand extends BaseCommand implements Runnable {
       }
     } else if (name != null) {
       DeltaspanClient client = createClient();
-      awaitCompletion(client, client.submitGenerate(new GenerateRequest(name, model, scale, seed)));
+      awaitCompletion(
+          client,
+          client.submitGenerate(new GenerateRequest(name, model, scale, seed, priority.value)));
       if (printsResult) {
         reportSnapshot(client, name, waitForIndex);
       } else if (waitForIndex) {

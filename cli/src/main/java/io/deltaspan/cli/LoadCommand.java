@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -144,6 +145,8 @@ final class LoadCommand extends BaseCommand implements Runnable {
       description = "With --if-absent, accept a snapshot whose input was not recorded.")
   boolean allowMissingFingerprint;
 
+  @Mixin PriorityOption priority;
+
   @Override
   public void run() {
     requireUsage(!(directed && undirected), "pass only one of --directed and --undirected");
@@ -163,7 +166,8 @@ final class LoadCommand extends BaseCommand implements Runnable {
             .withExpectedEdgeCount(expectedEdgeCount)
             .withAllowMissingNewline(allowMissingNewline)
             .withAllowUncommittedFiles(allowUncommittedFiles)
-            .withAllPartitions(allPartitions);
+            .withAllPartitions(allPartitions)
+            .withPriority(priority.value);
     DeltaspanClient client = createClient();
     try (SnapshotLoad load =
         client.prepareLoad(

@@ -15,8 +15,10 @@ final class MstCommand extends BaseCommand implements Runnable {
 
   @Mixin SubmissionOptions submission;
 
+  @Mixin PriorityOption priority;
+
   @Override
   public void run() {
-    runJob("mst", new MstRequest(snapshot), submission);
+    runJob("mst", new MstRequest(snapshot, priority.value), submission);
   }
 }

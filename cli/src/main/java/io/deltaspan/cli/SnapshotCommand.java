@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -50,9 +51,10 @@ final class SnapshotCommand extends BaseCommand {
   void reindexSnapshot(
       @Parameters(paramLabel = "NAME", description = "The snapshot's name.") String name,
       @Option(names = "--no-wait", description = "Print the job's id as soon as it is accepted.")
-          boolean noWait) {
+          boolean noWait,
+      @Mixin PriorityOption priority) {
     DeltaspanClient client = createClient();
-    Job job = client.submitReindex(name);
+    Job job = client.submitReindex(name, priority.value);
     if (noWait) {
       getConsole().printResult(job, job.jobId());
     } else {

@@ -44,6 +44,8 @@ final class SsspCommand extends BaseCommand implements Runnable {
 
   @Mixin SubmissionOptions submission;
 
+  @Mixin PriorityOption priority;
+
   @Override
   public void run() {
     List<String> ids =
@@ -52,6 +54,6 @@ final class SsspCommand extends BaseCommand implements Runnable {
                 sources, sourcesFile, () -> createClient().getSnapshot(snapshot), getConsole()),
             List.of());
     requireUsage(!ids.isEmpty(), "name at least one source with --source or --sources-file");
-    runJob("sssp", new SsspRequest(snapshot, ids, delta, noIndex), submission);
+    runJob("sssp", new SsspRequest(snapshot, ids, delta, noIndex, priority.value), submission);
   }
 }

@@ -4,6 +4,7 @@ import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +41,12 @@ final class TokenCommand extends BaseCommand {
           @Nullable Role role,
       @Option(names = "--admin", description = "The same as --role admin.") boolean admin,
       @Option(
+              names = "--max-priority",
+              paramLabel = "PRIORITY",
+              description =
+                  "The highest priority of the token's jobs: low, normal (default) or high.")
+          @Nullable Priority maxPriority,
+      @Option(
               names = "--inherit",
               description = "Own the jobs and snapshots of revoked tokens of this name.")
           boolean inherit,
@@ -56,7 +63,7 @@ final class TokenCommand extends BaseCommand {
     }
     DeltaspanClient client = getMain().createClient(config);
     ClientConfig current = ClusterCommand.refreshAddresses(config, client);
-    Token token = client.createToken(new TokenRequest(name, role, admin, inherit));
+    Token token = client.createToken(new TokenRequest(name, role, admin, inherit, maxPriority));
     String secret = Objects.requireNonNull(token.token());
     if (outputFile == null) {
       getConsole().printResult(token, secret);
@@ -72,9 +79,11 @@ final class TokenCommand extends BaseCommand {
       footer = {"%nExample:", "  deltaspan token list --json"})
   void listTokens() {
     List<Token> tokens = createClient().listTokens();
-    TextTable table = new TextTable().addRow("name", "admin", "created_at", "role");
+    TextTable table = new TextTable().addRow("name", "admin", "created_at", "role", "max_priority");
     tokens.forEach(
-        token -> table.addRow(token.name(), token.admin(), token.createdAt(), token.role()));
+        token ->
+            table.addRow(
+                token.name(), token.admin(), token.createdAt(), token.role(), token.maxPriority()));
     getConsole().printResult(tokens, table.toString());
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -25,10 +26,14 @@ final class VerifyCommand extends BaseCommand implements Callable<Integer> {
       description = "Check only this source. Repeatable.")
   @Nullable List<String> sources;
 
+  @Mixin PriorityOption priority;
+
   @Override
   public Integer call() {
     DeltaspanClient client = createClient();
-    Job job = awaitCompletion(client, client.submitVerify(new VerifyRequest(jobId, sources)));
+    Job job =
+        awaitCompletion(
+            client, client.submitVerify(new VerifyRequest(jobId, sources, priority.value)));
     printJob(job);
     return isValid(job) ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
   }

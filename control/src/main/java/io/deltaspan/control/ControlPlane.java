@@ -1,5 +1,6 @@
 package io.deltaspan.control;
 
+import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog, from any node. Calls are linearizable: they go to the leader, retry for a bounded
@@ -72,7 +74,8 @@ public interface ControlPlane {
   void resumeCluster();
 
   /** Stores a token's hash; {@code CONFLICT} if the name has another token. */
-  TokenRecord createToken(String name, String hash, Role role, boolean inherit);
+  TokenRecord createToken(
+      String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority);
 
   Optional<TokenRecord> findToken(String hash);
 

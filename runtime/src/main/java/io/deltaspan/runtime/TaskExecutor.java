@@ -3,6 +3,7 @@ package io.deltaspan.runtime;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.Priority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

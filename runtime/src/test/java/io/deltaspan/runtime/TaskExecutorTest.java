@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.Priority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

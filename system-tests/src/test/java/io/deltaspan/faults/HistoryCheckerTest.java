@@ -8,6 +8,7 @@ import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.Priority;
 import io.deltaspan.faults.Event.Operation;
 import io.deltaspan.faults.Event.Query;
 import io.deltaspan.faults.HistoryChecker.Promise;
@@ -218,7 +219,19 @@ class HistoryCheckerTest {
 
   private static Job createJob(String jobId, String state, Job.Summary summary) {
     return new Job(
-        jobId, "sssp", state, "graph", "user", "", null, summary, null, null, null, List.of());
+        jobId,
+        "sssp",
+        state,
+        "graph",
+        "user",
+        Priority.NORMAL,
+        "",
+        null,
+        summary,
+        null,
+        null,
+        null,
+        List.of());
   }
 
   private static Snapshot createSnapshot(long edgeCount) {

@@ -127,7 +127,7 @@ class JobCatalogTest {
     List<Job> builds =
         Stream.generate(() -> name)
             .limit(32)
-            .gather(Gatherers.mapConcurrent(32, client::submitReindex))
+            .gather(Gatherers.mapConcurrent(32, each -> client.submitReindex(each, null)))
             .toList();
     assertThat(builds).hasSize(32).extracting(Job::kind).containsOnly("index");
   }

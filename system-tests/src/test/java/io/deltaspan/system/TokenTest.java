@@ -11,6 +11,7 @@ import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -147,7 +148,8 @@ class TokenTest {
     createToken("judy");
     String lasting = createDashboardToken(runAs("judy", "dashboard"));
     assertThat(sendRequest(lasting, "GET", "/v1/identity", "").body())
-        .isEqualTo("{\"user\":\"judy\",\"role\":\"reader\",\"admin\":false}");
+        .isEqualTo(
+            "{\"user\":\"judy\",\"role\":\"reader\",\"admin\":false,\"max_priority\":\"normal\"}");
     String brief = createDashboardToken(cluster.run("dashboard", "--expires-after=1s"));
     String mixed = brief.replaceFirst("\\..*", "") + lasting.replaceFirst(".*\\.", ".");
     assertThat(sendRequest(mixed, "GET", "/v1/identity", "").body()).contains("lacks a token");
@@ -161,6 +163,27 @@ class TokenTest {
               TestCluster.waitUntil(
                   reason, () -> runAs(reason, "job", "list").error().contains(reason));
             });
+  }
+
+  @Test
+  void limitsThePriorityOfJobsToThatOfTheToken() {
+    createToken("lena");
+    createToken("nightly", "--max-priority", "high");
+    createToken("batch", "--max-priority", "low");
+    String name = TestCluster.createName();
+    Path edges = cluster.writeFile("0,1,2\n");
+    runAs("lena", "load", edges, "--name", name, "--directed", "--priority", "high")
+        .requireFailure(2, "--max-priority high");
+    runAs("nightly", "load", edges, "--name", name, "--directed", "--priority", "high")
+        .requireSuccess();
+    runAs("lena", "mst", name, "--priority", "high").requireFailure(2, "--max-priority high");
+    assertThat(
+            Stream.of(
+                    runAs("nightly", "sssp", name, "--source", 0, "--priority", "high", "--json"),
+                    runAs("nightly", "mst", name, "--json"),
+                    runAs("batch", "mst", name, "--json"))
+                .map(result -> result.decodeJson(Job.class).priority()))
+        .containsExactly(Priority.HIGH, Priority.NORMAL, Priority.LOW);
   }
 
   private DeltaspanClient replaceToken(String name, Object... options) throws IOException {

@@ -26,6 +26,7 @@ import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Paging;
+import io.deltaspan.common.Priority;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -309,11 +310,14 @@ public final class DeltaspanClient {
   }
 
   /** Submits a new build of the snapshot's index, or returns the one that is under way. */
-  public Job submitReindex(String name) {
+  public Job submitReindex(String name, @Nullable Priority priority) {
     return transport.send(
         new HttpCall<>(
             "POST",
-            "/v1/snapshots/" + encode(name) + "/reindex",
+            "/v1/snapshots/"
+                + encode(name)
+                + "/reindex"
+                + (priority == null ? "" : "?priority=" + priority),
             null,
             createIdempotencyKey(),
             HttpCall.CONTROL_TIMEOUT,

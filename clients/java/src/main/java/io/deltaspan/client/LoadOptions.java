@@ -1,6 +1,7 @@
 package io.deltaspan.client;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,10 @@ public record LoadOptions(LoadRequest request) {
 
   public LoadOptions withAllPartitions(boolean enabled) {
     return withField("all_partitions", enabled ? true : null);
+  }
+
+  public LoadOptions withPriority(@Nullable Priority priority) {
+    return withField("priority", priority);
   }
 
   public LoadRequest createRequest(List<LoadRequest.InputFile> files) {

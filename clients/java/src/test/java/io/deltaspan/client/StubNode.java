@@ -6,6 +6,7 @@ import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.Priority;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -57,7 +58,19 @@ final class StubNode implements AutoCloseable {
   static Job createJob(String state, ErrorCode errorCode) {
     ErrorResponse error = errorCode == null ? null : new ErrorResponse(errorCode, "stub error");
     return new Job(
-        "job-1", "load", state, "graph", "user", "", null, null, null, error, null, List.of());
+        "job-1",
+        "load",
+        state,
+        "graph",
+        "user",
+        Priority.NORMAL,
+        "",
+        null,
+        null,
+        null,
+        error,
+        null,
+        List.of());
   }
 
   static DeltaspanClient createClient(String... addresses) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Paging;
+import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Command;
@@ -30,6 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link ControlPlane} as calls to the leader. */
 public final class RemoteControlPlane implements ControlPlane {
@@ -159,9 +161,11 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public TokenRecord createToken(String name, String hash, Role role, boolean inherit) {
+  public TokenRecord createToken(
+      String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority) {
     return Json.fromTree(
-        commitCommand(new Command.IssueToken(name, hash, role, inherit)), TokenRecord.class);
+        commitCommand(new Command.IssueToken(name, hash, role, inherit, maxPriority)),
+        TokenRecord.class);
   }
 
   @Override

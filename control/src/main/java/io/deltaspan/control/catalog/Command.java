@@ -2,6 +2,7 @@ package io.deltaspan.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
@@ -108,7 +109,9 @@ public sealed interface Command {
    *
    * @param inherit whether the token owns the data of revoked tokens of its name
    */
-  record IssueToken(String name, String hash, Role role, boolean inherit) implements Command {}
+  record IssueToken(
+      String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority)
+      implements Command {}
 
   /** A repeated {@code requestId} gets the first response and changes nothing. */
   record RevokeToken(String requestId, String name) implements Command {}

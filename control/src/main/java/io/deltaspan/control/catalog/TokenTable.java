@@ -36,7 +36,7 @@ final class TokenTable {
 
   TokenRecord createToken(Command.CreateToken command, long nowMillis) {
     return addToken(
-        new TokenRecord(command.name(), command.hash(), command.admin(), nowMillis, null));
+        new TokenRecord(command.name(), command.hash(), command.admin(), nowMillis, null, null));
   }
 
   /** Adds a token, and has {@code userRenamer} take from or give to it what its name has owned. */
@@ -47,11 +47,21 @@ final class TokenTable {
     TokenRecord token =
         addToken(
             new TokenRecord(
-                name, command.hash(), command.role() == Role.ADMIN, nowMillis, command.role()));
+                name,
+                command.hash(),
+                command.role() == Role.ADMIN,
+                nowMillis,
+                command.role(),
+                command.maxPriority()));
     if (isRepeated) {
-      if (token.resolveRole() != command.role()) {
+      if (token.resolveRole() != command.role() || token.maxPriority() != command.maxPriority()) {
         throw createConflict(
-            "this idempotency key created token " + name + " with the role " + token.resolveRole());
+            "this idempotency key created token "
+                + name
+                + " with the role "
+                + token.resolveRole()
+                + " and the maximum priority "
+                + token.resolveMaxPriority());
       }
     } else if (command.inherit()) {
       userRenamer.accept(name + REVOKED_SUFFIX, name);

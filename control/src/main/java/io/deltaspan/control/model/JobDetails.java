@@ -39,7 +39,8 @@ public record JobDetails(
             false,
             0,
             0,
-            PackedJson.EMPTY_OBJECT));
+            PackedJson.EMPTY_OBJECT,
+            status.priority()));
   }
 
   public static JobDetails decodeBlob(byte[] content) {

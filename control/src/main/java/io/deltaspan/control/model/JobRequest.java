@@ -1,6 +1,7 @@
 package io.deltaspan.control.model;
 
 import io.deltaspan.common.PackedJson;
+import io.deltaspan.common.Priority;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,45 @@ public record JobRequest(
     boolean interactive,
     long memoryBytes,
     long diskBytes,
-    PackedJson spec) {
+    PackedJson spec,
+    Priority priority) {
+
+  /** Version 1 of the log has no priority. */
+  public JobRequest {
+    priority = Priority.resolve(priority);
+  }
+
+  /** Creates a request of normal priority. */
+  public JobRequest(
+      JobKind kind,
+      String user,
+      String idempotencyKey,
+      long requestDigest,
+      String snapshotName,
+      long snapshotArtifactId,
+      @Nullable String inputJobId,
+      @Nullable JobRequest followUp,
+      boolean usesIndex,
+      boolean interactive,
+      long memoryBytes,
+      long diskBytes,
+      PackedJson spec) {
+    this(
+        kind,
+        user,
+        idempotencyKey,
+        requestDigest,
+        snapshotName,
+        snapshotArtifactId,
+        inputJobId,
+        followUp,
+        usesIndex,
+        interactive,
+        memoryBytes,
+        diskBytes,
+        spec,
+        Priority.NORMAL);
+  }
 
   /** Returns this build as the job that the cluster enqueues after {@code previous} has ended. */
   public JobRequest followJob(JobStatus previous, long builtSnapshotId) {
@@ -51,6 +90,7 @@ public record JobRequest(
         interactive,
         memoryBytes,
         diskBytes,
-        spec);
+        spec,
+        priority);
   }
 }

@@ -2,6 +2,7 @@ package io.deltaspan.control.model;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Priority;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public record JobStatus(
     String snapshotName,
     long snapshotArtifactId,
     long requestDigest,
+    Priority priority,
     JobState state,
     int attemptCount,
     long submittedAtMillis,
@@ -32,6 +34,7 @@ public record JobStatus(
   private static final String ID_PREFIX = "job-";
 
   public JobStatus {
+    priority = Priority.resolve(priority);
     // Many jobs share few names.
     user = user.intern();
     snapshotName = snapshotName.intern();
@@ -45,6 +48,7 @@ public record JobStatus(
         request.snapshotName(),
         request.snapshotArtifactId(),
         request.requestDigest(),
+        request.priority(),
         JobState.QUEUED,
         0,
         nowMillis,
@@ -95,6 +99,7 @@ public record JobStatus(
         snapshotName,
         snapshotArtifactId,
         requestDigest,
+        priority,
         newState,
         newAttemptCount,
         submittedAtMillis,
@@ -123,6 +128,7 @@ public record JobStatus(
         snapshotName,
         snapshotArtifactId,
         requestDigest,
+        priority,
         state,
         attemptCount,
         submittedAtMillis,

@@ -1,5 +1,6 @@
 package io.deltaspan.control.model;
 
+import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param role null in a token from before roles
  */
 public record TokenRecord(
-    String name, String hash, boolean admin, long createdAtMillis, @Nullable Role role) {
+    String name,
+    String hash,
+    boolean admin,
+    long createdAtMillis,
+    @Nullable Role role,
+    @Nullable Priority maxPriority) {
+  public Priority resolveMaxPriority() {
+    return resolveRole() == Role.ADMIN ? Priority.HIGH : Priority.resolve(maxPriority);
+  }
+
   public Role resolveRole() {
     return Objects.requireNonNullElse(role, admin ? Role.ADMIN : Role.ANALYST);
   }

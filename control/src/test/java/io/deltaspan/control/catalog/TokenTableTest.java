@@ -20,7 +20,7 @@ class TokenTableTest {
     table.restoreImage(image);
     List<String> renamings = new ArrayList<>();
     table.issueToken(
-        new Command.IssueToken(name, hash, role, inherit),
+        new Command.IssueToken(name, hash, role, inherit, null),
         0,
         (from, to) -> renamings.add(from + " to " + to));
     return renamings;

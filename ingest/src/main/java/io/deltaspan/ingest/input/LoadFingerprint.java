@@ -22,7 +22,13 @@ import java.util.stream.Stream;
 public record LoadFingerprint(String contentDigest, Map<String, String> options) {
   /** These cannot change the graph that a given content yields. Any new field counts. */
   private static final Set<String> NEUTRAL_FIELDS =
-      Set.of("name", "files", "allow_missing_newline", "allow_uncommitted_files", "all_partitions");
+      Set.of(
+          "name",
+          "files",
+          "allow_missing_newline",
+          "allow_uncommitted_files",
+          "all_partitions",
+          "priority");
 
   private static final int MAX_VALUE_LENGTH = 200;
 

@@ -8,6 +8,7 @@ import io.deltaspan.api.TokenRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.TokenRecord;
@@ -75,7 +76,7 @@ public final class Authenticator {
   /** The root token acts as the user that {@code claimedUser} names; a named token ignores it. */
   public Identity authenticateToken(String token, Supplier<String> claimedUser) {
     if (isEqual(token, credentials.clientToken())) {
-      return new Identity(claimedUser.get(), Role.ADMIN);
+      return new Identity(claimedUser.get(), Role.ADMIN, Priority.HIGH);
     }
     Matcher named = NAMED_TOKEN.matcher(token);
     if (named.matches() && isEqual(named.group(2), signText("signature", named.group(1)))) {
@@ -99,7 +100,7 @@ public final class Authenticator {
     if (grant.creatorHash() != null) {
       var _ = requireUnrevoked(grant.creatorHash());
     }
-    return new Identity(grant.user(), Role.READER);
+    return new Identity(grant.user(), Role.READER, Priority.NORMAL);
   }
 
   /** Returns a read-only token of {@code user}, who has authenticated with {@code creatorToken}. */
@@ -138,7 +139,11 @@ public final class Authenticator {
     Lookup lookup = lookupsByHash.get(hash);
     if (lookup == null || nowNanos - lookup.startNanos() > CACHE_LIFETIME.toNanos()) {
       Optional<Identity> identity =
-          control.findToken(hash).map(token -> new Identity(token.name(), token.resolveRole()));
+          control
+              .findToken(hash)
+              .map(
+                  token ->
+                      new Identity(token.name(), token.resolveRole(), token.resolveMaxPriority()));
       lookup = new Lookup(identity.orElse(null), nowNanos);
       lookupsByHash.put(hash, lookup);
     }
@@ -163,10 +168,20 @@ public final class Authenticator {
           ErrorCode.INVALID_INPUT,
           "admin contradicts the role " + role + "; give only one of them");
     }
+    if (role == Role.ADMIN
+        && request.maxPriority() != null
+        && request.maxPriority() != Priority.HIGH) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "an administrator may use every priority, so max_priority cannot be "
+              + request.maxPriority());
+    }
     String secret = signText("secret", request.name() + "\n" + idempotencyKey);
     String token = TOKEN_PREFIX + secret + signText("signature", secret);
     return describeToken(
-        control.createToken(request.name(), hashToken(token), role, request.inherit()), token);
+        control.createToken(
+            request.name(), hashToken(token), role, request.inherit(), request.maxPriority()),
+        token);
   }
 
   public List<Token> listTokens() {
@@ -209,7 +224,13 @@ public final class Authenticator {
 
   private static Token describeToken(TokenRecord record, @Nullable String token) {
     String createdAt = Instant.ofEpochMilli(record.createdAtMillis()).toString();
-    return new Token(record.name(), record.resolveRole(), record.admin(), createdAt, token);
+    return new Token(
+        record.name(),
+        record.resolveRole(),
+        record.admin(),
+        record.resolveMaxPriority(),
+        createdAt,
+        token);
   }
 
   private String signText(String purpose, String text) {

@@ -4,6 +4,7 @@ import io.deltaspan.api.Identity;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.MatchResult;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a handler sees of one HTTP request. */
@@ -67,6 +69,20 @@ final class ApiRequest implements AutoCloseable {
     return findQueryParameter(name).map(text -> parseCount(name, text)).orElse(defaultValue);
   }
 
+  @Nullable Priority findPriority() {
+    String name = findQueryParameter("priority").orElse(null);
+    return name == null
+        ? null
+        : Stream.of(Priority.values())
+            .filter(priority -> priority.toString().equals(name))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new DeltaspanException(
+                        ErrorCode.INVALID_INPUT,
+                        "priority must be low, normal or high, not '" + name + "'"));
+  }
+
   Duration getWaitTimeout() {
     return Duration.ofMillis(Math.min(getCount("wait_millis", 0), MAX_WAIT_MILLIS));
   }
@@ -99,8 +115,11 @@ final class ApiRequest implements AutoCloseable {
   }
 
   Caller getCaller() {
+    Identity identity = getIdentity();
     return new Caller(
-        getIdentity().user(), getHeader("Idempotency-Key", UUID.randomUUID().toString()));
+        identity.user(),
+        getHeader("Idempotency-Key", UUID.randomUUID().toString()),
+        identity.maxPriority());
   }
 
   private String getHeader(String name, String defaultValue) {

@@ -162,7 +162,7 @@ public record ApiRoutes(
                         PrunePlanner.planPrune(control, request.getIdentity().user(), body)),
             declare(
                     ANALYST,
-                    "POST /v1/snapshots/{name}/reindex",
+                    "POST /v1/snapshots/{name}/reindex?[priority]",
                     "reindexSnapshot",
                     "Builds a snapshot's index again, or returns the build that is under way. For its owner or an administrator.")
                 .withResponse(Job.class)
@@ -171,7 +171,9 @@ public record ApiRoutes(
                     request ->
                         JobViews.describeJob(
                             submitter.submitReindex(
-                                request.getCaller(), getOwnedSnapshotName(request)))),
+                                request.getCaller(),
+                                getOwnedSnapshotName(request),
+                                request.findPriority()))),
             declare(
                     ANALYST,
                     "DELETE /v1/snapshots/{name}",

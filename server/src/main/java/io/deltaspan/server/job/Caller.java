@@ -1,4 +1,23 @@
 package io.deltaspan.server.job;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Priority;
+import org.jspecify.annotations.Nullable;
+
 /** Who submits a job, and the key under which a repeated submission returns the same job. */
-public record Caller(String user, String idempotencyKey) {}
+public record Caller(String user, String idempotencyKey, Priority maxPriority) {
+  /** Returns the job's priority. The default is lowered to {@code maxPriority}. */
+  Priority authorizePriority(@Nullable Priority requested) {
+    if (requested == null) {
+      return Priority.NORMAL.exceeds(maxPriority) ? maxPriority : Priority.NORMAL;
+    }
+    if (requested.exceeds(maxPriority)) {
+      throw new DeltaspanException(
+          ErrorCode.FORBIDDEN,
+          "priority %s needs an administrator, or a token created with --max-priority %s; this token of %s allows %s"
+              .formatted(requested, requested, user, maxPriority));
+    }
+    return requested;
+  }
+}

@@ -1,6 +1,7 @@
 package io.deltaspan.server.job;
 
 import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.SsspRequest;
@@ -8,6 +9,7 @@ import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PackedJson;
+import io.deltaspan.common.Priority;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
@@ -62,7 +64,7 @@ public record JobSubmitter(
   private static final int MIN_SOURCES_TO_WAIT = 64;
 
   /** A submission before its validation. */
-  private record Submission(Caller caller, JobKind kind, long requestDigest) {
+  private record Submission(Caller caller, JobKind kind, long requestDigest, Priority priority) {
     JobRequest createRequest(
         String snapshotName,
         long snapshotId,
@@ -85,7 +87,8 @@ public record JobSubmitter(
               && search.sourceAddresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1),
           footprint.memoryBytes(),
           footprint.diskBytes(),
-          PackedJson.pack(spec));
+          PackedJson.pack(spec),
+          priority);
     }
 
     JobRequest createRequest(
@@ -152,14 +155,14 @@ public record JobSubmitter(
   }
 
   /** Builds the snapshot's index again, or returns the build that is already under way. */
-  public JobRecord submitReindex(Caller caller, String name) {
+  public JobRecord submitReindex(Caller caller, String name, @Nullable Priority priority) {
     String buildId = control.getSnapshot(name).indexJobId();
     if (buildId != null && !control.getJobStatus(buildId).state().isTerminal()) {
       return control.getJob(buildId);
     }
     try {
       return submitOnce(
-          caller, JobKind.INDEX, name, submission -> prepareReindex(submission, name));
+          caller, JobKind.INDEX, name, priority, submission -> prepareReindex(submission, name));
     } catch (DeltaspanException failure) {
       if (failure.getCode() == ErrorCode.CONFLICT) {
         // A concurrent request, or the leader's retry, may have submitted a build since the check.
@@ -172,11 +175,27 @@ public record JobSubmitter(
     }
   }
 
+  private JobRecord submitOnce(
+      Caller caller,
+      JobKind kind,
+      JobSubmission request,
+      Function<Submission, JobRequest> prepare) {
+    return submitOnce(caller, kind, request, request.priority(), prepare);
+  }
+
   /** Looks up the key first, so that a repetition succeeds although its input is gone by now. */
   private JobRecord submitOnce(
-      Caller caller, JobKind kind, Object request, Function<Submission, JobRequest> prepare) {
+      Caller caller,
+      JobKind kind,
+      Object request,
+      @Nullable Priority priority,
+      Function<Submission, JobRequest> prepare) {
     Submission submission =
-        new Submission(caller, kind, RequestDigest.digestRequest(kind, request));
+        new Submission(
+            caller,
+            kind,
+            RequestDigest.digestRequest(kind, request),
+            caller.authorizePriority(priority));
     JobRecord earlier =
         control
             .findSubmission(caller.user(), caller.idempotencyKey(), submission.requestDigest())
@@ -229,7 +248,7 @@ public record JobSubmitter(
               + "' must be 1 to 128 letters, digits, '_', '.' or '-', not starting with '.' or '-'");
     }
     JobRequest index =
-        new Submission(submission.caller(), JobKind.INDEX, 0)
+        new Submission(submission.caller(), JobKind.INDEX, 0, submission.priority())
             .createRequest(
                 name, 0, null, null, false, Footprint.estimateIndex(edgeCount), Map.of());
     return submission.createRequest(

@@ -54,6 +54,7 @@ public final class JobViews {
         job.state().name().toLowerCase(Locale.ROOT),
         job.snapshotName(),
         job.user(),
+        job.priority(),
         Instant.ofEpochMilli(job.submittedAtMillis()).toString(),
         job.state() == JobState.RUNNING ? describeProgress(job, totals) : null,
         summary,
