@@ -18,17 +18,17 @@ public record Manifest(List<Entry> entries) {
    * One part.
    *
    * @param artifactId the artifact whose part of the same index has the content: the manifest's
-   *     own, or one that it refers to
+   *     own, or one whose manifest has the size and the digest, which are then 0 here
    */
   public record Entry(long artifactId, int sizeBytes, long digest) {}
 
   private static final int FORMAT_VERSION = 1;
 
-  /** Describes an artifact that has written all its {@code parts}, which are ordered by index. */
+  /** Describes an artifact with {@code parts}, which are ordered by index. */
   public static Manifest describeParts(long artifactId, List<PartPlacement> parts) {
     return new Manifest(
         parts.stream()
-            .map(part -> new Entry(artifactId, part.sizeBytes(), part.digest()))
+            .map(part -> new Entry(part.resolveOrigin(artifactId), part.sizeBytes(), part.digest()))
             .toList());
   }
 

@@ -1,11 +1,13 @@
 package io.deltaspan.control.catalog;
 
+import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the blobs of a new artifact were written, as a command states it. Blobs beyond the table
@@ -16,6 +18,7 @@ import java.util.TreeMap;
  * @param sizeBytes of one copy of all blobs
  * @param exceptions the holders of those blobs that differ from their group's or have no group
  * @param maxGroupParts how many consecutive parts with equal holders may form one new group
+ * @param origins null if all parts were written; else 0 stands for the new artifact
  */
 public record ArtifactCommit(
     long tableId,
@@ -24,7 +27,8 @@ public record ArtifactCommit(
     boolean hasManifest,
     long sizeBytes,
     Map<Integer, int[]> exceptions,
-    int maxGroupParts) {
+    int maxGroupParts,
+    @Nullable PartOrigins origins) {
 
   /** Groups are the unit of balancing, so a node should hold at least about this many. */
   private static final int MIN_GROUPS_PER_NODE = 32;
@@ -34,7 +38,8 @@ public record ArtifactCommit(
       PlacementTable table, List<PartPlacement> blobs, boolean hasManifest) {
     Map<Integer, int[]> exceptions = new TreeMap<>();
     for (PartPlacement blob : blobs) {
-      if (!PlacementTable.hasSameNodes(blob.nodeIds(), table.findHolderIds(blob.partIndex()))) {
+      if (!blob.sharesBlob()
+          && !PlacementTable.hasSameNodes(blob.nodeIds(), table.findHolderIds(blob.partIndex()))) {
         exceptions.put(blob.partIndex(), blob.nodeIds());
       }
     }
@@ -47,6 +52,14 @@ public record ArtifactCommit(
         hasManifest,
         blobs.stream().mapToLong(PartPlacement::sizeBytes).sum(),
         exceptions,
-        (int) Math.max(1, blobs.size() / Math.max(1, MIN_GROUPS_PER_NODE * nodeCount)));
+        (int) Math.max(1, blobs.size() / Math.max(1, MIN_GROUPS_PER_NODE * nodeCount)),
+        blobs.stream().anyMatch(PartPlacement::sharesBlob)
+            ? PartOrigins.collectRuns(blobs.size(), part -> blobs.get(part).originId())
+            : null);
+  }
+
+  /** Returns the artifact that already stores the part, or 0 if the part was written. */
+  long findOriginId(int partIndex) {
+    return origins == null ? 0 : origins.findArtifactId(partIndex);
   }
 }

@@ -1,15 +1,20 @@
 package io.deltaspan.control.catalog;
 
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed artifact. Its size in memory does not depend on its number of parts, except for
- * {@code exceptions}, which the reconciler removes.
+ * {@code exceptions}, which the reconciler removes, and {@code origins}, which only derived
+ * snapshots, their indexes and deleted bases have.
  *
  * @param tableId the {@link PlacementTable} of its blobs
  * @param sequence its number in the order of all commits, or 0 if a command of version 1 added it
@@ -17,8 +22,10 @@ import java.util.stream.LongStream;
  * @param sizeBytes of one copy of all blobs
  * @param exceptions the holders of those blobs that are not stored with their group
  * @param references the artifacts that it reads, and that therefore outlive it
- * @param retainCount the references to it beyond that of its first owner
+ * @param retainCount the references to it beyond that of its first owner, or -1 once it is deleted
+ *     and only stores parts that other artifacts share
  * @param moveCount the applied moves of version 1, whose commands name this number
+ * @param origins null if it stores all its parts
  */
 public record ArtifactEntry(
     long id,
@@ -30,7 +37,8 @@ public record ArtifactEntry(
     Map<Integer, int[]> exceptions,
     long[] references,
     int retainCount,
-    int moveCount) {
+    int moveCount,
+    @Nullable PartOrigins origins) {
 
   public ArtifactEntry {
     exceptions = exceptions.isEmpty() ? Map.of() : exceptions;
@@ -39,16 +47,86 @@ public record ArtifactEntry(
   static ArtifactEntry create(
       long id, long tableId, long sequence, int blobCount, boolean hasManifest, long sizeBytes) {
     return new ArtifactEntry(
-        id, tableId, sequence, blobCount, hasManifest, sizeBytes, Map.of(), new long[0], 0, 0);
+        id,
+        tableId,
+        sequence,
+        blobCount,
+        hasManifest,
+        sizeBytes,
+        Map.of(),
+        new long[0],
+        0,
+        0,
+        null);
+  }
+
+  /** Returns whether the part is a blob of this artifact, and is neither shared nor deleted. */
+  public boolean storesPart(int partIndex) {
+    return origins == null || origins.findArtifactId(partIndex) == id;
+  }
+
+  public int countStoredBlobs() {
+    return origins == null ? blobCount : origins.findParts(id).cardinality();
+  }
+
+  boolean isDeleted() {
+    return retainCount < 0;
+  }
+
+  /** Returns the other artifacts whose blobs this one shares. */
+  LongStream streamOriginIds() {
+    return origins == null
+        ? LongStream.empty()
+        : Arrays.stream(origins.artifactIds())
+            .filter(each -> each != id && each != PartOrigins.DELETED)
+            .distinct();
+  }
+
+  ArtifactEntry replaceOrigins(@Nullable PartOrigins newOrigins) {
+    return new ArtifactEntry(
+        id,
+        tableId,
+        sequence,
+        blobCount,
+        hasManifest,
+        sizeBytes,
+        exceptions,
+        references,
+        retainCount,
+        moveCount,
+        newOrigins);
+  }
+
+  /** Returns the deleted artifact, which keeps its manifest and {@code sharedParts}. */
+  ArtifactEntry keepOnly(BitSet sharedParts) {
+    IntPredicate isKept = part -> sharedParts.get(part) || (hasManifest && part == blobCount - 1);
+    PartOrigins kept =
+        PartOrigins.collectRuns(blobCount, part -> isKept.test(part) ? id : PartOrigins.DELETED);
+    Map<Integer, int[]> keptExceptions = new TreeMap<>(exceptions);
+    keptExceptions.keySet().removeIf(part -> !isKept.test(part));
+    // The catalog does not know the sizes of parts, so the remaining size is an estimate.
+    long keptBytes = sizeBytes / countStoredBlobs() * kept.findParts(id).cardinality();
+    return new ArtifactEntry(
+        id,
+        tableId,
+        sequence,
+        blobCount,
+        hasManifest,
+        keptBytes,
+        keptExceptions,
+        new long[0],
+        -1,
+        moveCount,
+        kept);
   }
 
   public int[] findHolderIds(PlacementTable table, int partIndex) {
     return table.findHolderIds(partIndex, exceptions);
   }
 
-  ArtifactRecord toRecord(PlacementTable table) {
+  ArtifactRecord toRecord(PlacementTable table, Map<Integer, int[]> allExceptions) {
     return new ArtifactRecord(
-        id, blobCount - (hasManifest ? 1 : 0), hasManifest, table, exceptions);
+        id, blobCount - (hasManifest ? 1 : 0), hasManifest, table, allExceptions, origins);
   }
 
   /** Keeps those of {@code holderIdsByPart} that differ from {@code table} as its exceptions. */
@@ -58,7 +136,9 @@ public record ArtifactEntry(
         .entrySet()
         .removeIf(
             entry ->
-                PlacementTable.hasSameNodes(entry.getValue(), table.findHolderIds(entry.getKey())));
+                !storesPart(entry.getKey())
+                    || PlacementTable.hasSameNodes(
+                        entry.getValue(), table.findHolderIds(entry.getKey())));
     return copyWith(differing, references, retainCount, moveCount);
   }
 
@@ -91,6 +171,7 @@ public record ArtifactEntry(
         newExceptions,
         newReferences,
         newRetainCount,
-        newMoveCount);
+        newMoveCount,
+        origins);
   }
 }

@@ -3,18 +3,22 @@ package io.deltaspan.control.catalog;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Tombstones are explicit and stored as ranges, of which there are at most as many as live
  * artifacts and terms. A placement table exists while it has an artifact.
+ *
+ * <p>An artifact may share blobs of others in its table. That is no reference: a deleted artifact
+ * releases what it refers to at once, and keeps only the blobs that live artifacts share. A chain
+ * of derivations therefore stores no part that none of its snapshots has.
  */
 final class ArtifactTable {
   /** The serialized table. */
@@ -49,10 +57,14 @@ final class ArtifactTable {
   /** Maps the first id of each range of tombstones to its last id. */
   private final TreeMap<Long, Long> tombstoneRanges = new TreeMap<>();
 
+  /** The artifacts that share blobs of others. */
+  private final Set<Long> sharingIds = new HashSet<>();
+
   private long lastId;
   private long lastSequence;
   private long tombstoneCount;
   private long placementRevision;
+  private long trimCount;
   private @Nullable Placements placements;
 
   long allocateId(long term, long nowMillis) {
@@ -66,9 +78,31 @@ final class ArtifactTable {
     return Optional.ofNullable(artifacts.get(id));
   }
 
+  /** Returns whether the artifact was committed and has not been deleted. */
+  boolean isReadable(long id) {
+    return findArtifact(id).filter(artifact -> !artifact.isDeleted()).isPresent();
+  }
+
+  /** The record also has the exceptions of the blobs that the artifact shares. */
   ArtifactRecord getRecord(long id) {
     ArtifactEntry artifact = getEntry(id);
-    return artifact.toRecord(getTable(artifact.tableId()));
+    Map<Integer, int[]> exceptions = new TreeMap<>(artifact.exceptions());
+    artifact
+        .streamOriginIds()
+        .forEach(
+            originId ->
+                artifacts
+                    .get(originId)
+                    .exceptions()
+                    .forEach(
+                        (part, nodeIds) -> {
+                          if (part < artifact.blobCount()
+                              && Objects.requireNonNull(artifact.origins()).findArtifactId(part)
+                                  == originId) {
+                            exceptions.put(part, nodeIds);
+                          }
+                        }));
+    return artifact.toRecord(getTable(artifact.tableId()), exceptions);
   }
 
   int countArtifacts() {
@@ -105,6 +139,10 @@ final class ArtifactTable {
     PlacementTable table = getTable(commit.tableId());
     int[] checkedIds = null;
     for (int part = 0; part < commit.blobCount(); part++) {
+      if (commit.findOriginId(part) != 0) {
+        checkOrigin(commit, part);
+        continue;
+      }
       int[] holderIds = commit.exceptions().get(part);
       if (holderIds == null && table.version() != commit.tableVersion()) {
         throw new DeltaspanException(
@@ -118,6 +156,19 @@ final class ArtifactTable {
     }
   }
 
+  private void checkOrigin(ArtifactCommit commit, int part) {
+    ArtifactEntry origin = artifacts.get(commit.findOriginId(part));
+    if (origin == null
+        || origin.tableId() != commit.tableId()
+        || part >= origin.blobCount()
+        || !origin.storesPart(part)) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "artifact %d of table %d does not store part %d"
+              .formatted(commit.findOriginId(part), commit.tableId(), part));
+    }
+  }
+
   /** Adds an artifact that has one owner. {@link #checkCommit} must have accepted it. */
   void addArtifact(long id, ArtifactCommit commit) {
     ArtifactEntry artifact =
@@ -128,6 +179,13 @@ final class ArtifactTable {
             commit.blobCount(),
             commit.hasManifest(),
             commit.sizeBytes());
+    if (commit.origins() != null) {
+      artifact =
+          artifact.replaceOrigins(
+              PartOrigins.collectRuns(
+                  commit.blobCount(),
+                  part -> commit.findOriginId(part) == 0 ? id : commit.findOriginId(part)));
+    }
     if (commit.blobCount() > getTable(commit.tableId()).countParts()) {
       extendTable(
           commit.tableId(), commit.blobCount(), commit.exceptions(), commit.maxGroupParts());
@@ -230,9 +288,34 @@ final class ArtifactTable {
         putArtifact(artifact.addRetainCount(-1));
       } else {
         releasedIds.addAll(getReferences(releasedId));
-        addTombstone(releasedId);
+        sharingIds.remove(releasedId);
+        deleteUnsharedParts(releasedId);
+        if (artifact != null) {
+          artifact
+              .streamOriginIds()
+              .filter(originId -> !isReadable(originId))
+              .forEach(this::deleteUnsharedParts);
+        }
       }
     }
+  }
+
+  private void deleteUnsharedParts(long id) {
+    BitSet sharedParts = new BitSet();
+    for (long sharingId : sharingIds) {
+      sharedParts.or(Objects.requireNonNull(artifacts.get(sharingId).origins()).findParts(id));
+    }
+    if (sharedParts.isEmpty()) {
+      addTombstone(id);
+    } else {
+      putArtifact(artifacts.get(id).keepOnly(sharedParts));
+      trimCount++;
+    }
+  }
+
+  /** Counts the deletions of some parts of an artifact. It is not replicated. */
+  long countTrims() {
+    return trimCount;
   }
 
   /** Deletes an artifact or aborts an intent. */
@@ -292,6 +375,9 @@ final class ArtifactTable {
   void putArtifact(ArtifactEntry artifact) {
     if (artifacts.put(artifact.id(), artifact) == null) {
       countArtifact(artifact, 1);
+      if (artifact.streamOriginIds().findAny().isPresent()) {
+        sharingIds.add(artifact.id());
+      }
       placementRevision += artifact.exceptions().isEmpty() ? 0 : 1;
     }
     placements = null;
@@ -333,6 +419,7 @@ final class ArtifactTable {
 
   private ArtifactEntry getEntry(long id) {
     return findArtifact(id)
+        .filter(artifact -> !artifact.isDeleted())
         .orElseThrow(
             () ->
                 new DeltaspanException(ErrorCode.NOT_FOUND, "artifact " + id + " does not exist"));

@@ -248,6 +248,16 @@ public final class Catalog implements ReplicatedState {
     return snapshots.getSnapshot(name);
   }
 
+  /** Returns the snapshot that the job reads: for a load its base, if it is a derivation. */
+  public synchronized Optional<SnapshotRecord> findSnapshot(JobRequest request) {
+    return jobs.findSnapshot(request);
+  }
+
+  /** Changes whenever some parts of an artifact are deleted, and others remain. */
+  public synchronized long countTrims() {
+    return artifacts.countTrims();
+  }
+
   /** Returns the first snapshots whose name sorts after {@code afterName}. */
   public synchronized List<SnapshotRecord> listSnapshots(String afterName, int limit) {
     return snapshots.streamSnapshots(afterName).limit(limit).toList();

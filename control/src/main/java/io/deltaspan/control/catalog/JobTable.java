@@ -71,6 +71,7 @@ final class JobTable {
     }
     if (request.kind() == JobKind.LOAD) {
       checkNameUnbound(request.snapshotName());
+      var _ = findSnapshot(request);
     } else {
       checkInputs(request);
     }
@@ -91,7 +92,7 @@ final class JobTable {
       throw createConflict("job " + jobId + " has finished");
     }
     for (long inputId : plan.inputIds()) {
-      if (artifacts.findArtifact(inputId).isEmpty()) {
+      if (!artifacts.isReadable(inputId)) {
         throw createConflict("artifact %d, an input of %s, was deleted".formatted(inputId, jobId));
       }
     }
@@ -122,8 +123,11 @@ final class JobTable {
       JobEntry entry, StagePlan plan, CommittedStep step, boolean lastStep, long nowMillis) {
     JobKind kind = entry.status().kind();
     // Nothing reads a verification's artifact, so it does not keep a deleted snapshot's blobs.
-    if (kind != JobKind.VERIFY) {
+    // A build shares single blobs of its base, and does not keep the others.
+    if (kind != JobKind.VERIFY && kind != JobKind.LOAD) {
       plan.inputIds().stream()
+          .filter(
+              inputId -> kind != JobKind.INDEX || inputId == entry.status().snapshotArtifactId())
           .filter(inputId -> !entry.listCheckpointIds().contains(inputId))
           .forEach(inputId -> artifacts.addReference(step.artifactId(), inputId));
     }
@@ -180,11 +184,32 @@ final class JobTable {
     }
   }
 
+  /** Returns the snapshot that the job reads: for a load its base, if it is a derivation. */
+  Optional<SnapshotRecord> findSnapshot(JobRequest request) {
+    if (request.kind() != JobKind.LOAD) {
+      return Optional.of(snapshots.getSnapshot(request.snapshotName()));
+    }
+    return request.snapshotArtifactId() == 0
+        ? Optional.empty()
+        : Optional.of(
+            snapshots
+                .findByArtifact(request.snapshotArtifactId())
+                .orElseThrow(
+                    () ->
+                        createConflict(
+                            "the base of snapshot "
+                                + request.snapshotName()
+                                + " was deleted during the submission")));
+  }
+
   /** Returns the artifacts that the next step of {@code request} reads, the snapshot's first. */
   List<Long> listInputIds(JobRequest request, SnapshotRecord snapshot) {
     Set<Long> inputIds = new LinkedHashSet<>(List.of(snapshot.load().artifactId()));
     if (request.kind() == JobKind.SSSP && snapshot.index() != null) {
       inputIds.add(snapshot.index().artifactId());
+    }
+    if (request.kind() == JobKind.INDEX && snapshot.index() == null) {
+      snapshots.findBaseIndexId(snapshot).ifPresent(inputIds::add);
     }
     if (request.inputJobId() != null) {
       JobEntry input = jobs.getJob(request.inputJobId());
@@ -346,9 +371,10 @@ final class JobTable {
   }
 
   private static boolean pinsSnapshot(JobStatus job, long snapshotArtifactId) {
-    boolean hasResults = job.state() == JobState.COMPLETE && job.kind() != JobKind.VERIFY;
+    boolean hasResults =
+        job.state() == JobState.COMPLETE && job.kind() != JobKind.VERIFY && !job.kind().isBuild();
     return job.snapshotArtifactId() == snapshotArtifactId
-        && !job.kind().isBuild()
+        && job.kind() != JobKind.INDEX
         && (hasResults || !job.state().isTerminal());
   }
 

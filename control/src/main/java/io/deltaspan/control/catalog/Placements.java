@@ -1,5 +1,6 @@
 package io.deltaspan.control.catalog;
 
+import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
 import java.util.List;
@@ -50,8 +51,18 @@ public record Placements(
     public long[] sumByGroup(ToLongFunction<ArtifactEntry> valuePerBlob) {
       long[] sumsByBlobCount = new long[groups.countParts() + 1];
       for (ArtifactEntry artifact : artifacts) {
-        sumsByBlobCount[Math.min(artifact.blobCount(), groups.countParts())] +=
-            valuePerBlob.applyAsLong(artifact);
+        long value = valuePerBlob.applyAsLong(artifact);
+        PartOrigins origins = artifact.origins();
+        if (origins == null) {
+          sumsByBlobCount[Math.min(artifact.blobCount(), groups.countParts())] += value;
+          continue;
+        }
+        for (int run = 0; run < origins.partEnds().length; run++) {
+          if (origins.artifactIds()[run] == artifact.id()) {
+            sumsByBlobCount[origins.partEnds()[run]] += value;
+            sumsByBlobCount[run == 0 ? 0 : origins.partEnds()[run - 1]] -= value;
+          }
+        }
       }
       long[] sums = new long[groups.countGroups()];
       long partSum = 0;

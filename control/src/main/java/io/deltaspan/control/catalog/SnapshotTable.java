@@ -4,9 +4,13 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.SnapshotRecord;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,26 @@ final class SnapshotTable {
             () ->
                 new DeltaspanException(
                     ErrorCode.NOT_FOUND, "snapshot " + name + " does not exist"));
+  }
+
+  Optional<SnapshotRecord> findByArtifact(long artifactId) {
+    return snapshots.values().stream()
+        .filter(snapshot -> snapshot.load().artifactId() == artifactId)
+        .findAny();
+  }
+
+  /** Returns the index of the latest snapshot that has one and stores parts of {@code derived}. */
+  Optional<Long> findBaseIndexId(SnapshotRecord derived) {
+    Set<Long> originIds =
+        artifacts.findArtifact(derived.load().artifactId()).stream()
+            .flatMap(artifact -> artifact.streamOriginIds().boxed())
+            .collect(Collectors.toSet());
+    return snapshots.values().stream()
+        .filter(
+            snapshot ->
+                snapshot.index() != null && originIds.contains(snapshot.load().artifactId()))
+        .max(Comparator.comparingLong(snapshot -> snapshot.load().artifactId()))
+        .map(snapshot -> Objects.requireNonNull(snapshot.index()).artifactId());
   }
 
   /** Returns the snapshots whose name sorts after {@code afterName}, in order. */

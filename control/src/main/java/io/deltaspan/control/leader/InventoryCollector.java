@@ -50,6 +50,7 @@ final class InventoryCollector {
   private final Set<Integer> listingIds = ConcurrentHashMap.newKeySet();
   private final Semaphore listingSlots = new Semaphore(MAX_CONCURRENT_LISTINGS, true);
   private final AtomicLong revision = new AtomicLong();
+  private long trimCount;
 
   InventoryCollector(LeaderContext context, Membership membership) {
     this.context = context;
@@ -199,6 +200,12 @@ final class InventoryCollector {
   private void startListings() {
     Map<Integer, Member> members = membership.getMembers();
     entries.keySet().retainAll(members.keySet());
+    long latestTrimCount = context.catalog().countTrims();
+    if (trimCount != latestTrimCount) {
+      // No tombstone names a deleted part, so its copies are found as surplus.
+      trimCount = latestTrimCount;
+      members.keySet().forEach(this::requestInventory);
+    }
     long listedCount = (long) members.size() * context.catalog().countArtifacts();
     Duration maxAge =
         context

@@ -320,7 +320,8 @@ final class StepAttempt {
     int replicaCount = context.catalog().getSettings().countReplicas();
     for (int index = 0; index < parts.size(); index++) {
       PartPlacement part = parts.get(index);
-      if (part.partIndex() != index || part.nodeIds().length != replicaCount) {
+      if (part.partIndex() != index
+          || (!part.sharesBlob() && part.nodeIds().length != replicaCount)) {
         throw new DeltaspanException(
             ErrorCode.INTERNAL,
             "the step wrote part %d with %d copies; expected part %d with %d"

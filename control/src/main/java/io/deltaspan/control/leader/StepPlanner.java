@@ -48,10 +48,10 @@ final class StepPlanner {
   }
 
   Inputs getInputs(JobRequest request) {
-    if (request.kind() == JobKind.LOAD) {
+    SnapshotRecord snapshot = catalog.findSnapshot(request).orElse(null);
+    if (snapshot == null) {
       return new Inputs(null, List.of());
     }
-    SnapshotRecord snapshot = catalog.getSnapshot(request.snapshotName());
     return new Inputs(snapshot, catalog.getArtifacts(catalog.listInputIds(request, snapshot)));
   }
 
@@ -157,7 +157,7 @@ final class StepPlanner {
     Set<Integer> readableIds = getIds(readableNodes);
     for (ArtifactRecord artifact : artifacts) {
       for (int part = 0; part < artifact.partCount(); part++) {
-        BlobId blobId = new BlobId(artifact.artifactId(), part);
+        BlobId blobId = artifact.resolveBlob(part);
         if (Arrays.stream(artifact.findHolderIds(part))
             .noneMatch(
                 nodeId ->

@@ -26,7 +26,8 @@ final class DiskUsage {
     weights = new double[view.getIdLimit()];
     for (Placements.Table table : placements.tables().values()) {
       long[] groupBytes =
-          table.sumByGroup(artifact -> Math.ceilDiv(artifact.sizeBytes(), artifact.blobCount()));
+          table.sumByGroup(
+              artifact -> Math.ceilDiv(artifact.sizeBytes(), artifact.countStoredBlobs()));
       groupBytesByTable.put(table.getGroups().id(), groupBytes);
       for (int group = 0; group < groupBytes.length; group++) {
         for (int nodeId : table.getGroups().holderIds()[group]) {

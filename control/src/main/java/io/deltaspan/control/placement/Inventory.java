@@ -47,6 +47,9 @@ public record Inventory(BlobSet missing, BlobSet surplus) {
 
   private static int[] listExpectedParts(ArtifactEntry artifact, int[] tableParts, int nodeId) {
     int[] parts = selectPartsBelow(tableParts, artifact.blobCount());
+    if (artifact.origins() != null) {
+      parts = Arrays.stream(parts).filter(artifact::storesPart).toArray();
+    }
     Map<Integer, int[]> exceptions = artifact.exceptions();
     return exceptions.isEmpty()
         ? parts

@@ -55,6 +55,10 @@ public final class ReplicaCounter {
       }
     }
     for (int part = parts.nextSetBit(0); part >= 0; part = parts.nextSetBit(part + 1)) {
+      // An inventory may be older than the deletion of a part.
+      if (!artifact.storesPart(part)) {
+        continue;
+      }
       if (part < groups.countParts()) {
         addParts(view.selectLive(groups.findHolderIds(part)), -1);
       }

@@ -14,7 +14,7 @@ public final class SurplusCopies {
   /**
    * Streams, lazily, the surplus copies of {@code node} for which all of this holds now: neither
    * the blob's placement nor its group names the node, the group is not in {@code movingGroups},
-   * and all copies that the placement names are verified.
+   * and all copies that the placement names are verified. Copies of deleted parts are included too.
    */
   public static Stream<BlobId> streamRedundant(
       Placements placements, ReplicaView view, NodeStatus node, Set<Move.Group> movingGroups) {
@@ -25,10 +25,11 @@ public final class SurplusCopies {
               for (int part : surplus.getParts(artifact.id())) {
                 PlacementTable table = placements.getGroups(artifact.tableId());
                 int[] namedIds = artifact.findHolderIds(table, part);
-                if (!PlacementTable.containsNode(namedIds, node.getId())
-                    && !PlacementTable.containsNode(table.findHolderIds(part), node.getId())
-                    && !movingGroups.contains(new Move.Group(table.id(), table.findGroup(part)))
-                    && view.isReplicated(view.selectSources(namedIds, artifact.id(), part))) {
+                if (!artifact.storesPart(part)
+                    || (!PlacementTable.containsNode(namedIds, node.getId())
+                        && !PlacementTable.containsNode(table.findHolderIds(part), node.getId())
+                        && !movingGroups.contains(new Move.Group(table.id(), table.findGroup(part)))
+                        && view.isReplicated(view.selectSources(namedIds, artifact.id(), part)))) {
                   blobIds.accept(new BlobId(artifact.id(), part));
                 }
               }

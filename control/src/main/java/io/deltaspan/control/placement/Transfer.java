@@ -103,7 +103,7 @@ public final class Transfer {
     }
     return new Copy(
         new BlobId(artifact.id(), part),
-        artifact.sizeBytes() / artifact.blobCount(),
+        artifact.sizeBytes() / artifact.countStoredBlobs(),
         targetId,
         sourceIds.toIntArray());
   }
@@ -125,8 +125,9 @@ public final class Transfer {
   private IntStream streamParts(ArtifactEntry artifact) {
     int group = move.group().index();
     return IntStream.range(
-        table.getGroups().findFirstPart(group),
-        Math.min(table.getGroups().partEnds()[group], artifact.blobCount()));
+            table.getGroups().findFirstPart(group),
+            Math.min(table.getGroups().partEnds()[group], artifact.blobCount()))
+        .filter(artifact::storesPart);
   }
 
   private boolean isWritable(int nodeId) {

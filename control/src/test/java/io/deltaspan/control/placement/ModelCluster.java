@@ -3,6 +3,7 @@ package io.deltaspan.control.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.TestRequests;
@@ -80,6 +81,29 @@ final class ModelCluster {
   SnapshotRecord loadSnapshot(String name, int partCount, IntFunction<int[]> holderIdsOfPart) {
     commitStep(writeStep(TestRequests.createLoad(name, null), partCount, holderIdsOfPart));
     return catalog.getSnapshot(name);
+  }
+
+  /** Derives a snapshot that shares all parts of {@code base} but those in {@code changedParts}. */
+  SnapshotRecord deriveSnapshot(String name, SnapshotRecord base, Set<Integer> changedParts) {
+    ArtifactRecord stored = catalog.getArtifact(base.load().artifactId());
+    Step step =
+        writeStep(
+            createDerivation(name, stored.artifactId()),
+            stored.partCount(),
+            part -> changedParts.contains(part) ? stored.findHolderIds(part) : new int[0]);
+    step.parts()
+        .replaceAll(
+            part ->
+                changedParts.contains(part.partIndex())
+                    ? part
+                    : PartPlacement.shareBlob(stored.resolveBlob(part.partIndex())));
+    commitStep(step);
+    return catalog.getSnapshot(name);
+  }
+
+  static JobRequest createDerivation(String name, long baseId) {
+    ObjectNode fields = Json.MAPPER.valueToTree(TestRequests.createLoad(name, null));
+    return Json.fromTree(fields.put("snapshot_artifact_id", baseId), JobRequest.class);
   }
 
   /** Writes a result beside the snapshot, as far as its holders are up. */
@@ -198,7 +222,11 @@ final class ModelCluster {
       }
     }
     long snapshotId = request.snapshotArtifactId();
-    return new Step(jobId, artifactId, snapshotId == 0 ? artifactId : snapshotId, parts);
+    return new Step(
+        jobId,
+        artifactId,
+        snapshotId == 0 ? artifactId : catalog.getArtifact(snapshotId).table().id(),
+        parts);
   }
 
   private static Iterator<StoredParts> listCopies(Node node) {

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens artifacts for reading, from the local disk or from any replica. */
 public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator locator) {
+  /** Artifacts that share a blob also share its decoded forms. */
+  private BlobId resolveBlob(BlobId part) {
+    return client.hasLocalCopy(part) ? part : locator.resolveBlob(part);
+  }
+
   public PartSource openArtifact(long artifactId) {
     return new PartSource() {
       @Override
@@ -19,22 +24,23 @@ public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator 
 
       @Override
       public byte[] readRange(int partIndex, int offset, int length) {
-        BlobId id = new BlobId(artifactId, partIndex);
+        BlobId part = new BlobId(artifactId, partIndex);
+        BlobId id = resolveBlob(part);
         try {
           // Locating a blob may fetch all placements of its artifact from the leader.
           List<StorageNode> holders =
-              client.hasLocalCopy(id) ? List.of() : locator.findHolders(id, false);
+              client.hasLocalCopy(id) ? List.of() : locator.findHolders(part, false);
           return client.readRange(id, offset, length, holders);
         } catch (DeltaspanException _) {
           // The local copy may be damaged, or a repair may have moved the blob.
-          return client.readRange(id, offset, length, locator.findHolders(id, true));
+          return client.readRange(id, offset, length, locator.findHolders(part, true));
         }
       }
 
       @Override
       public <T> T getDecoded(int partIndex, Decoder<T> decoder) {
         return cache.getDecoded(
-            new BlobId(artifactId, partIndex), decoder, () -> readPart(partIndex));
+            resolveBlob(new BlobId(artifactId, partIndex)), decoder, () -> readPart(partIndex));
       }
 
       @Override

@@ -6,12 +6,14 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Locates replicas through the catalog, with a short-lived cache of placements. */
@@ -25,6 +27,10 @@ public final class CatalogLocator implements ReplicaLocator {
   /** The latest table of each id, so that cached artifacts share one instance of it. */
   private final Cache<Long, PlacementTable> tables = Caffeine.newBuilder().weakValues().build();
 
+  /** The origins of an artifact's parts never change. */
+  private final Cache<Long, Optional<PartOrigins>> origins =
+      Caffeine.newBuilder().maximumSize(10_000).build();
+
   public CatalogLocator(ControlPlane control, Supplier<List<NodeRecord>> knownNodes) {
     this.control = control;
     this.knownNodes = knownNodes;
@@ -33,6 +39,16 @@ public final class CatalogLocator implements ReplicaLocator {
   @Override
   public List<StorageNode> findHolders(BlobId id, boolean refresh) {
     return findHolderRecords(id, refresh).stream().map(NodeRecord::node).toList();
+  }
+
+  @Override
+  public BlobId resolveBlob(BlobId part) {
+    return origins
+        .get(
+            part.artifactId(),
+            id -> Optional.ofNullable(artifacts.get(id, this::fetchArtifact).origins()))
+        .map(runs -> new BlobId(runs.findArtifactId(part.partIndex()), part.partIndex()))
+        .orElse(part);
   }
 
   public List<NodeRecord> findHolderRecords(BlobId id, boolean refresh) {

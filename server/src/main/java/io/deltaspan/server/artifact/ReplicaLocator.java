@@ -9,4 +9,9 @@ import java.util.List;
 public interface ReplicaLocator {
   /** Returns the holders, live ones first; {@code refresh} asks not to use cached placements. */
   List<StorageNode> findHolders(BlobId id, boolean refresh);
+
+  /** Returns the blob that has the content of a part, which another artifact may store. */
+  default BlobId resolveBlob(BlobId part) {
+    return part;
+  }
 }

@@ -27,7 +27,7 @@ public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
             Objects.requireNonNullElse(request.prefix(), ""),
             parseTime(JobSubmitter.requireField("created_before", request.createdBefore())));
     List<String> jobIds = new ArrayList<>();
-    Set<String> pinnedSnapshots = new HashSet<>();
+    Set<Long> pinnedIds = new HashSet<>();
     control
         .streamJobs(JobFilter.ALL)
         .forEachOrdered(
@@ -36,7 +36,7 @@ public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
                   && planner.isSelected(job.user(), job.snapshotName(), job.submittedAtMillis())) {
                 jobIds.add(job.jobId());
               } else if (pinsSnapshot(job)) {
-                pinnedSnapshots.add(job.snapshotName());
+                pinnedIds.add(job.snapshotArtifactId());
               }
             });
     Stream<SnapshotRecord> snapshots =
@@ -48,8 +48,8 @@ public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
                 snapshot ->
                     planner.isSelected(
                         snapshot.user(), snapshot.name(), snapshot.createdAtMillis()))
+            .filter(snapshot -> !pinnedIds.contains(snapshot.load().artifactId()))
             .map(SnapshotRecord::name)
-            .filter(name -> !pinnedSnapshots.contains(name))
             .toList());
   }
 
@@ -63,7 +63,7 @@ public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
   private static boolean pinsSnapshot(JobStatus job) {
     return switch (job.kind()) {
       case SSSP, MST -> !job.state().isTerminal() || job.state() == JobState.COMPLETE;
-      case VERIFY -> !job.state().isTerminal();
+      case VERIFY, LOAD -> !job.state().isTerminal();
       default -> false;
     };
   }

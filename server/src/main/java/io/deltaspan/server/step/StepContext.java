@@ -9,14 +9,19 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.artifact.PartCache;
+import io.deltaspan.server.artifact.ReplicaLocator;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.StorageNode;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,6 +32,7 @@ final class StepContext {
   private final Map<Integer, StorageNode> readableNodes;
   private final List<StorageNode> participants;
   private final ArtifactReader reader;
+  private final Queue<PartPlacement> sharedParts = new ConcurrentLinkedQueue<>();
 
   StepContext(StepAssignment assignment, BlobClient client, PartCache cache) {
     this.assignment = assignment;
@@ -41,11 +47,35 @@ final class StepContext {
         new ArtifactReader(
             client,
             cache,
-            (id, _) ->
-                Arrays.stream(getHolderIds(id.artifactId(), id.partIndex()))
+            new ReplicaLocator() {
+              @Override
+              public List<StorageNode> findHolders(BlobId id, boolean refresh) {
+                return Arrays.stream(getHolderIds(id.artifactId(), id.partIndex()))
                     .mapToObj(readableNodes::get)
                     .filter(Objects::nonNull)
-                    .toList());
+                    .toList();
+              }
+
+              @Override
+              public BlobId resolveBlob(BlobId part) {
+                return Objects.requireNonNull(artifacts.get(part.artifactId()))
+                    .resolveBlob(part.partIndex());
+              }
+            });
+  }
+
+  /** Returns the artifacts that the step reads, the snapshot's first. */
+  List<ArtifactRecord> listInputs() {
+    return assignment.artifacts();
+  }
+
+  /** Makes a part of {@code input} the output's part of the same index, without a copy. */
+  void sharePart(ArtifactRecord input, int partIndex) {
+    sharedParts.add(PartPlacement.shareBlob(input.resolveBlob(partIndex)));
+  }
+
+  List<PartPlacement> listSharedParts() {
+    return List.copyOf(sharedParts);
   }
 
   JobRecord getJob() {

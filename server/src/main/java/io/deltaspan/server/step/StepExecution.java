@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,12 @@ final class StepExecution implements StepDriver.RunningStep {
       }
       CompletableFuture.allOf(workers.toArray(CompletableFuture<?>[]::new)).join();
       StepResult first = workers.getFirst().join();
-      result.complete(new StepResult(writer.awaitDurable(), first.output(), first.lastStep()));
+      result.complete(
+          new StepResult(
+              Stream.concat(writer.awaitDurable().stream(), program.listSharedParts().stream())
+                  .toList(),
+              first.output(),
+              first.lastStep()));
     } catch (RuntimeException | Error failure) {
       result.completeExceptionally(recordFailure(failure));
     } finally {

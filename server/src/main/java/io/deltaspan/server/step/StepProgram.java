@@ -2,6 +2,8 @@ package io.deltaspan.server.step;
 
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
+import io.deltaspan.storage.PartPlacement;
+import java.util.List;
 
 /** What every worker of a step runs. One instance serves all workers of a node. */
 interface StepProgram {
@@ -9,4 +11,9 @@ interface StepProgram {
   record Outcome(Object detail, WorkCounters counters, boolean lastStep) {}
 
   Outcome runWorker(Worker worker);
+
+  /** Returns the parts that this node's workers took over from an input, after they have ended. */
+  default List<PartPlacement> listSharedParts() {
+    return List.of();
+  }
 }
