@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping;
 
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.Arrays;
@@ -59,6 +60,25 @@ public final class MergedGraph {
                 .mapToLong(cell -> cell.keyBits)
                 .reduce(0, (left, right) -> left | right));
     cells.forEach(cell -> copyRows(cell, hubSlots));
+  }
+
+  /** The unrounded distances of one source by merged index, and the work of their search. */
+  public record Search(long[] distances, long scannedArcCount, long reachedArcCount) {}
+
+  /** Returns the merged index of a cell's first vertex; for the cell count, the vertex count. */
+  public int getCellStart(int cellIndex) {
+    return cellStarts[cellIndex];
+  }
+
+  /** Searches from {@code initialDistances} to the owned vertices and mirrors of one cell. */
+  public Search searchFromCell(WeightFormat format, int cellIndex, long[] initialDistances) {
+    CellDistances state = new CellDistances(format.toDistanceLayout(), graph.getSlotCount());
+    for (int index = 0; index * state.wordCount < initialDistances.length; index++) {
+      state.offerDistance(findOwner(cellIndex, index), initialDistances, index);
+    }
+    CellSearch search = new CellSearch(format, graph.getSlotCount());
+    search.visitCell(graph, state, WeightFormat.UNREACHABLE, Long.MAX_VALUE);
+    return new Search(state.distances, search.scannedArcCount, search.reachedArcCount);
   }
 
   /** Returns the merged index of an owned vertex of a cell, or of the hub that a mirror copies. */

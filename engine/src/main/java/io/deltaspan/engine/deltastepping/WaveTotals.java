@@ -66,12 +66,7 @@ public final class WaveTotals {
    */
   public List<SourceTotals> collectTotals(Exchange exchange) {
     long[] largestDistances = exchange.allReduce(maxDistances, Exchange.Reducer.MAX);
-    if (Arrays.stream(largestDistances).anyMatch(distance -> distance == WeightFormat.OVERFLOW)) {
-      throw new DeltaspanException(
-          ErrorCode.DISTANCE_OVERFLOW,
-          "a shortest distance exceeds the largest value of the snapshot's 64-bit weight type; "
-              + "load the graph with smaller weights or fewer decimals");
-    }
+    checkOverflow(largestDistances);
     long[] counts = exchange.allReduce(reachedCounts, Exchange.Reducer.SUM);
     List<BigDecimal> distanceSums =
         DecimalSums.sumAcrossWorkers(
@@ -84,5 +79,15 @@ public final class WaveTotals {
                     largestDistances[source],
                     distanceSums.get(source).stripTrailingZeros()))
         .toList();
+  }
+
+  /** Throws {@code DISTANCE_OVERFLOW} if any of {@code maxDistances} is saturated. */
+  public static void checkOverflow(long[] maxDistances) {
+    if (Arrays.stream(maxDistances).anyMatch(distance -> distance == WeightFormat.OVERFLOW)) {
+      throw new DeltaspanException(
+          ErrorCode.DISTANCE_OVERFLOW,
+          "a shortest distance exceeds the largest value of the snapshot's 64-bit weight type; "
+              + "load the graph with smaller weights or fewer decimals");
+    }
   }
 }

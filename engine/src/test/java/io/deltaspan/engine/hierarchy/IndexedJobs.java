@@ -14,8 +14,11 @@ import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
+import io.deltaspan.engine.hierarchy.query.CoreWaveRunner;
 import io.deltaspan.engine.hierarchy.query.IndexedWaveReader;
-import io.deltaspan.engine.hierarchy.query.IndexedWaveRunner;
+import io.deltaspan.engine.hierarchy.query.IndexedWaveTasks;
+import io.deltaspan.engine.hierarchy.query.SweepTotals;
+import io.deltaspan.engine.hierarchy.query.WavePlan;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WordScale;
@@ -25,6 +28,7 @@ import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestTasks;
 import io.deltaspan.testing.TestWorkers;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -63,6 +67,34 @@ public record IndexedJobs(
     return IndexSummary.load(index, snapshot.layout().countCells()).levels.size();
   }
 
+  public WavePlan planWave(long[] sourceAddresses, int workerCount) {
+    IndexSummary summary = IndexSummary.load(index, snapshot.layout().countCells());
+    return WavePlan.create(
+        snapshot.layout(), summary, sourceAddresses, workerCount, LARGE_BUDGET_BYTES);
+  }
+
+  public WaveOutput runTasks(WavePlan plan, int nodeCount, long orderSeed, MemoryArtifact wave) {
+    byte[] totals =
+        TestTasks.runTasks(
+            nodeCount,
+            orderSeed,
+            wave,
+            node -> new IndexedWaveTasks(node, snapshot.layout(), index, plan));
+    return SweepTotals.decodeWave(graph.weightFormat(), plan, List.of(totals));
+  }
+
+  private WaveOutput runCoreWave(
+      long[] sourceAddresses, int workerCount, long orderSeed, MemoryArtifact wave) {
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    WaveRequest request = new WaveRequest(sourceAddresses, 0, null, 0);
+    return TestWorkers.runWorkers(
+            workerCount,
+            orderSeed,
+            wave,
+            worker -> CoreWaveRunner.runWave(worker, assigned, index, request))
+        .getFirst();
+  }
+
   /**
    * Runs one wave and checks it. Returns its counters, or zeros if a distance overflows.
    *
@@ -73,19 +105,13 @@ public record IndexedJobs(
     SequentialDijkstra oracle = new SequentialDijkstra(graph);
     long[][] expected =
         Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toArray(long[][]::new);
-    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
-    WaveRequest request = new WaveRequest(findAddresses(snapshot, sourceIds), 0, null, 0);
     MemoryArtifact wave = new MemoryArtifact();
-    long maxReplicatedBytes = distributed ? -1 : Long.MAX_VALUE;
-    Supplier<List<WaveOutput>> job =
+    long[] sourceAddresses = findAddresses(snapshot, sourceIds);
+    Supplier<WaveOutput> job =
         () ->
-            TestWorkers.runWorkers(
-                workerCount,
-                orderSeed,
-                wave,
-                worker ->
-                    IndexedWaveRunner.runWave(
-                        worker, assigned, index, request, maxReplicatedBytes));
+            distributed
+                ? runCoreWave(sourceAddresses, workerCount, orderSeed, wave)
+                : runTasks(planWave(sourceAddresses, workerCount), workerCount, orderSeed, wave);
     if (Arrays.stream(expected)
         .flatMapToLong(Arrays::stream)
         .anyMatch(distance -> distance == OVERFLOW)) {
@@ -95,7 +121,7 @@ public record IndexedJobs(
               error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DISTANCE_OVERFLOW));
       return WorkCounters.ZERO;
     }
-    WaveOutput waveOutput = job.get().getFirst();
+    WaveOutput waveOutput = job.get();
     assertThat(waveOutput.sources()).hasSize(sourceIds.length);
     for (int source = 0; source < sourceIds.length; source++) {
       TestJobs.verifyTotals(

@@ -6,6 +6,7 @@ import io.deltaspan.common.FormatVersion;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -103,14 +104,40 @@ public final class WavePart {
   }
 
   public byte[] toByteArray() {
+    return toByteArray(new byte[0]);
+  }
+
+  /** Returns the part, with a {@code trailer} after the last column that reads ignore. */
+  public byte[] toByteArray(byte[] trailer) {
     if (header.getSize() != getOffsetPosition(sourceCount + 1)) {
       throw new IllegalStateException("a wave part needs exactly " + sourceCount + " columns");
     }
-    return new ByteWriter(header.getSize() + minima.getSize() + columns.getSize())
+    return new ByteWriter(header.getSize() + minima.getSize() + columns.getSize() + trailer.length)
         .putBytes(header.getArray(), 0, header.getSize())
         .putBytes(minima.getArray(), 0, minima.getSize())
         .putBytes(columns.getArray(), 0, columns.getSize())
+        .putBytes(trailer, 0, trailer.length)
         .getArray();
+  }
+
+  public static byte[] readTrailer(byte[] content) {
+    return Arrays.copyOfRange(
+        content, readOffset(content, readSourceCount(content)), content.length);
+  }
+
+  /** Returns one part with the columns of all {@code parts}, which have no reference. */
+  public static byte[] concatenate(List<byte[]> parts, byte[] trailer) {
+    WavePart joined = new WavePart(parts.stream().mapToInt(WavePart::readSourceCount).sum());
+    for (byte[] content : parts) {
+      int count = readSourceCount(content);
+      joined.minima.putBytes(content, getOffsetPosition(count + 1), count * Long.BYTES);
+      for (int source = 0; source < count; source++) {
+        int start = readOffset(content, source);
+        joined.columns.putBytes(content, start, readOffset(content, source + 1) - start);
+        joined.appendOffset();
+      }
+    }
+    return joined.toByteArray(trailer);
   }
 
   /** Returns each source's smallest distance in the cell; queries skip cells by it. */

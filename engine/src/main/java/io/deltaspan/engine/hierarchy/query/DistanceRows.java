@@ -10,6 +10,9 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
  * buffer.
  */
 public final class DistanceRows {
+  /** The sources that a group of the first level sweeps together. */
+  public static final int BLOCK_WIDTH = 64;
+
   private final DistanceLayout layout;
   private long[] distances = new long[0];
   private int rowCount;
@@ -28,11 +31,11 @@ public final class DistanceRows {
             distances, Math.multiplyExact(rowCount, width * getWordCount()), 0);
   }
 
-  int getRowCount() {
+  public int getRowCount() {
     return rowCount;
   }
 
-  int getWordCount() {
+  public int getWordCount() {
     return layout.getWordCount();
   }
 

@@ -119,6 +119,9 @@ public final class IndexedWaveRunner {
 
   private WaveOutput runWave(WaveRequest request, long maxReplicatedBytes) {
     boolean replicated = loadUpperLevels(request.sourceAddresses().length, maxReplicatedBytes);
+    if (!replicated) {
+      return CoreWaveRunner.runWave(worker, snapshot, indexParts, request);
+    }
     int width = describeCosts(replicated).chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
     WaveSweep.Result result =

@@ -5,7 +5,7 @@ import io.deltaspan.runtime.WorkCounters;
 import java.util.function.DoubleConsumer;
 
 /** A {@link WaveSearch} of the graph that a level leaves, which yields blocks of sources. */
-interface LevelSearch {
+public interface LevelSearch {
   /** See {@link WaveSearch#addSeed}. */
   void addSeed(int source, int member, int coreIndex, long[] distance);
 

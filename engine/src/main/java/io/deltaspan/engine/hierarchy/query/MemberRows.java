@@ -3,8 +3,11 @@ package io.deltaspan.engine.hierarchy.query;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.hierarchy.GroupOwners;
+import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.runtime.Exchange;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -18,12 +21,10 @@ final class MemberRows implements Exchange.FrameHandler {
   /** Writes the record for {@link #handleFrame} that gives a member the selected {@code rows}. */
   void writeBlock(
       ByteWriter output, int member, int firstSource, DistanceRows distances, int[] rows) {
-    int length = codec.encodeRows(distances, rows);
     output
         .putVarLong(member)
         .putVarLong(firstSource)
-        .putVarLong(length)
-        .putBytes(codec.getArray(), 0, length);
+        .putByteArray(codec.encodeRows(distances, rows));
   }
 
   @Override
@@ -35,11 +36,10 @@ final class MemberRows implements Exchange.FrameHandler {
 
   /** Removes the blocks from {@code firstSource} on that fill {@code output}, and decodes them. */
   void takeBlocks(int member, int firstSource, DistanceRows output) {
+    List<byte[]> taken = new ArrayList<>();
     for (int column = 0; column < output.getWidth(); column += GroupOwners.BLOCK_WIDTH) {
-      byte[] block =
-          Objects.requireNonNull(blocks.remove(new BlockKey(member, firstSource + column)));
-      int width = Math.min(GroupOwners.BLOCK_WIDTH, output.getWidth() - column);
-      RowCodec.decodeRows(block, output, column, width);
+      taken.add(Objects.requireNonNull(blocks.remove(new BlockKey(member, firstSource + column))));
     }
+    RowCodec.decodeBlocks(taken, GroupOwners.BLOCK_WIDTH, output);
   }
 }

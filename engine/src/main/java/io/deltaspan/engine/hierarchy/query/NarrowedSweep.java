@@ -4,7 +4,6 @@ import static io.deltaspan.format.DistanceLayout.WORD_BITS;
 import static io.deltaspan.format.DistanceLayout.WORD_MASK;
 import static io.deltaspan.format.WeightFormat.OVERFLOW;
 
-import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepArcs;
@@ -46,7 +45,7 @@ final class NarrowedSweep {
   /** Returns the bytes of the converted arcs and inputs. */
   static long estimateBytes(SweepProgram program) {
     return 28L * program.inArcs().getArcCount()
-        + 16L * GroupOwners.BLOCK_WIDTH * program.inputCount();
+        + 16L * DistanceRows.BLOCK_WIDTH * program.inputCount();
   }
 
   /** Leaves a source's summary null, and its targets undefined, if its distances do not fit. */

@@ -2,9 +2,12 @@ package io.deltaspan.engine.hierarchy.query;
 
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepArcs;
 import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.result.DistanceCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -32,6 +35,18 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
     int position = IntArrayList.wrap(program.localIndexes()).indexOf(sourceLocalIndex);
     return runSearch(
         layout, program, List.of(new Start(position, new long[layout.getWordCount()])));
+  }
+
+  /** Continues in a group from the {@link #coreDistances} of the search in one of its members. */
+  static UpwardSearch runSearch(DistanceLayout layout, GroupIndex group, int member, long[] exit) {
+    int[] positions = group.memberPositions().get(member);
+    List<Start> starts = new ArrayList<>();
+    for (int coreIndex = 0; coreIndex < positions.length; coreIndex++) {
+      if (exit[coreIndex * layout.getWordCount()] != UNREACHABLE) {
+        starts.add(new Start(positions[coreIndex], layout.getDistance(exit, coreIndex)));
+      }
+    }
+    return runSearch(layout, group.program(), starts);
   }
 
   /** Searches from several vertices at once. */
@@ -68,6 +83,14 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
         positions.toIntArray(),
         distances.toLongArray(),
         Arrays.copyOf(values, program.inputCount() * wordCount));
+  }
+
+  /** Writes {@link #coreDistances} with {@link DistanceCodec}, and returns {@code output}. */
+  ByteWriter writeExit(DistanceLayout layout, ByteWriter output) {
+    int wordCount = layout.getWordCount();
+    DistanceCodec.writeDistances(
+        output, coreDistances, 0, coreDistances.length / wordCount, wordCount);
+    return output;
   }
 
   /** Returns this search with only what a sweep needs. */

@@ -25,6 +25,10 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep, T
       VectorShape.forBitSize(
           Integer.getInteger(VECTOR_BITS_PROPERTY, VectorShape.preferredShape().vectorBitSize()));
 
+  /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
+  public static final boolean HAS_INTRINSICS =
+      !System.getProperty("java.vm.info", "").contains("emulated-client");
+
   /** Fewer sources are faster in the scalar sweep. */
   static final int MIN_SOURCE_COUNT = 3;
 

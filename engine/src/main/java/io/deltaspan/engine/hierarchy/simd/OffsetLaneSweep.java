@@ -2,7 +2,6 @@ package io.deltaspan.engine.hierarchy.simd;
 
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
-import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.SweepSummary;
 import io.deltaspan.engine.hierarchy.query.SweepTask;
@@ -179,7 +178,7 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
   @Override
   int chooseLaneCount(SweepTask task, int remainingCount) {
     int narrowCount = NARROW_VECTOR_COUNT * vectorLength;
-    return remainingCount > 2 * narrowCount && task.coreRows().getWidth() > GroupOwners.BLOCK_WIDTH
+    return remainingCount > 2 * narrowCount && task.coreRows().getWidth() > DistanceRows.BLOCK_WIDTH
         ? WIDE_VECTOR_COUNT * vectorLength
         : narrowCount;
   }

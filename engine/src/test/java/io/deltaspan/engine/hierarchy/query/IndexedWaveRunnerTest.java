@@ -11,18 +11,16 @@ import static io.deltaspan.format.WeightFormat.OVERFLOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.SourceTotals;
-import io.deltaspan.engine.deltastepping.WaveRequest;
+import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.IndexedJobs;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
-import io.deltaspan.testing.TestWorkers;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
@@ -102,13 +100,11 @@ class IndexedWaveRunnerTest {
     SplittableRandom random = new SplittableRandom(5);
     TestGraph graph = scaleWeights(createGrid(24, false, random), 5, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, NO_HUBS, 0);
-    AssignedSnapshot assigned = snapshot.assignCells(1);
-    MemoryArtifact index = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES).index();
-    WaveRequest request =
-        new WaveRequest(findAddresses(snapshot, graph.drawVertexIds(12, random)), 0, null, 0);
+    IndexedJobs jobs = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES);
+    MemoryArtifact index = jobs.index();
     MemoryArtifact wave = new MemoryArtifact();
-    TestWorkers.runWorkers(
-        1, 0, wave, worker -> IndexedWaveRunner.runWave(worker, assigned, index, request));
+    jobs.runTasks(
+        jobs.planWave(findAddresses(snapshot, graph.drawVertexIds(12, random)), 1), 1, 0, wave);
     int[] sources = IntStream.range(0, 12).toArray();
     int[] targets = {3, 50, 90, 110};
     long[][] expected =
@@ -140,26 +136,22 @@ class IndexedWaveRunnerTest {
     SplittableRandom random = new SplittableRandom(4);
     TestGraph graph = createGrid(30, false, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 8, NO_HUBS, 0);
-    AssignedSnapshot assigned = snapshot.assignCells(1);
-    MemoryArtifact index = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES).index();
-    WaveRequest request =
-        new WaveRequest(findAddresses(snapshot, graph.drawVertexIds(500, random)), 0, null, 0);
+    IndexedJobs jobs = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES);
+    IndexSummary summary = IndexSummary.load(jobs.index(), snapshot.layout().countCells());
+    long[] sources = findAddresses(snapshot, graph.drawVertexIds(500, random));
     LongFunction<List<SourceTotals>> runWave =
         budgetBytes ->
-            TestWorkers.runWorkers(
+            jobs.runTasks(
+                    WavePlan.create(snapshot.layout(), summary, sources, 1, budgetBytes),
                     1,
                     0,
-                    budgetBytes,
-                    new MemoryArtifact(),
-                    worker -> IndexedWaveRunner.runWave(worker, assigned, index, request))
-                .getFirst()
+                    new MemoryArtifact())
                 .sources();
-    List<SourceTotals> narrowWave = runWave.apply(1 << 20);
+    List<SourceTotals> narrowWave = runWave.apply(1 << 14);
     assertThat(narrowWave).hasSizeBetween(1, 499);
     assertThat(runWave.apply(1 << 30))
         .hasSize(500)
         .startsWith(narrowWave.toArray(SourceTotals[]::new));
-    assertThatThrownBy(() -> runWave.apply(1000)).hasMessageContaining("memory budget");
   }
 
   @Test
@@ -187,15 +179,10 @@ class IndexedWaveRunnerTest {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, NO_HUBS, 0);
     TestGraph otherGraph = scaleWeights(graph, 5, random);
     TestSnapshot other = TestSnapshots.createSnapshot(otherGraph, 1, NO_HUBS, 0);
-    MemoryArtifact index = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES).index();
+    IndexedJobs jobs = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES);
     MemoryArtifact otherIndex = buildIndex(otherGraph, other, 1, LARGE_BUDGET_BYTES).index();
     MemoryArtifact wave = new MemoryArtifact();
-    WaveRequest request = new WaveRequest(new long[] {0, 1, 2}, 0, null, 0);
-    TestWorkers.runWorkers(
-        1,
-        0,
-        wave,
-        worker -> IndexedWaveRunner.runWave(worker, snapshot.assignCells(1), index, request));
+    jobs.runTasks(jobs.planWave(new long[] {0, 1, 2}, 1), 1, 0, wave);
     IndexedWaveReader reader = new IndexedWaveReader(wave, otherIndex, DistanceLayout.FIXED_POINT);
     assertThatThrownBy(() -> reader.readDistances(0, 0)).hasMessageContaining("checksum");
     assertThatThrownBy(() -> reader.readDistances(0, new int[] {0, 1, 2}, new int[] {0}))

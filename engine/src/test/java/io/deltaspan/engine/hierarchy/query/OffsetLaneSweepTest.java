@@ -6,7 +6,6 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.hierarchy.ChildJvm;
-import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.simd.IntLaneSweep;
 import io.deltaspan.engine.hierarchy.simd.LaneSweep;
 import io.deltaspan.engine.hierarchy.simd.LongLaneSweep;
@@ -86,8 +85,8 @@ class OffsetLaneSweepTest {
     SweepProgram program = drawProgram(new SplittableRandom(1), 1000, () -> 1, 0);
     assertThat(CellSweeper.choosePassWidth(program, 1L << 30))
         .isEqualTo(OffsetLaneSweep.MAX_LANE_COUNT);
-    assertThat(CellSweeper.choosePassWidth(program, 1 << 20)).isEqualTo(GroupOwners.BLOCK_WIDTH);
-    assertThat(CellSweeper.choosePassWidth(program, 0)).isEqualTo(GroupOwners.BLOCK_WIDTH);
+    assertThat(CellSweeper.choosePassWidth(program, 1 << 20)).isEqualTo(DistanceRows.BLOCK_WIDTH);
+    assertThat(CellSweeper.choosePassWidth(program, 0)).isEqualTo(DistanceRows.BLOCK_WIDTH);
   }
 
   /** Ranges lie around each type's limit, and bases around the limits of the checksum. */

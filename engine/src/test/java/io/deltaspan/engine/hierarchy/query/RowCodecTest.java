@@ -2,9 +2,11 @@ package io.deltaspan.engine.hierarchy.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,16 +33,15 @@ class RowCodecTest {
       rows.setColumn(source, columns[source]);
     }
     int[] selected = IntStream.range(0, 250).map(index -> index + random.nextInt(50)).toArray();
-    RowCodec codec = new RowCodec();
-    int length = codec.encodeRows(rows, selected);
+    byte[] block = new RowCodec().encodeRows(rows, selected);
 
     DistanceRows copy = new DistanceRows(layout);
-    copy.resize(selected.length, 5 + width);
-    RowCodec.decodeRows(Arrays.copyOf(codec.getArray(), length), copy, 5, width);
+    copy.resize(selected.length, 2 * width);
+    RowCodec.decodeBlocks(List.of(block, block), width, copy);
 
-    for (int source = 0; source < width; source++) {
-      long[] column = columns[source];
-      assertThat(copy.copyColumn(5 + source))
+    for (int source = 0; source < 2 * width; source++) {
+      long[] column = columns[source % width];
+      assertThat(copy.copyColumn(source))
           .isEqualTo(
               Arrays.stream(selected)
                   .boxed()

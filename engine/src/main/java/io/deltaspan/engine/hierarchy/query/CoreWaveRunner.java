@@ -1,0 +1,239 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.deltastepping.CellTable;
+import io.deltaspan.engine.deltastepping.SearchGraph;
+import io.deltaspan.engine.deltastepping.SearchOptions;
+import io.deltaspan.engine.deltastepping.WaveOutput;
+import io.deltaspan.engine.deltastepping.WaveRequest;
+import io.deltaspan.engine.deltastepping.WaveTotals;
+import io.deltaspan.engine.deltastepping.WaveWidth;
+import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.engine.hierarchy.GroupIndex;
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.CellGroups;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.result.DistanceCodec;
+import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.runtime.Worker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Computes and stores one wave as a collective stage, if the top graph is too large to replicate.
+ * It uses only the first level of the index, and searches what that leaves with distributed
+ * Δ-stepping. Its parts are those of {@link IndexedWaveTasks}.
+ */
+public final class CoreWaveRunner {
+  private static final double ESTIMATED_NANOS_PER_CORE_ARC = 40;
+  private static final double SEARCH_PROGRESS_SHARE = 0.7;
+
+  /** A cell or a group, and a source. */
+  private record SearchKey(int index, int source) {}
+
+  private final Worker worker;
+  private final Exchange exchange;
+  private final AssignedSnapshot snapshot;
+  private final PartSource indexParts;
+  private final DistanceLayout layout;
+  private final IndexLevel level;
+  private final CellGroups groups;
+  private final int[] rankOfGroup;
+  private final SortedMap<Integer, GroupIndex> ownGroups = new TreeMap<>();
+  private final List<SearchGraph> ownGraphs = new ArrayList<>();
+  private final Map<SearchKey, UpwardSearch> cellSearches = new HashMap<>();
+  private final Map<SearchKey, UpwardSearch> groupSearches = new HashMap<>();
+
+  /** The encoded rows of this worker's cells, for each block of sources. */
+  private final Map<Integer, List<byte[]>> blocksByCell = new HashMap<>();
+
+  private long sweptArcCount;
+
+  private CoreWaveRunner(Worker worker, AssignedSnapshot snapshot, PartSource indexParts) {
+    this.worker = worker;
+    this.snapshot = snapshot;
+    this.indexParts = indexParts;
+    exchange = worker.getExchange();
+    layout = snapshot.layout().weightFormat().toDistanceLayout();
+    level = IndexSummary.load(indexParts, snapshot.layout().countCells()).levels.getFirst();
+    groups = level.groups();
+    rankOfGroup = level.assignGroups(exchange.getWorkerCount());
+    for (int group = 0; group < rankOfGroup.length; group++) {
+      if (rankOfGroup[group] == exchange.getRank()) {
+        exchange.checkAborted();
+        ownGroups.put(group, level.loadGroup(indexParts, group));
+        ownGraphs.add(indexParts.getDecoded(level.firstPart() + group, GroupIndex.REMAINING_GRAPH));
+      }
+    }
+  }
+
+  /** Collective: computes a prefix of the request's sources. */
+  public static WaveOutput runWave(
+      Worker worker, AssignedSnapshot snapshot, PartSource indexParts, WaveRequest request) {
+    return new CoreWaveRunner(worker, snapshot, indexParts).runWave(request);
+  }
+
+  private WaveOutput runWave(WaveRequest request) {
+    int width = describeCosts().chooseWidth(worker, request);
+    LevelSearch search = createSearch(width, request.delta());
+    searchUpward(Arrays.copyOf(request.sourceAddresses(), width), search);
+    WorkCounters work =
+        search.runSearch(
+            fraction -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * fraction));
+    exchange.exchangeRecords(
+        outbox -> ownGroups.keySet().forEach(group -> sweepGroup(outbox, search, group, width)),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            blocksByCell
+                .computeIfAbsent(records.getVarInt(), _ -> new ArrayList<>())
+                .add(records.getByteArray());
+          }
+        });
+    WaveTotals totals = sweepCells(width);
+    exchange.recordWork(sweptArcCount, 0);
+    long[] sweepWork =
+        exchange.allReduce(
+            new long[] {sweptArcCount, sweptArcCount},
+            (left, right) -> new long[] {Math.max(left[0], right[0]), left[1] + right[1]});
+    return new WaveOutput(
+        totals.collectTotals(exchange),
+        work.add(WorkCounters.ofWork(sweepWork[0], sweepWork[1], exchange.getWorkerCount()))
+            .add(WorkCounters.collectTraffic(exchange)));
+  }
+
+  private LevelSearch createSearch(int width, long delta) {
+    return new LevelSearch.Top(
+        new CellTable(
+            exchange,
+            rankOfGroup,
+            ownGraphs,
+            snapshot.layout().weightFormat(),
+            width,
+            SearchOptions.withInitialDelta(delta)));
+  }
+
+  private WaveWidth describeCosts() {
+    List<SweepProgram> programs = ownGroups.values().stream().map(GroupIndex::program).toList();
+    long vertexCount = level.remainingVertexCount() / exchange.getWorkerCount();
+    return new WaveWidth(
+        programs.stream().mapToLong(SweepProgram::getMemoryBytes).sum()
+            + ownGraphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum()
+            + programs.stream().mapToLong(WaveSweeper::estimateGroupBytes).max().orElse(0),
+        ownGraphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum()
+            + 2L * Long.BYTES * layout.getWordCount() * vertexCount,
+        programs.stream().mapToInt(SweepProgram::countInputWords).max().orElse(0),
+        ESTIMATED_NANOS_PER_CORE_ARC
+            * (double) level.remainingArcCount()
+            / exchange.getWorkerCount(),
+        BLOCK_WIDTH,
+        BLOCK_WIDTH);
+  }
+
+  /** Collective: searches upward in each source's cell and group, and seeds {@code search}. */
+  private void searchUpward(long[] sourceAddresses, LevelSearch search) {
+    int wordCount = layout.getWordCount();
+    exchange.exchangeRecords(
+        outbox -> {
+          for (int source = 0; source < sourceAddresses.length; source++) {
+            int cell = VertexAddress.getCellIndex(sourceAddresses[source]);
+            if (snapshot.rankOfCell()[cell] == exchange.getRank()) {
+              int localIndex = VertexAddress.getLocalIndex(sourceAddresses[source]);
+              UpwardSearch upward = UpwardSearch.runSearch(layout, loadProgram(cell), localIndex);
+              cellSearches.put(new SearchKey(cell, source), upward.dropCoreDistances());
+              upward.writeExit(
+                  layout, outbox.beginRecord(rankOfGroup[groups.findGroup(cell)]).putInt(source));
+            }
+          }
+        },
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            int source = records.getInt();
+            int cell = VertexAddress.getCellIndex(sourceAddresses[source]);
+            int group = groups.findGroup(cell);
+            UpwardSearch upward =
+                UpwardSearch.runSearch(
+                    layout,
+                    Objects.requireNonNull(ownGroups.get(group)),
+                    cell - groups.firstMembers()[group],
+                    DistanceCodec.readDistances(records, wordCount));
+            upward.addSeeds(layout, search, source, group);
+            groupSearches.put(new SearchKey(group, source), upward.dropCoreDistances());
+          }
+        });
+  }
+
+  private SweepProgram loadProgram(int cell) {
+    return CellIndex.loadPart(indexParts, cell).program();
+  }
+
+  private static List<UpwardSearch> listSearches(
+      Map<SearchKey, UpwardSearch> searches, int index, int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(source -> searches.getOrDefault(new SearchKey(index, source), UpwardSearch.EMPTY))
+        .toList();
+  }
+
+  /** Sends the rows of the group's cells, and writes its part. */
+  private void sweepGroup(Exchange.Outbox outbox, LevelSearch search, int group, int width) {
+    GroupIndex index = Objects.requireNonNull(ownGroups.get(group));
+    List<byte[]> columns = new ArrayList<>();
+    for (int first = 0; first < width; first += BLOCK_WIDTH) {
+      exchange.checkAborted();
+      int firstSource = first;
+      List<byte[]> outputs =
+          WaveSweeper.getInstance(layout)
+              .sweepGroup(
+                  index,
+                  rows -> search.takeBlock(group, firstSource, rows),
+                  listSearches(groupSearches, group, first, Math.min(width, first + BLOCK_WIDTH)),
+                  true);
+      int cell = groups.firstMembers()[group];
+      for (byte[] rows : outputs.subList(0, outputs.size() - 1)) {
+        outbox.beginRecord(snapshot.rankOfCell()[cell]).putVarLong(cell++).putByteArray(rows);
+      }
+      columns.add(outputs.getLast());
+    }
+    sweptArcCount += (long) index.program().inArcs().getArcCount() * width;
+    worker.writePart(groups.getWavePartIndex(group), WavePart.concatenate(columns, new byte[0]));
+  }
+
+  private WaveTotals sweepCells(int width) {
+    int[] cells = snapshot.getCellsOfRank(exchange.getRank());
+    List<byte[]> cellTotals = new ArrayList<>();
+    for (int cell : cells) {
+      SweepProgram program = loadProgram(cell);
+      byte[] part =
+          WaveSweeper.getInstance(layout)
+              .sweepCell(
+                  program,
+                  Objects.requireNonNull(blocksByCell.remove(cell)),
+                  listSearches(cellSearches, cell, 0, width),
+                  worker.getMemoryBudgetBytes(),
+                  exchange::checkAborted);
+      worker.writePart(cell, part);
+      cellTotals.add(WavePart.readTrailer(part));
+      sweptArcCount += (long) program.inArcs().getArcCount() * width;
+      worker.reportProgress(
+          "sweep",
+          SEARCH_PROGRESS_SHARE + (1 - SEARCH_PROGRESS_SHARE) * cellTotals.size() / cells.length);
+    }
+    WaveTotals totals = new WaveTotals(snapshot.layout().weightFormat(), width);
+    SweepTotals.addEncoded(width, cellTotals).addTo(totals);
+    return totals;
+  }
+}

@@ -1,0 +1,302 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.deltastepping.MergedGraph;
+import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.engine.hierarchy.GroupIndex;
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.simd.RowCodec;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.index.CellGroups;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.result.DistanceCodec;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.ValueFetcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * Everything of a wave above the cells, as values that nodes pull from each other
+ * (journal/depot-dataflow.md). There are two kinds:
+ *
+ * <ul>
+ *   <li>An <em>exit</em>: one source's distances to the core of its cell or group. It needs the
+ *       source's exit on the level below.
+ *   <li>A <em>block</em>: the final rows of a group's members for consecutive sources. It needs the
+ *       group's rows from the level above, and the exits of the sources that start in the group.
+ * </ul>
+ *
+ * The cells count as level -1, and the top graph as a last level of one group. A value is computed
+ * on a holder of one of its group's cells, so a lost node moves only its own values.
+ */
+final class LevelDataflow implements ValueFetcher.Values {
+  static final int CELL_LEVEL = -1;
+
+  /** Rotates the homes of each level, so that no node has the first block of every level. */
+  private static final int GOLDEN_RATIO = 0x9e3779b9;
+
+  /** The state and the result of one search of the top graph. */
+  static final int SEARCH_BYTES_PER_WORD = 48;
+
+  /**
+   * Names a value.
+   *
+   * @param source that of an exit, or the first of a block
+   * @param output {@link #EXIT}, or the index of a block's output: a member, or the last one
+   */
+  private record Key(int level, int group, int source, int output) {
+    static final int EXIT = -1;
+
+    static Key unpack(long bits) {
+      return new Key(
+          (int) (bits >> 58),
+          (int) (bits >>> 35) & 0x7fffff,
+          (int) (bits >>> 23) & 0xfff,
+          ((int) bits & 0x7fffff) - 1);
+    }
+
+    long pack() {
+      return (long) level << 58 | (long) group << 35 | (long) source << 23 | (output + 1);
+    }
+  }
+
+  private final StageNode node;
+  private final PartSource indexParts;
+  private final WeightFormat format;
+  private final DistanceLayout layout;
+  private final IndexSummary summary;
+  private final WavePlan plan;
+  private final int topLevel;
+  private final ValueFetcher fetcher;
+  private final LongAdder sweptArcCount = new LongAdder();
+  private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
+  private final FutureCache<Integer, MergedGraph> topGraph = new FutureCache<>();
+  private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
+  private final FutureCache<Key, List<byte[]>> blocks = new FutureCache<>();
+
+  LevelDataflow(StageNode node, SnapshotLayout snapshot, PartSource indexParts, WavePlan plan) {
+    this.node = node;
+    this.indexParts = indexParts;
+    this.plan = plan;
+    format = snapshot.weightFormat();
+    layout = format.toDistanceLayout();
+    summary = IndexSummary.load(indexParts, snapshot.countCells());
+    topLevel = summary.levels.size();
+    fetcher = new ValueFetcher(node, this);
+  }
+
+  ValueFetcher getFetcher() {
+    return fetcher;
+  }
+
+  long countSweptArcs() {
+    return sweptArcCount.sum();
+  }
+
+  CellGroups getGroups(int level) {
+    return level == topLevel
+        ? new CellGroups(new int[] {0, getGroups(level - 1).countGroups()})
+        : summary.levels.get(level).groups();
+  }
+
+  /** Returns the encoded rows of a cell, for each block of sources. */
+  CompletableFuture<List<byte[]>> fetchCellRows(int cell) {
+    return fetchMemberRows(0, cell, 0, plan.sourceAddresses().length);
+  }
+
+  /** Returns the stored columns of a group of the first level, for each block of sources. */
+  CompletableFuture<List<byte[]>> fetchColumns(int group) {
+    int[] firstMembers = getGroups(0).firstMembers();
+    return fetchBlocks(
+        0, group, firstMembers[group + 1] - firstMembers[group], 0, plan.sourceAddresses().length);
+  }
+
+  /** Returns the encoded {@link SweepTotals} of each block's searches of the top graph. */
+  CompletableFuture<List<byte[]>> fetchSearchTotals() {
+    return fetchBlocks(
+        topLevel, 0, getGroups(topLevel).countMembers(), 0, plan.sourceAddresses().length);
+  }
+
+  /** Returns each source's upward search in a cell or group; empty if it starts elsewhere. */
+  CompletableFuture<List<UpwardSearch>> listSearches(int level, int group, int from, int to) {
+    CompletableFuture<UpwardSearch> empty = CompletableFuture.completedFuture(UpwardSearch.EMPTY);
+    return FutureCache.collectResults(
+        IntStream.range(from, to)
+            .mapToObj(
+                source -> findGroup(level, source) == group ? getSearch(level, source) : empty)
+            .toList());
+  }
+
+  @Override
+  public int[] listOwnerIds(long packedKey) {
+    Key key = Key.unpack(packedKey);
+    int firstCell = key.group();
+    int endCell = firstCell + 1;
+    for (int level = key.level(); level >= 0; level--) {
+      firstCell = getGroups(level).firstMembers()[firstCell];
+      endCell = getGroups(level).firstMembers()[endCell];
+    }
+    int block = key.level() == CELL_LEVEL ? 0 : key.source() / plan.blockWidths()[key.level()];
+    // Bit reversal spreads any number of blocks evenly, and each keeps its node in every job.
+    int fraction = Integer.reverse(block) + Math.min(key.level(), topLevel - 1) * GOLDEN_RATIO;
+    return node.listHolderIds(
+        firstCell + (int) ((Integer.toUnsignedLong(fraction) * (endCell - firstCell)) >>> 32));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> computeValue(long packedKey) {
+    Key key = Key.unpack(packedKey);
+    if (key.output() == Key.EXIT) {
+      return getSearch(key.level(), key.source())
+          .thenApply(search -> search.writeExit(layout, new ByteWriter()).toByteArray());
+    }
+    return blocks
+        .getFuture(new Key(key.level(), key.group(), key.source(), 0), this::computeBlock)
+        .thenApply(outputs -> outputs.get(key.output()));
+  }
+
+  private int findGroup(int level, int source) {
+    int group = VertexAddress.getCellIndex(plan.sourceAddresses()[source]);
+    for (int lower = 0; lower <= level; lower++) {
+      group = getGroups(lower).findGroup(group);
+    }
+    return group;
+  }
+
+  private CompletableFuture<List<byte[]>> fetchMemberRows(int level, int member, int from, int to) {
+    int group = getGroups(level).findGroup(member);
+    return fetchBlocks(level, group, member - getGroups(level).firstMembers()[group], from, to);
+  }
+
+  private CompletableFuture<List<byte[]>> fetchBlocks(
+      int level, int group, int output, int from, int to) {
+    return FutureCache.collectResults(
+        IntStream.iterate(from, source -> source < to, source -> source + plan.blockWidths()[level])
+            .mapToObj(source -> fetcher.fetchValue(new Key(level, group, source, output).pack()))
+            .toList());
+  }
+
+  private CompletableFuture<long[]> fetchExit(int level, int source) {
+    return fetcher
+        .fetchValue(new Key(level, findGroup(level, source), source, Key.EXIT).pack())
+        .thenApply(
+            exit -> DistanceCodec.readDistances(new ByteReader(exit), layout.getWordCount()));
+  }
+
+  private CompletableFuture<GroupIndex> loadGroup(int level, int group) {
+    IndexLevel stored = summary.levels.get(level);
+    return groups.getFuture(
+        stored.firstPart() + group,
+        _ -> node.submitWork(0, () -> stored.loadGroup(indexParts, group)));
+  }
+
+  private CompletableFuture<UpwardSearch> getSearch(int level, int source) {
+    return searches.getFuture(
+        new Key(level, findGroup(level, source), source, Key.EXIT), this::computeSearch);
+  }
+
+  private CompletableFuture<UpwardSearch> computeSearch(Key key) {
+    if (key.level() == CELL_LEVEL) {
+      int localIndex = VertexAddress.getLocalIndex(plan.sourceAddresses()[key.source()]);
+      return node.submitWork(
+          0,
+          () ->
+              UpwardSearch.runSearch(
+                  layout, CellIndex.loadPart(indexParts, key.group()).program(), localIndex));
+    }
+    CompletableFuture<GroupIndex> group = loadGroup(key.level(), key.group());
+    CompletableFuture<long[]> exit = fetchExit(key.level() - 1, key.source());
+    int member =
+        findGroup(key.level() - 1, key.source())
+            - getGroups(key.level()).firstMembers()[key.group()];
+    return CompletableFuture.allOf(group, exit)
+        .thenCompose(
+            _ ->
+                node.submitWork(
+                    0, () -> UpwardSearch.runSearch(layout, group.join(), member, exit.join())));
+  }
+
+  private CompletableFuture<List<byte[]>> computeBlock(Key key) {
+    int level = key.level();
+    int from = key.source();
+    int to = Math.min(plan.sourceAddresses().length, from + plan.blockWidths()[level]);
+    if (level == topLevel) {
+      return computeTopBlock(from, to);
+    }
+    CompletableFuture<List<byte[]>> inputs = fetchMemberRows(level + 1, key.group(), from, to);
+    CompletableFuture<List<UpwardSearch>> seeds = listSearches(level, key.group(), from, to);
+    CompletableFuture<GroupIndex> group = loadGroup(level, key.group());
+    return CompletableFuture.allOf(group, inputs, seeds)
+        .thenCompose(
+            _ ->
+                node.submitWork(
+                    limitReservation(WaveSweeper.estimateGroupBytes(group.join().program())),
+                    () -> sweepGroup(level, group.join(), inputs.join(), seeds.join())));
+  }
+
+  private List<byte[]> sweepGroup(
+      int level, GroupIndex group, List<byte[]> inputs, List<UpwardSearch> seeds) {
+    SweepProgram program = group.program();
+    sweptArcCount.add((long) program.inArcs().getArcCount() * seeds.size());
+    return WaveSweeper.getInstance(layout)
+        .sweepGroup(
+            group,
+            rows -> RowCodec.decodeBlocks(inputs, plan.blockWidths()[level + 1], rows),
+            seeds,
+            level == 0);
+  }
+
+  private CompletableFuture<List<byte[]>> computeTopBlock(int from, int to) {
+    CompletableFuture<List<long[]>> exits =
+        FutureCache.collectResults(
+            IntStream.range(from, to).mapToObj(source -> fetchExit(topLevel - 1, source)).toList());
+    CompletableFuture<MergedGraph> graph =
+        topGraph.getFuture(0, _ -> node.submitWork(0, () -> summary.loadMergedGraph(indexParts)));
+    long wordCount = summary.levels.getLast().remainingVertexCount() * layout.getWordCount();
+    return CompletableFuture.allOf(exits, graph)
+        .thenCompose(
+            _ ->
+                node.submitWork(
+                    limitReservation(wordCount * (SEARCH_BYTES_PER_WORD + 8L * (to - from))),
+                    () -> searchTopGraph(graph.join(), from, exits.join())));
+  }
+
+  /** An estimate is an upper bound, so it must not exclude work that was admitted. */
+  private long limitReservation(long bytes) {
+    return Math.min(bytes, plan.workerMemoryBytes() / 2);
+  }
+
+  /** Returns the rows of each group of the last level, and then the searches' totals. */
+  private List<byte[]> searchTopGraph(MergedGraph graph, int firstSource, List<long[]> exits) {
+    int groupCount = getGroups(topLevel).countMembers();
+    DistanceRows rows = new DistanceRows(layout);
+    rows.resize(graph.getCellStart(groupCount), exits.size());
+    SweepTotals totals = new SweepTotals(0);
+    for (int index = 0; index < exits.size(); index++) {
+      MergedGraph.Search search =
+          graph.searchFromCell(
+              format, findGroup(topLevel - 1, firstSource + index), exits.get(index));
+      rows.setColumn(index, search.distances());
+      totals.addSearch(search.scannedArcCount(), search.reachedArcCount());
+      sweptArcCount.add(search.scannedArcCount());
+    }
+    RowCodec codec = new RowCodec();
+    List<byte[]> outputs = new ArrayList<>();
+    for (int group = 0; group < groupCount; group++) {
+      int[] vertices =
+          IntStream.range(graph.getCellStart(group), graph.getCellStart(group + 1)).toArray();
+      outputs.add(codec.encodeRows(rows, vertices));
+    }
+    outputs.add(totals.encode());
+    return outputs;
+  }
+}

@@ -1,0 +1,99 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.deltastepping.SourceTotals;
+import io.deltaspan.engine.deltastepping.WaveOutput;
+import io.deltaspan.engine.deltastepping.WaveTotals;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.runtime.WorkCounters;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The totals of some parts of a wave. Each part stores its own, so that they are added once. */
+public final class SweepTotals {
+  private final long[] reachedCounts;
+  private final long[] maxDistances;
+  private final BigInteger[] sums;
+
+  /** Of the searches of the top graph. */
+  private long scannedArcCount;
+
+  private long reachedArcCount;
+
+  SweepTotals(int sourceCount) {
+    reachedCounts = new long[sourceCount];
+    maxDistances = new long[sourceCount];
+    sums = new BigInteger[sourceCount];
+    Arrays.fill(sums, BigInteger.ZERO);
+  }
+
+  void addSummary(int source, long reachedCount, long maxDistance, BigInteger sum) {
+    reachedCounts[source] += reachedCount;
+    maxDistances[source] = Math.max(maxDistances[source], maxDistance);
+    sums[source] = sums[source].add(sum);
+  }
+
+  void addSearch(long scannedCount, long reachedCount) {
+    scannedArcCount += scannedCount;
+    reachedArcCount += reachedCount;
+  }
+
+  /** Each of {@code operands} is the encoded totals of at most {@code sourceCount} sources. */
+  static SweepTotals addEncoded(int sourceCount, List<byte[]> operands) {
+    SweepTotals totals = new SweepTotals(sourceCount);
+    for (byte[] operand : operands) {
+      ByteReader input = new ByteReader(operand);
+      totals.addSearch(input.getVarLong(), input.getVarLong());
+      for (int source = 0; input.hasRemaining(); source++) {
+        totals.addSummary(
+            source,
+            input.getVarLong(),
+            input.getVarLong(),
+            new BigInteger(input.getByteArray()).shiftLeft(input.getVarInt()));
+      }
+    }
+    return totals;
+  }
+
+  byte[] encode() {
+    ByteWriter output = new ByteWriter().putVarLong(scannedArcCount).putVarLong(reachedArcCount);
+    for (int source = 0; source < sums.length; source++) {
+      // A sum of doubles ends in about 1,000 zero bits.
+      int shift = Math.max(0, sums[source].getLowestSetBit());
+      output.putVarLong(reachedCounts[source]).putVarLong(maxDistances[source]);
+      output.putByteArray(sums[source].shiftRight(shift).toByteArray()).putVarLong(shift);
+    }
+    return output.toByteArray();
+  }
+
+  void addTo(WaveTotals totals) {
+    for (int source = 0; source < sums.length; source++) {
+      totals.addAggregate(source, reachedCounts[source], maxDistances[source], sums[source]);
+    }
+  }
+
+  /**
+   * Returns the outcome of a wave from the totals of all its parts.
+   *
+   * @throws io.deltaspan.common.DeltaspanException with {@code DISTANCE_OVERFLOW}
+   */
+  public static WaveOutput decodeWave(WeightFormat format, WavePlan plan, List<byte[]> operands) {
+    SweepTotals totals = addEncoded(plan.sourceAddresses().length, operands);
+    WaveTotals.checkOverflow(totals.maxDistances);
+    BigDecimal unit = format.toExactDecimal(1);
+    return new WaveOutput(
+        IntStream.range(0, totals.sums.length)
+            .mapToObj(
+                source ->
+                    new SourceTotals(
+                        totals.reachedCounts[source],
+                        totals.maxDistances[source],
+                        new BigDecimal(totals.sums[source]).multiply(unit).stripTrailingZeros()))
+            .toList(),
+        WorkCounters.ZERO.withRelaxations(totals.scannedArcCount, totals.reachedArcCount));
+  }
+}

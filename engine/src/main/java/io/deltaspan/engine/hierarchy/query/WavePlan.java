@@ -1,0 +1,133 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The choices of one wave of {@link IndexedWaveTasks}.
+ *
+ * @param blockWidths the sources that are computed together on each level, and then in the top
+ *     graph: powers of two that do not increase
+ * @param workerMemoryBytes the smallest memory budget of any worker
+ */
+public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes) {
+  /** The lanes of the widest pass. A narrower wave leaves some idle. */
+  private static final int FULL_WIDTH = 512;
+
+  /** Bounds the totals that each part stores. */
+  private static final int MAX_WIDTH = 1024;
+
+  /** A narrower block of an upper level costs as much as this one. */
+  private static final int MIN_BLOCK_WIDTH = 16;
+
+  /** Each searcher's node loads the top graph, so their number is bounded. */
+  private static final int MAX_SEARCHER_COUNT = 128;
+
+  /** A top graph with fewer arcs is searched where the last level needs its distances. */
+  private static final long SMALL_TOP_ARC_COUNT = 50_000;
+
+  /** A top graph of this size is always replicated. One worker searches it in about 1 s. */
+  private static final long SMALL_TOP_BYTES = 256 << 20;
+
+  /** The arcs of the merged graph are one array of ints. */
+  private static final long MAX_TOP_BYTES = 6L << 30;
+
+  /**
+   * A larger top graph is replicated if at least one worker in this many has a source to search.
+   * The distributed search leaves workers idle by that factor (journal/uniform-regions.md).
+   */
+  private static final int DISTRIBUTED_IMBALANCE = 4;
+
+  /** Merging the top graph briefly takes this many times its size, once per node. */
+  private static final int MERGE_MEMORY_FACTOR = 3;
+
+  /** Encoded rows may take this fraction of the memory; the rest is for sweeps and caches. */
+  private static final int ROW_MEMORY_DIVISOR = 2;
+
+  /**
+   * Returns whether nodes can search copies of the top graph. If not, a wave needs the {@link
+   * CoreWaveRunner}.
+   */
+  public static boolean canReplicateTop(
+      SnapshotLayout layout,
+      IndexSummary summary,
+      int sourceCount,
+      int workerCount,
+      long workerMemoryBytes,
+      long nodeMemoryBytes) {
+    IndexLevel top = summary.levels.getLast();
+    int searcherCount = Math.min(sourceCount, MAX_SEARCHER_COUNT);
+    long maxBytes =
+        DISTRIBUTED_IMBALANCE * searcherCount >= workerCount ? MAX_TOP_BYTES : SMALL_TOP_BYTES;
+    long searchBytes =
+        top.remainingVertexCount()
+            * layout.weightFormat().toDistanceLayout().getWordCount()
+            * LevelDataflow.SEARCH_BYTES_PER_WORD;
+    return top.remainingBytes() <= maxBytes
+        && (double) (MERGE_MEMORY_FACTOR * top.remainingBytes()) / (double) nodeMemoryBytes
+                + (double) searchBytes / (double) workerMemoryBytes
+            <= 1;
+  }
+
+  /** Plans a wave of a prefix of {@code sourceAddresses}, as wide as the memory allows. */
+  public static WavePlan create(
+      SnapshotLayout layout,
+      IndexSummary summary,
+      long[] sourceAddresses,
+      int workerCount,
+      long workerMemoryBytes) {
+    int width =
+        chooseWidth(layout, summary, sourceAddresses.length, workerCount * workerMemoryBytes);
+    List<IndexLevel> levels = summary.levels;
+    int[] blockWidths = new int[levels.size() + 1];
+    blockWidths[0] = DistanceRows.BLOCK_WIDTH;
+    for (int level = 1; level < levels.size(); level++) {
+      // A level with few groups is divided by sources, until half of the workers are busy.
+      long share = 2L * FULL_WIDTH * levels.get(level).groups().countGroups() / workerCount;
+      blockWidths[level] =
+          Integer.highestOneBit(Math.clamp(share, MIN_BLOCK_WIDTH, blockWidths[level - 1]));
+    }
+    int sourcesPerSearcher = Math.ceilDiv(width, Math.min(MAX_SEARCHER_COUNT, 4 * workerCount));
+    int maxTopWidth = blockWidths[levels.size() - 1];
+    blockWidths[levels.size()] =
+        levels.getLast().remainingArcCount() < SMALL_TOP_ARC_COUNT
+            ? maxTopWidth
+            : Math.min(maxTopWidth, Integer.highestOneBit(2 * sourcesPerSearcher - 1));
+    return new WavePlan(Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes);
+  }
+
+  private static int chooseWidth(
+      SnapshotLayout layout, IndexSummary summary, int sourceCount, long memoryBytes) {
+    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    IndexLevel first = summary.levels.getFirst();
+    // Rows stay on the node that computed them until the stage ends, beside some fetched copies.
+    long rowCount =
+        estimateCoreVertexCount(layout, first)
+            + 2 * summary.levels.stream().mapToLong(IndexLevel::remainingVertexCount).sum();
+    long bytesPerSource = rowCount * (wordCount == 1 ? Integer.BYTES : Long.BYTES * wordCount);
+    long memoryWidth = memoryBytes / ROW_MEMORY_DIVISOR / Math.max(1, bytesPerSource);
+    double largestShare =
+        first.groupArcCounts().length == 0
+            ? 1.0 / first.groups().countGroups()
+            : (double) Arrays.stream(first.groupArcCounts()).max().orElseThrow()
+                / (double) Math.max(1, Arrays.stream(first.groupArcCounts()).sum());
+    long partWidth =
+        WavePart.MAX_BYTES
+            / WavePart.getMaxColumnBytes(
+                (int) (largestShare * (double) first.remainingVertexCount() * wordCount));
+    int maxWidth = Math.clamp(Math.min(memoryWidth, partWidth), 1, MAX_WIDTH);
+    // Full passes first: the last wave may be narrow.
+    return sourceCount <= maxWidth ? sourceCount : Integer.highestOneBit(maxWidth);
+  }
+
+  /** The index does not record it. Pruning makes it much smaller than the snapshot's boundary. */
+  private static long estimateCoreVertexCount(SnapshotLayout layout, IndexLevel first) {
+    return Math.max(
+        first.remainingVertexCount(),
+        Math.min(layout.boundaryVertexCount(), 8 * first.remainingVertexCount()));
+  }
+}

@@ -1,0 +1,204 @@
+package io.deltaspan.engine.hierarchy.simd;
+
+import static jdk.incubator.vector.LongVector.fromArray;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.I2L;
+import static jdk.incubator.vector.VectorOperators.L2I;
+import static jdk.incubator.vector.VectorOperators.L2S;
+import static jdk.incubator.vector.VectorOperators.OR;
+import static jdk.incubator.vector.VectorOperators.S2L;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
+import io.deltaspan.common.LittleEndian;
+import io.deltaspan.engine.hierarchy.query.DistanceRows;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
+import java.util.List;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Encodes {@link DistanceRows} for memory and for the network; the encoding is never stored. A row
+ * is its difference from the row before, which is small since a cell's vertices are close: a byte
+ * count of 2, 4 or 8, then that many bytes for each word. Those are the sizes that one instruction
+ * converts (journal/distance-rows.md).
+ */
+public final class RowCodec {
+  private static final int VECTOR_BITS = Math.max(256, LaneSweep.SHAPE.vectorBitSize());
+  private static final VectorSpecies<Long> LONGS =
+      VectorShape.forBitSize(VECTOR_BITS).withLanes(long.class);
+  private static final VectorSpecies<Integer> INTS =
+      VectorShape.forBitSize(VECTOR_BITS / 2).withLanes(int.class);
+  private static final VectorSpecies<Short> SHORTS =
+      VectorShape.forBitSize(VECTOR_BITS / 4).withLanes(short.class);
+  private static final VectorSpecies<Byte> LONG_BYTES = LONGS.withLanes(byte.class);
+  private static final VectorSpecies<Byte> INT_BYTES = INTS.withLanes(byte.class);
+  private static final VectorSpecies<Byte> SHORT_BYTES = SHORTS.withLanes(byte.class);
+
+  /** Prevents boxing, as in {@link IntLaneSweep}. */
+  private static final Class<? extends LongVector> TYPE = LongVector.zero(LONGS).getClass();
+
+  private static final int LENGTH = LONGS.length();
+
+  /** No vector holds the shorts of fewer than four longs. */
+  private static final boolean USES_VECTORS =
+      LaneSweep.HAS_INTRINSICS && LaneSweep.SHAPE.vectorBitSize() == VECTOR_BITS;
+
+  private byte[] bytes = new byte[0];
+
+  /** Returns the encoding of the selected {@code rows}. */
+  public byte[] encodeRows(DistanceRows input, int[] rows) {
+    int width = input.getWidth() * input.getWordCount();
+    long[] codes = new long[width];
+    long[] differences = new long[width];
+    int size = 0;
+    for (int row : rows) {
+      long usedBits = subtractRow(input.getArray(), row * width, codes, differences);
+      int byteCount =
+          usedBits <= Short.MAX_VALUE
+              ? Short.BYTES
+              : usedBits <= Integer.MAX_VALUE ? Integer.BYTES : Long.BYTES;
+      bytes = ByteArrays.grow(bytes, size + 1 + (width + 1) * Long.BYTES, size);
+      bytes[size] = (byte) byteCount;
+      writeRow(differences, byteCount, bytes, size + 1);
+      size += 1 + width * byteCount;
+    }
+    // The padding lets the scalar code read a whole long for the last word.
+    return Arrays.copyOf(bytes, size + Long.BYTES);
+  }
+
+  private static int getVectorEnd(int width) {
+    return USES_VECTORS ? width & -LENGTH : 0;
+  }
+
+  /**
+   * Replaces {@code codes} with those of a row, and returns the bits of the differences'
+   * magnitudes. The code of {@code UNREACHABLE} is 0, and so does not widen a row to 64 bits.
+   */
+  private static long subtractRow(long[] distances, int start, long[] codes, long[] differences) {
+    int vectorEnd = getVectorEnd(codes.length);
+    long usedBits = vectorEnd == 0 ? 0 : subtractVectors(distances, start, codes, differences);
+    for (int index = vectorEnd; index < codes.length; index++) {
+      long code = (distances[start + index] + 1) & Long.MAX_VALUE;
+      differences[index] = code - codes[index];
+      codes[index] = code;
+      usedBits |= differences[index] ^ (differences[index] >> 63);
+    }
+    return usedBits;
+  }
+
+  private static long subtractVectors(long[] distances, int start, long[] codes, long[] output) {
+    LongVector usedBits = LongVector.zero(LONGS);
+    for (int index = 0; index < getVectorEnd(codes.length); index += LENGTH) {
+      LongVector code = fromArray(LONGS, distances, start + index).add(1).and(Long.MAX_VALUE);
+      LongVector difference = code.sub(fromArray(LONGS, codes, index));
+      code.intoArray(codes, index);
+      difference.intoArray(output, index);
+      usedBits = difference.lanewise(ASHR, 63).lanewise(XOR, difference).or(usedBits);
+    }
+    return TYPE.cast(usedBits).reduceLanes(OR);
+  }
+
+  private static void writeRow(long[] differences, int byteCount, byte[] output, int position) {
+    int vectorEnd = getVectorEnd(differences.length);
+    for (int index = 0; index < vectorEnd; index += LENGTH) {
+      int offset = position + index * byteCount;
+      switch (byteCount) {
+        case Short.BYTES -> writeShorts(differences, index, output, offset);
+        case Integer.BYTES -> writeInts(differences, index, output, offset);
+        default -> writeLongs(differences, index, output, offset);
+      }
+    }
+    for (int index = vectorEnd; index < differences.length; index++) {
+      LittleEndian.LONG.set(output, position + index * byteCount, differences[index]);
+    }
+  }
+
+  private static void writeShorts(long[] input, int index, byte[] output, int offset) {
+    fromArray(LONGS, input, index)
+        .convertShape(L2S, SHORTS, 0)
+        .reinterpretAsBytes()
+        .intoArray(output, offset);
+  }
+
+  private static void writeInts(long[] input, int index, byte[] output, int offset) {
+    fromArray(LONGS, input, index)
+        .convertShape(L2I, INTS, 0)
+        .reinterpretAsBytes()
+        .intoArray(output, offset);
+  }
+
+  private static void writeLongs(long[] input, int index, byte[] output, int offset) {
+    fromArray(LONGS, input, index).reinterpretAsBytes().intoArray(output, offset);
+  }
+
+  /** Fills {@code output} from encodings of {@code blockWidth} sources; the last may have fewer. */
+  public static void decodeBlocks(List<byte[]> blocks, int blockWidth, DistanceRows output) {
+    int wordCount = output.getWordCount();
+    long[][] codes = new long[blocks.size()][];
+    Arrays.setAll(
+        codes,
+        block ->
+            new long[Math.min(blockWidth, output.getWidth() - block * blockWidth) * wordCount]);
+    int[] positions = new int[blocks.size()];
+    for (int row = 0; row < output.getRowCount(); row++) {
+      for (int block = 0; block < positions.length; block++) {
+        int start = (row * output.getWidth() + block * blockWidth) * wordCount;
+        positions[block] =
+            readRow(blocks.get(block), positions[block], codes[block], output.getArray(), start);
+      }
+    }
+  }
+
+  /** Adds a row's differences to {@code codes}, and returns the position of the next row. */
+  private static int readRow(byte[] input, int position, long[] codes, long[] output, int start) {
+    int byteCount = input[position];
+    int vectorEnd = getVectorEnd(codes.length);
+    for (int index = 0; index < vectorEnd; index += LENGTH) {
+      int offset = position + 1 + index * byteCount;
+      switch (byteCount) {
+        case Short.BYTES -> addShorts(input, offset, codes, index);
+        case Integer.BYTES -> addInts(input, offset, codes, index);
+        default -> addLongs(input, offset, codes, index);
+      }
+      storeDistances(codes, index, output, start + index);
+    }
+    int shift = Long.SIZE - Byte.SIZE * byteCount;
+    for (int index = vectorEnd; index < codes.length; index++) {
+      long word = (long) LittleEndian.LONG.get(input, position + 1 + index * byteCount);
+      codes[index] += word << shift >> shift;
+      output[start + index] = (codes[index] - 1) & Long.MAX_VALUE;
+    }
+    return position + 1 + codes.length * byteCount;
+  }
+
+  private static void addShorts(byte[] input, int offset, long[] codes, int index) {
+    fromArray(LONGS, codes, index)
+        .add(
+            ByteVector.fromArray(SHORT_BYTES, input, offset)
+                .reinterpretAsShorts()
+                .convertShape(S2L, LONGS, 0))
+        .intoArray(codes, index);
+  }
+
+  private static void addInts(byte[] input, int offset, long[] codes, int index) {
+    fromArray(LONGS, codes, index)
+        .add(
+            ByteVector.fromArray(INT_BYTES, input, offset)
+                .reinterpretAsInts()
+                .convertShape(I2L, LONGS, 0))
+        .intoArray(codes, index);
+  }
+
+  private static void addLongs(byte[] input, int offset, long[] codes, int index) {
+    fromArray(LONGS, codes, index)
+        .add(ByteVector.fromArray(LONG_BYTES, input, offset).reinterpretAsLongs())
+        .intoArray(codes, index);
+  }
+
+  private static void storeDistances(long[] codes, int index, long[] output, int outputIndex) {
+    fromArray(LONGS, codes, index).sub(1).and(Long.MAX_VALUE).intoArray(output, outputIndex);
+  }
+}

@@ -1,0 +1,131 @@
+package io.deltaspan.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 3 fetches values whose owners are nodes 0 to 2. A value's key is its length. */
+class ValueFetcherTest {
+  private final Map<Integer, CompletableFuture<byte[]>> fixedReplies = new ConcurrentHashMap<>();
+  private final Set<Integer> computingIds = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch remainingCalls = new CountDownLatch(6);
+  private final List<ValueFetcher> fetchers =
+      IntStream.range(0, 4).mapToObj(Node::new).map(node -> new ValueFetcher(node, node)).toList();
+  private CompletableFuture<Boolean> gate = CompletableFuture.completedFuture(true);
+
+  private final class Node implements StageNode, ValueFetcher.Values {
+    private final int id;
+
+    Node(int id) {
+      this.id = id;
+    }
+
+    @Override
+    public int getNodeId() {
+      return id;
+    }
+
+    @Override
+    public int[] listNodeIds() {
+      return new int[] {0, 1, 2, 3};
+    }
+
+    @Override
+    public int[] listHolderIds(int snapshotPart) {
+      return new int[] {0, 1, 2};
+    }
+
+    @Override
+    public int[] listOwnerIds(long key) {
+      return listHolderIds(0);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout) {
+      remainingCalls.countDown();
+      CompletableFuture<byte[]> reply = fixedReplies.get(nodeId);
+      return reply != null ? reply : fetchers.get(nodeId).handleRequest(request);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> submitWork(long memoryBytes, Supplier<T> function) {
+      return gate.thenApply(_ -> function.get());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> computeValue(long key) {
+      computingIds.add(id);
+      return submitWork(0, () -> createValue((int) key));
+    }
+  }
+
+  private static byte[] createValue(int length) {
+    byte[] value = new byte[length];
+    new SplittableRandom(length).nextBytes(value);
+    return value;
+  }
+
+  private void verifyFetch(int length) {
+    assertThat(fetchers.getLast().fetchValue(length).join()).isEqualTo(createValue(length));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 1 << 20, (2 << 20) + 1})
+  void transfersValueInChunks(int length) {
+    verifyFetch(length);
+    assertThat(computingIds).contains(0).doesNotContain(3);
+  }
+
+  @Test
+  void pollsOwnerUntilValueIsComputed() throws InterruptedException {
+    gate = new CompletableFuture<>();
+    CompletableFuture<byte[]> value = fetchers.getLast().fetchValue(5);
+    remainingCalls.await();
+    assertThat(value).isNotDone();
+    gate.complete(true);
+    assertThat(value.join()).isEqualTo(createValue(5));
+  }
+
+  @Test
+  void bypassesPausedAndFailedOwners() {
+    fixedReplies.put(0, new CompletableFuture<>());
+    fixedReplies.put(1, CompletableFuture.failedFuture(new IllegalStateException("lost")));
+    verifyFetch(5);
+    assertThat(computingIds).containsExactly(2);
+
+    // A later fetch starts with the owner that answered.
+    fixedReplies.clear();
+    computingIds.clear();
+    verifyFetch(6);
+    assertThat(computingIds).contains(2);
+  }
+
+  @Test
+  void computesValueItselfIfAllOwnersFail() {
+    for (int id = 0; id < 3; id++) {
+      fixedReplies.put(id, CompletableFuture.failedFuture(new IllegalStateException("lost")));
+    }
+    verifyFetch(5);
+    assertThat(computingIds).containsExactly(3);
+  }
+
+  @Test
+  void reportsFailureOfComputation() {
+    gate = CompletableFuture.failedFuture(new IllegalStateException("damaged index"));
+    assertThatThrownBy(fetchers.getLast().fetchValue(5)::join)
+        .hasMessageContaining("damaged index");
+  }
+}
