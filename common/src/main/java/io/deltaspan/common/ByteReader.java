@@ -77,6 +77,11 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, start, start + length);
   }
 
+  /** Copies the next {@code length} bytes to the start of {@code target}. */
+  public void getBytes(byte[] target, int length) {
+    System.arraycopy(bytes, advance(length), target, 0, length);
+  }
+
   public byte[] getByteArray() {
     return getBytes(getVarInt());
   }
@@ -87,10 +92,18 @@ public final class ByteReader {
 
   public long[] getPackedLongs() {
     long[] values = new long[getVarInt()];
-    for (int start = 0; start < values.length; start += ByteWriter.BLOCK_LENGTH) {
-      readPackedBlock(values, start, Math.min(ByteWriter.BLOCK_LENGTH, values.length - start));
-    }
+    getPackedBlocks(values, 0, values.length);
     return values;
+  }
+
+  /**
+   * Unpacks the next {@code count} values of a packed column, whose length the caller has read, to
+   * {@code output} from {@code offset}. Only the column's last call may end within a block.
+   */
+  public void getPackedBlocks(long[] output, int offset, int count) {
+    for (int start = 0; start < count; start += ByteWriter.BLOCK_LENGTH) {
+      readPackedBlock(output, offset + start, Math.min(ByteWriter.BLOCK_LENGTH, count - start));
+    }
   }
 
   public int[] getPackedInts() {
@@ -130,6 +143,13 @@ public final class ByteReader {
     int firstByte = advance(wordCount * Long.BYTES);
     int lastByte = position - Long.BYTES;
     long mask = -1L >>> -bitWidth;
+    if (bitWidth <= PackedColumn.MAX_SINGLE_LOAD_BITS && bytes.length - position >= Long.BYTES) {
+      for (int index = 0, bit = 0; index < length; index++, bit += bitWidth) {
+        long word = (long) LittleEndian.LONG.get(bytes, firstByte + (bit >>> 3));
+        output[start + index] = minimum + ((word >>> (bit & 7)) & mask);
+      }
+      return;
+    }
     for (int index = 0, bit = 0; index < length; index++, bit += bitWidth) {
       int wordByte = firstByte + (bit >>> 6) * Long.BYTES;
       long low = (long) LittleEndian.LONG.get(bytes, wordByte);

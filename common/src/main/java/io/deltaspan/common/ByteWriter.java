@@ -57,6 +57,14 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Writes the lowest {@code byteCount} bytes of {@code value}, from 1 to 8. */
+  public ByteWriter putLowBytes(long value, int byteCount) {
+    ensureRemaining(Long.BYTES);
+    LittleEndian.LONG.set(bytes, size, value);
+    size += byteCount;
+    return this;
+  }
+
   /** Writes {@code value} as an unsigned LEB128 integer of 1 to 10 bytes. */
   public ByteWriter putVarLong(long value) {
     if (value >>> 56 != 0 || bytes.length - size < Long.BYTES) {

@@ -7,7 +7,7 @@ public final class PackedColumn {
   static final int BLOCK_LENGTH = ByteWriter.BLOCK_LENGTH;
 
   /** A value of at most this width lies within the eight bytes from its first byte. */
-  private static final int MAX_SINGLE_LOAD_BITS = 57;
+  static final int MAX_SINGLE_LOAD_BITS = 57;
 
   private final byte[] bytes;
   private final int length;

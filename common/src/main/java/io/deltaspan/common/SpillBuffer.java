@@ -43,13 +43,17 @@ public final class SpillBuffer {
   }
 
   public byte[] readBytes() {
-    byte[] bytes = new byte[size];
+    return readBytes(new byte[size]);
+  }
+
+  /** Copies the bytes to the start of {@code target}, and returns it. */
+  public byte[] readBytes(byte[] target) {
     int offset = 0;
     for (SpillStore.Page page : pages) {
-      offset += store.readPage(page, bytes, offset);
+      offset += store.readPage(page, target, offset);
     }
-    System.arraycopy(tail.getArray(), 0, bytes, offset, tail.getSize());
-    return bytes;
+    System.arraycopy(tail.getArray(), 0, target, offset, tail.getSize());
+    return target;
   }
 
   /** Returns the values of {@link SpillStore#storeLongs}. */
