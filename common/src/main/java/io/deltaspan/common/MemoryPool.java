@@ -1,20 +1,38 @@
 package io.deltaspan.common;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
 
-/** A number of bytes that threads reserve, in order of arrival, before they allocate them. */
+/**
+ * A number of bytes that threads reserve, in order of arrival, before they allocate them. A
+ * collective stage withdraws its share from the pool for as long as it runs.
+ */
 public final class MemoryPool {
-  private final int capacityKibibytes;
-  private final Semaphore freeKibibytes;
+  /** This part of the capacity remains for reservations, whatever the stages have withdrawn. */
+  private static final int GUARANTEED_DIVISOR = 10;
+
+  private final long capacityBytes;
   private final String purpose;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
+  private final Deque<Reservation> waiting = new ArrayDeque<>();
+  private long reservedBytes;
+  private volatile long withdrawnBytes;
 
   /** {@code purpose} completes "memory for" in a refusal. */
   public MemoryPool(long capacityBytes, String purpose) {
-    capacityKibibytes = Math.toIntExact(Math.ceilDiv(capacityBytes, 1024));
-    freeKibibytes = new Semaphore(capacityKibibytes, true);
+    this.capacityBytes = capacityBytes;
     this.purpose = purpose;
+  }
+
+  /** Returns what all reservations together may hold now. */
+  public long getLimitBytes() {
+    return Math.max(capacityBytes / GUARANTEED_DIVISOR, capacityBytes - withdrawnBytes);
   }
 
   /** See {@link Reservation#resize}. */
@@ -24,28 +42,78 @@ public final class MemoryPool {
     return reservation;
   }
 
+  /**
+   * Lowers the limit by {@code sizeBytes} until the result is run, and waits up to {@code timeout}
+   * for the reservations to fall below it.
+   */
+  public Runnable withdrawBytes(long sizeBytes, Duration timeout) {
+    lock.lock();
+    try {
+      addWithdrawnBytes(sizeBytes);
+      long remainingNanos = timeout.toNanos();
+      while (reservedBytes > getLimitBytes() && remainingNanos > 0) {
+        remainingNanos = changed.awaitNanos(remainingNanos);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      lock.unlock();
+    }
+    return () -> addWithdrawnBytes(-sizeBytes);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  private void addWithdrawnBytes(long sizeBytes) {
+    lock.lock();
+    try {
+      withdrawnBytes += sizeBytes;
+      changed.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Memory that one thread holds until it closes the reservation. */
   public final class Reservation implements AutoCloseable {
-    private int heldKibibytes;
+    private long heldBytes;
 
     private Reservation() {}
 
     /**
-     * Holds {@code sizeBytes}, or the whole pool if that is smaller. Fails with {@code BUSY} if the
-     * growth is not available within {@code timeout}.
+     * Holds {@code sizeBytes}, or the whole limit if that is smaller. Fails with {@code BUSY} if
+     * the growth is not available within {@code timeout}.
      */
     public void resize(long sizeBytes, Duration timeout) {
-      int kibibytes = Math.clamp(Math.ceilDiv(sizeBytes, 1024), 0, capacityKibibytes);
-      if (kibibytes <= heldKibibytes) {
-        freeKibibytes.release(heldKibibytes - kibibytes);
-      } else {
-        acquirePermits(
-            freeKibibytes,
-            kibibytes - heldKibibytes,
-            timeout,
-            "other requests use all of this node's memory for " + purpose);
+      lock.lock();
+      try {
+        long newBytes = sizeBytes <= heldBytes ? sizeBytes : awaitGrowth(sizeBytes, timeout);
+        reservedBytes += newBytes - heldBytes;
+        heldBytes = newBytes;
+      } finally {
+        changed.signalAll();
+        lock.unlock();
       }
-      heldKibibytes = kibibytes;
+    }
+
+    private long awaitGrowth(long sizeBytes, Duration timeout) {
+      waiting.add(this);
+      try {
+        for (long remainingNanos = timeout.toNanos(); ; ) {
+          long newBytes = Math.min(sizeBytes, getLimitBytes());
+          if (waiting.peek() == this && reservedBytes - heldBytes + newBytes <= getLimitBytes()) {
+            return newBytes;
+          }
+          if (remainingNanos <= 0) {
+            throw createBusy("other requests use all of this node's memory for " + purpose);
+          }
+          remainingNanos = changed.awaitNanos(remainingNanos);
+        }
+      } catch (InterruptedException interruption) {
+        Thread.currentThread().interrupt();
+        throw DeltaspanException.from(interruption);
+      } finally {
+        waiting.remove(this);
+      }
     }
 
     @Override
@@ -58,11 +126,15 @@ public final class MemoryPool {
   public static void acquirePermits(Semaphore permits, int count, Duration timeout, String reason) {
     try {
       if (!permits.tryAcquire(count, timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-        throw new DeltaspanException(ErrorCode.BUSY, reason + "; retry later");
+        throw createBusy(reason);
       }
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw DeltaspanException.from(interruption);
     }
+  }
+
+  private static DeltaspanException createBusy(String reason) {
+    return new DeltaspanException(ErrorCode.BUSY, reason + "; retry later");
   }
 }

@@ -1,0 +1,45 @@
+package io.deltaspan.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MemoryPoolTest {
+  private final MemoryPool pool = new MemoryPool(1000, "tests");
+
+  private void assertRefuses(long sizeBytes) {
+    assertThatThrownBy(() -> pool.reserveBytes(sizeBytes, Duration.ZERO))
+        .hasMessageContaining("memory for tests");
+  }
+
+  @Test
+  void limitsReservationsToWhatTheStagesLeave() {
+    Runnable release = pool.withdrawBytes(600, Duration.ZERO);
+    try (var _ = pool.reserveBytes(300, Duration.ZERO)) {
+      assertRefuses(101);
+      release.run();
+      pool.reserveBytes(700, Duration.ZERO).close();
+    }
+  }
+
+  @Test
+  void runsAnOversizedReservationAloneBesideAStageThatTakesEverything() {
+    var _ = pool.withdrawBytes(1000, Duration.ZERO);
+    assertThat(pool.getLimitBytes()).isEqualTo(100);
+    try (var _ = pool.reserveBytes(5000, Duration.ZERO)) {
+      assertRefuses(1);
+    }
+  }
+
+  @Test
+  void grantsAWaitingReservationAtTheNextRelease() {
+    MemoryPool.Reservation first = pool.reserveBytes(1000, Duration.ZERO);
+    var second = CompletableFuture.supplyAsync(() -> pool.reserveBytes(600, Duration.ofMinutes(1)));
+    first.resize(400, Duration.ZERO);
+    second.join();
+    assertRefuses(1);
+  }
+}
