@@ -3,6 +3,7 @@ package io.deltaspan.format;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.PackedCell;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -35,4 +36,14 @@ public interface PartSource {
   <T> @Nullable T findDerived(DerivedKey<T> key);
 
   <T> void putDerived(DerivedKey<T> key, T value, long sizeInBytes);
+
+  /** Returns the cached value, or computes and caches it. */
+  default <T> T getDerived(DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
+    T value = findDerived(key);
+    if (value == null) {
+      value = function.get();
+      putDerived(key, value, sizeInBytes.applyAsLong(value));
+    }
+    return value;
+  }
 }

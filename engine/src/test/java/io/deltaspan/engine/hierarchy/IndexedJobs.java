@@ -138,6 +138,7 @@ public record IndexedJobs(
           addresses,
           expected);
     }
+    WaveReadAssertions.assertPartialReads(reader, index, snapshot.layout(), expected.length);
     WordScale scale = graph.weightFormat().exactSums();
     if (scale != null) {
       verifyWords(reader, scale, addresses, oracle.computeExactDistances(sourceIds[0]));

@@ -151,6 +151,12 @@ public final class WavePart {
     return minima;
   }
 
+  /** Returns one source's smallest distance, from the whole {@code content} of a part. */
+  public static long readMinimum(byte[] content, int sourceIndex) {
+    int position = getOffsetPosition(readSourceCount(content) + 1) + sourceIndex * Long.BYTES;
+    return new ByteReader(content, position, Long.BYTES).getLong();
+  }
+
   /** Reads the start of the offset table, the column and, if it needs it, the reference. */
   public static Column readColumn(PartSource waveParts, int partIndex, int sourceIndex) {
     return readColumn(

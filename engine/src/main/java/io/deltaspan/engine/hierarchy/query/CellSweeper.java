@@ -7,7 +7,6 @@ import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
 import io.deltaspan.engine.hierarchy.simd.TripleLaneSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -104,29 +103,5 @@ public final class CellSweeper {
       ScalarSweep.sweepSource(layout, task, source);
     }
     return Arrays.stream(summaries).map(Objects::requireNonNull).toList();
-  }
-
-  /** Like {@link #sweepRows}, for a caller that has one array per source. */
-  List<SweepResult> sweepCell(
-      SweepProgram program, List<SweepInput> inputs, int[] targetPositions) {
-    List<SweepResult> results = new ArrayList<>();
-    DistanceRows coreRows = new DistanceRows(layout);
-    DistanceRows targetRows = new DistanceRows(layout);
-    for (int first = 0; first < inputs.size(); first += GroupOwners.BLOCK_WIDTH) {
-      List<SweepInput> block =
-          inputs.subList(first, Math.min(inputs.size(), first + GroupOwners.BLOCK_WIDTH));
-      coreRows.resize(program.inputCount(), block.size());
-      targetRows.resize(targetPositions.length, block.size());
-      for (int source = 0; source < block.size(); source++) {
-        coreRows.setColumn(source, block.get(source).coreDistances());
-      }
-      List<UpwardSearch> searches = block.stream().map(SweepInput::upwardSearch).toList();
-      List<SweepSummary> summaries =
-          sweepRows(program, coreRows, searches, targetPositions, targetRows);
-      for (int source = 0; source < block.size(); source++) {
-        results.add(new SweepResult(summaries.get(source), targetRows.copyColumn(source)));
-      }
-    }
-    return results;
   }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -14,13 +15,13 @@ import java.util.stream.IntStream;
  * <p>A position depends only on its neighbors of higher rank, so a few targets need a few percent
  * of a cell. They are selected like live instructions in a compiler: a backward scan retains a
  * position if it is a target or its slot is read later, and then marks the slots that it reads. The
- * result is an ordinary program with the same inputs, and a slot per position. It serves sources
- * without an upward search in the cell, whose seeds would name positions of the whole program.
+ * result is an ordinary program with the same inputs, and a slot per position.
  *
+ * @param retained the position in the whole program of each position of {@code program}
  * @param targetPositions the position in {@code program} of each target
  */
-record RestrictedSweep(SweepProgram program, int[] targetPositions) {
-  /** {@code targetPositions} are owned positions of {@code whole}, in any order. */
+record RestrictedSweep(SweepProgram program, int[] retained, int[] targetPositions) {
+  /** {@code targetPositions} are ascending owned positions of {@code whole}. */
   static RestrictedSweep create(SweepProgram whole, int[] targetPositions) {
     int[] retained = selectPositions(whole, targetPositions);
     int coreCount = whole.ownedCoreCount();
@@ -56,9 +57,34 @@ record RestrictedSweep(SweepProgram program, int[] targetPositions) {
             slots,
             arcs,
             arcs),
+        retained,
         Arrays.stream(targetPositions)
             .map(position -> Arrays.binarySearch(retained, position))
             .toArray());
+  }
+
+  /** Like {@link CellSweeper#sweepRows}; {@code searches} name positions of the whole program. */
+  void sweepRows(
+      CellSweeper sweeper,
+      DistanceRows coreRows,
+      List<UpwardSearch> searches,
+      DistanceRows targetRows) {
+    List<UpwardSearch> restricted = searches.stream().map(this::restrictSearch).toList();
+    var _ = sweeper.sweepRows(program, coreRows, restricted, targetPositions, targetRows);
+  }
+
+  private UpwardSearch restrictSearch(UpwardSearch search) {
+    int wordCount = program.inArcs().wordCount;
+    IntArrayList positions = new IntArrayList();
+    LongArrayList distances = new LongArrayList();
+    for (int seed = 0; seed < search.positions().length; seed++) {
+      int position = Arrays.binarySearch(retained, search.positions()[seed]);
+      if (position >= 0) {
+        positions.add(position);
+        distances.addElements(distances.size(), search.distances(), seed * wordCount, wordCount);
+      }
+    }
+    return new UpwardSearch(positions.toIntArray(), distances.toLongArray(), new long[0]);
   }
 
   /** Returns, ascending, the core's positions and those on which the targets depend. */

@@ -1,0 +1,138 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.result.WavePart;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the distances from many sources to targets in the cells of one group.
+ *
+ * <p>A cell with few targets gets a {@link RestrictedSweep}, which cannot yield the cell's
+ * checksum. Everything that it uses is verified otherwise: its inputs by the group's checksum, and
+ * its program and stored seeds by whole sweeps, which must match both the checksum and the
+ * restricted sweep. Those are of the sources that start in the cell, or else of one other.
+ */
+final class TableSweep {
+  /** With fewer positions per target, a restricted sweep retains most of a cell. */
+  private static final int MIN_POSITIONS_PER_TARGET = 16;
+
+  /** Fewer sources do not repay the restriction and its verification. */
+  private static final int MIN_RESTRICTED_SOURCE_COUNT = 8;
+
+  private final StoredGroup group;
+  private final GroupSweep groupSweep;
+  private final int[] cellIndexes;
+  private final List<int[]> localIndexes;
+  private final DistanceRows targetRows;
+
+  TableSweep(StoredGroup group, int[] cellIndexes, List<int[]> localIndexes) {
+    this.group = group;
+    this.cellIndexes = cellIndexes;
+    this.localIndexes = localIndexes;
+    groupSweep = group.createSweep(cellIndexes);
+    targetRows = new DistanceRows(group.layout());
+  }
+
+  /** Returns the unrounded distances by cell and source. */
+  long[][][] computeTables(int[] sources) {
+    long[][][] tables = new long[cellIndexes.length][sources.length][];
+    CellTable[] cells = new CellTable[cellIndexes.length];
+    int doneCount = 0;
+    for (int[] block : GroupSweep.cutBlocks(sources)) {
+      groupSweep.sweepSources(block);
+      boolean isLastBlock = doneCount + block.length == sources.length;
+      for (int member = 0; member < cells.length; member++) {
+        if (doneCount == 0) {
+          cells[member] = new CellTable(member, sources.length);
+        }
+        long[][] columns =
+            cells[member].sweepBlock(block, groupSweep.gatherCoreRows(member), isLastBlock);
+        System.arraycopy(columns, 0, tables[member], doneCount, block.length);
+      }
+      doneCount += block.length;
+    }
+    return tables;
+  }
+
+  /** Keeps no reference to the cell's whole program, which only the node's cache accounts for. */
+  private final class CellTable {
+    private final int cellIndex;
+    private final SweepTargets targets;
+    private final @Nullable RestrictedSweep restricted;
+    private boolean isVerified;
+
+    CellTable(int member, int sourceCount) {
+      cellIndex = cellIndexes[member];
+      SweepProgram program = loadProgram();
+      int[] positionOfVertex = program.computePositions();
+      int[] vertices = localIndexes.get(member);
+      int[] positions = new int[vertices.length];
+      Arrays.setAll(positions, index -> positionOfVertex[vertices[index]]);
+      targets = SweepTargets.create(program, positions);
+      restricted =
+          sourceCount >= MIN_RESTRICTED_SOURCE_COUNT
+                  && vertices.length <= program.getPositionCount() / MIN_POSITIONS_PER_TARGET
+              ? RestrictedSweep.create(program, targets.positions())
+              : null;
+    }
+
+    private SweepProgram loadProgram() {
+      return CellIndex.loadPart(group.indexParts(), cellIndex).program();
+    }
+
+    long[][] sweepBlock(int[] block, DistanceRows coreRows, boolean isLastBlock) {
+      StoredColumns stored =
+          StoredColumns.read(group.layout(), group.waveParts(), cellIndex, block);
+      if (restricted == null) {
+        return sweepWhole(stored, coreRows);
+      }
+      targetRows.resize(targets.positions().length, block.length);
+      restricted.sweepRows(groupSweep.getSweeper(), coreRows, stored.searches(), targetRows);
+      long[][] columns = targets.gatherColumns(targetRows);
+      int[] lanes =
+          IntStream.range(0, block.length)
+              .filter(lane -> stored.hasSeeds(lane) || containsSource(block[lane]))
+              .toArray();
+      if (lanes.length > 0 || (isLastBlock && !isVerified)) {
+        verifyLanes(lanes.length > 0 ? lanes : new int[1], stored, coreRows, columns);
+        isVerified = true;
+      }
+      return columns;
+    }
+
+    /** Tells it without the seeds, so that their loss is detected too. */
+    private boolean containsSource(int source) {
+      byte[] content = group.waveParts().getDecoded(cellIndex, StoredColumns.CONTENT);
+      return WavePart.readMinimum(content, source) == 0;
+    }
+
+    private long[][] sweepWhole(StoredColumns stored, DistanceRows coreRows) {
+      stored.sweepAndVerify(groupSweep.getSweeper(), loadProgram(), coreRows, targets, targetRows);
+      return targets.gatherColumns(targetRows);
+    }
+
+    private void verifyLanes(
+        int[] lanes, StoredColumns stored, DistanceRows coreRows, long[][] columns) {
+      DistanceRows selectedRows = new DistanceRows(group.layout());
+      selectedRows.resize(coreRows.getRowCount(), lanes.length);
+      for (int index = 0; index < lanes.length; index++) {
+        selectedRows.setColumn(index, coreRows.copyColumn(lanes[index]));
+      }
+      long[][] expected = sweepWhole(stored.selectLanes(lanes), selectedRows);
+      for (int index = 0; index < lanes.length; index++) {
+        if (!Arrays.equals(columns[lanes[index]], expected[index])) {
+          throw new DeltaspanException(
+              ErrorCode.INTERNAL,
+              "the restricted sweep of source %d of a wave in cell %d differs from the whole sweep"
+                  .formatted(stored.sources()[lanes[index]], cellIndex));
+        }
+      }
+    }
+  }
+}
