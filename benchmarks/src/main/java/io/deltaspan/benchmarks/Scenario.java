@@ -12,6 +12,8 @@ enum Scenario {
   NO_INDEX,
   MST,
   ANALYSTS,
+  PRIORITY,
+  CONCURRENT,
   KILL_WORKER,
   KILL_LEADER;
 
@@ -27,6 +29,8 @@ enum Scenario {
   boolean requiresDepotRun() {
     return this == READS
         || this == ANALYSTS
+        || this == PRIORITY
+        || this == CONCURRENT
         || this == TABLES
         || this == EXPORT
         || this == KILL_WORKER

@@ -76,6 +76,9 @@ final class ScenarioRunner {
       throws IOException {
     switch (scenario) {
       case ANALYSTS -> timeWithAnalysts(sources, delta);
+      case PRIORITY -> new ContentionTimer(client, checker, measurements).timeHighPriority(sources);
+      case CONCURRENT ->
+          new ContentionTimer(client, checker, measurements).timeConcurrentRuns(sources);
       case READS -> createReadTimer().timePointReads();
       case EXPORT -> createReadTimer().timeExports(sources);
       case TABLES -> createReadTimer().timeTables(sources);
