@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpillStore implements AutoCloseable {
   /** Small enough that the collector needs no contiguous regions for a page. */
-  static final int PAGE_BYTES = 64 << 10;
+  public static final int PAGE_BYTES = 64 << 10;
 
   /** Holds its content either on the heap or in a slot of the file. */
   static final class Page {

@@ -1,50 +1,69 @@
 package io.deltaspan.ingest.partition;
 
 /**
- * The arcs of a {@link DistributedGraph}, each in as many bits as the graph needs: about 35 for the
- * input graph, which is the largest structure of a load.
+ * The arcs of a {@link DistributedGraph}, each in as many bits as the graph needs: about 32 for the
+ * input graph, which is the largest structure of a load. An arc has the handle of its target above
+ * a length class, above its weight less 1.
  */
 final class ArcArray {
+  static final int MAX_LENGTH_CLASS = 63;
+
+  private static final int LENGTH_BITS = 6;
+
   private final long[] words;
   private final int bitCount;
   private final int weightBitCount;
   private final long mask;
-  private final int maxWeight;
 
-  /** Creates {@code length} arcs whose weights saturate at {@code weightBitCount} bits. */
+  /** Creates {@code length} arcs whose weights saturate at {@code 2^weightBitCount}. */
   ArcArray(int length, long maxTarget, int weightBitCount) {
     this.weightBitCount = weightBitCount;
-    bitCount =
-        Long.SIZE
-            - Long.numberOfLeadingZeros(maxTarget)
-            + DistributedGraph.LENGTH_BITS
-            + weightBitCount;
+    bitCount = Long.SIZE - Long.numberOfLeadingZeros(maxTarget) + LENGTH_BITS + weightBitCount;
     mask = -1L >>> -bitCount;
-    maxWeight = (1 << weightBitCount) - 1;
     words = new long[(int) ((long) length * bitCount / Long.SIZE) + 2];
   }
 
-  /** Returns an arc in the form of {@link DistributedGraph#packArc}. */
+  long getMaxArc() {
+    return mask;
+  }
+
+  int getMaxWeight() {
+    return 1 << weightBitCount;
+  }
+
+  long packArc(long target, int lengthClass, int weight) {
+    return (target << LENGTH_BITS | lengthClass) << weightBitCount
+        | (Math.min(weight, getMaxWeight()) - 1);
+  }
+
+  long getTarget(long arc) {
+    return arc >>> (LENGTH_BITS + weightBitCount);
+  }
+
+  int getLengthClass(long arc) {
+    return (int) (arc >>> weightBitCount) & MAX_LENGTH_CLASS;
+  }
+
+  /** Returns the length class, less one for each doubling of the weight. */
+  int getLength(long arc) {
+    return getLengthClass(arc) + Integer.numberOfLeadingZeros(getWeight(arc));
+  }
+
+  int getWeight(long arc) {
+    return ((int) arc & (getMaxWeight() - 1)) + 1;
+  }
+
   long getArc(int index) {
     long bit = (long) index * bitCount;
     int word = (int) (bit >>> 6);
-    long value = (words[word] >>> bit | words[word + 1] << 1 << ~bit) & mask;
-    return value >>> weightBitCount << DistributedGraph.WEIGHT_BITS | (value & maxWeight);
-  }
-
-  /** Returns the first word of an arc, which brings it into the cache. */
-  long loadWord(int index) {
-    return words[(int) (((long) index * bitCount) >>> 6)];
+    return (words[word] >>> bit | words[word + 1] << 1 << ~bit) & mask;
   }
 
   void setArc(int index, long arc) {
-    long value =
-        arc >>> DistributedGraph.WEIGHT_BITS << weightBitCount
-            | Math.min(DistributedGraph.getWeight(arc), maxWeight);
     long bit = (long) index * bitCount;
     int word = (int) (bit >>> 6);
-    words[word] = (words[word] & ~(mask << bit)) | value << bit;
-    words[word + 1] = (words[word + 1] & ~(mask >>> 1 >>> ~bit)) | value >>> 1 >>> ~bit;
+    words[word] = (words[word] & ~(mask << bit)) | arc << bit;
+    words[word + 1] = (words[word + 1] & ~(mask >>> 1 >>> ~bit)) | arc >>> 1 >>> ~bit;
   }
 
   /** Returns the index of the arc to {@code target} among the sorted arcs in [start, end). */
@@ -52,7 +71,7 @@ final class ArcArray {
     int low = start;
     for (int high = end - 1; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (DistributedGraph.getTarget(getArc(middle)) < target) {
+      if (getTarget(getArc(middle)) < target) {
         low = middle + 1;
       } else {
         high = middle;

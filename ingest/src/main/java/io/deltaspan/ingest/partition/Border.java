@@ -19,38 +19,38 @@ import java.util.function.Consumer;
 record Border(int[] vertices, int[] partnerCells, long[] partnerWeights, long[] cutWeights) {
   /** Collective. {@code candidates} must contain at least one end of every cut edge. */
   static Border findBorder(
-      Exchange exchange, DistributedGraph graph, int[] cells, BitSet candidates) {
+      Exchange exchange, DistributedGraph graph, CellAssignment assignment, BitSet candidates) {
     LongArrayList contacts = new LongArrayList();
     IntArrayList weights = new IntArrayList();
-    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     BitSet reached = new BitSet();
-    ArcBuffer buffer = new ArcBuffer();
+    int[] cells = assignment.cellOfVertex();
     Consumer<BitSet> sendCells =
         senders ->
-            exchange.exchangeRecords(
-                outbox ->
-                    graph.visitVertices(
-                        senders.stream().toArray(),
-                        vertex -> {
-                          int end = graph.offsets()[vertex + 1];
-                          for (int arc = graph.offsets()[vertex]; arc < end; arc++) {
-                            graph.sendLabel(outbox, codec, arc, cells[vertex]);
-                          }
-                        }),
-                (_, records) -> {
-                  while (records.hasRemaining()) {
-                    int count = buffer.readArcs(records, false);
-                    for (int arc = 0; arc < count; arc++) {
-                      int vertex = buffer.vertices[arc];
-                      long cell = DistributedGraph.getTarget(buffer.arcs[arc]);
-                      if (cell != cells[vertex]) {
-                        contacts.add((long) vertex << 32 | cell);
-                        weights.add(DistributedGraph.getWeight(buffer.arcs[arc]));
-                        reached.set(vertex);
+            graph
+                .createLabelFormat(assignment.cellCount() - 1L)
+                .shuffleRecords(
+                    exchange,
+                    sender ->
+                        graph.visitVertices(
+                            DistributedGraph.listVertices(senders),
+                            vertex -> {
+                              for (int arc = graph.offsets()[vertex];
+                                  arc < graph.offsets()[vertex + 1];
+                                  arc++) {
+                                graph.sendLabel(sender, arc, cells[vertex]);
+                              }
+                            }),
+                    (columns, count) -> {
+                      for (int row = 0; row < count; row++) {
+                        int vertex = (int) columns[DistributedGraph.VERTEX][row];
+                        long cell = columns[DistributedGraph.LABEL][row];
+                        if (cell != cells[vertex]) {
+                          contacts.add((long) vertex << 32 | cell);
+                          weights.add((int) columns[DistributedGraph.WEIGHT][row]);
+                          reached.set(vertex);
+                        }
                       }
-                    }
-                  }
-                });
+                    });
     sendCells.accept(candidates);
     BitSet otherEnds = (BitSet) reached.clone();
     otherEnds.andNot(candidates);
@@ -58,7 +58,7 @@ record Border(int[] vertices, int[] partnerCells, long[] partnerWeights, long[] 
     long[] keys = contacts.toLongArray();
     int[] order = RadixSort.sortRows(keys);
     return summarizeContacts(
-        reached.stream().toArray(),
+        DistributedGraph.listVertices(reached),
         RadixSort.permute(keys, order),
         RadixSort.permute(weights.elements(), order));
   }

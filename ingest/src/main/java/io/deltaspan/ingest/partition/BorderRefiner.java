@@ -54,6 +54,7 @@ final class BorderRefiner {
   private final int[] loads;
   private final CellAssignment assignment;
   private final long maxCellLoad;
+  private final WorkerShares shares;
   private final long vertexCount;
   private boolean refinable = true;
 
@@ -62,7 +63,9 @@ final class BorderRefiner {
       DistributedGraph graph,
       int[] loads,
       CellAssignment assignment,
-      long maxCellLoad) {
+      long maxCellLoad,
+      WorkerShares shares) {
+    this.shares = shares;
     this.exchange = exchange;
     this.graph = graph;
     this.loads = loads;
@@ -79,7 +82,7 @@ final class BorderRefiner {
     BitSet current = candidates;
     double previousSize = Double.POSITIVE_INFINITY;
     for (int round = 0; round < strategy.maxRoundCount && refinable; round++) {
-      Border border = Border.findBorder(exchange, graph, assignment.cellOfVertex(), current);
+      Border border = Border.findBorder(exchange, graph, assignment, current);
       current = border.toBitSet();
       long[] totals = {border.vertices().length, Arrays.stream(border.cutWeights()).sum()};
       totals = exchange.allReduce(totals, Exchange.Reducer.SUM);
@@ -148,7 +151,7 @@ final class BorderRefiner {
     new SubgraphBisections(graph, loads, bands, sides, signedWeights)
         .bisectSubgraphs(
             exchange,
-            band -> Hashing.selectBucket(band, exchange.getWorkerCount()),
+            shares::selectRank,
             (band, subgraph, oldSides) ->
                 bisectBand(
                     subgraph,

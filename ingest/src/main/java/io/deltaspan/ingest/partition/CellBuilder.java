@@ -1,30 +1,44 @@
 package io.deltaspan.ingest.partition;
 
-import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
-import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.ingest.records.RecordFormat;
+import io.deltaspan.ingest.records.RecordStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the vertices and edges that {@link CellRouter} sends to a cell, and builds the cell.
- * Edges and ghosts wait in the store, so that a worker holds only one cell's in decoded form.
+ * Builds a cell from the records that {@link CellRouter} has sent to it. They wait in the store, so
+ * that a worker holds only one cell in decoded form.
+ *
+ * <p>An end first gets a provisional index: owned vertices by ascending handle, then the ghosts by
+ * ascending address, then all hubs of the snapshot.
  */
 final class CellBuilder {
-  /** The ghosts' provisional handles, addresses and ids, in the order of their addresses. */
-  private record Ghosts(SpillBuffer handles, SpillBuffer addresses, SpillBuffer ids) {}
+  /** The fields of a vertex or ghost record, after the cell's position. */
+  static final int HANDLE = 1;
+
+  private static final int VERTEX_ID = 2;
+  private static final int ADDRESS = 3;
+
+  /** The field of a contact record that has the other cell. */
+  private static final int NEIGHBOR_CELL = 2;
+
+  /** Receives a boundary vertex once for each cell in which it is a ghost. */
+  @FunctionalInterface
+  interface GhostSink {
+    void addGhost(int cell, long handle, long vertexId, long address);
+  }
 
   /** Edges in columns, which are replaced one by one so that few exist twice. */
   private static final class Edges {
@@ -33,13 +47,14 @@ final class CellBuilder {
     long[] weights;
     long[] edgeIds;
     long @Nullable [] arcCodes;
+    int count;
 
-    Edges(int count, int columnCount) {
-      sources = new int[count];
-      targets = new int[count];
-      weights = new long[count];
-      edgeIds = new long[count];
-      arcCodes = columnCount > EdgeBatch.REQUIRED_COLUMN_COUNT ? new long[count] : null;
+    Edges(int capacity, boolean hasArcCodes) {
+      sources = new int[capacity];
+      targets = new int[capacity];
+      weights = new long[capacity];
+      edgeIds = new long[capacity];
+      arcCodes = hasArcCodes ? new long[capacity] : null;
     }
 
     void sortByWeight() {
@@ -54,210 +69,193 @@ final class CellBuilder {
 
   private final int cellIndex;
   private final int cellCount;
-  private final int columnCount;
+  private final RecordStore vertexRecords;
+  private final RecordStore edgeRecords;
   private final SpillStore store;
-  private final LongArrayList vertexIds = new LongArrayList();
-  private final SpillBuffer uncutEdges;
-  private final SpillBuffer cutEdges;
-  private @Nullable Ghosts ghosts;
+  private @Nullable RecordStore ghostRecords;
 
-  /** Maps a provisional index to the local index. Interior vertices get theirs last. */
-  private int[] localIndexes = new int[0];
+  /** The owned vertices by ascending handle, and the provisional indexes of the boundary. */
+  private List<SpillBuffer> ownedColumns = List.of();
 
-  private int boundaryCount;
-  private int edgeCount;
-  private int cutEdgeCount;
-
-  CellBuilder(int cellIndex, int cellCount, int columnCount, SpillStore store) {
+  CellBuilder(
+      int cellIndex,
+      int cellCount,
+      RecordStore vertexRecords,
+      RecordStore edgeRecords,
+      SpillStore store) {
     this.cellIndex = cellIndex;
     this.cellCount = cellCount;
-    this.columnCount = columnCount;
+    this.vertexRecords = vertexRecords;
+    this.edgeRecords = edgeRecords;
     this.store = store;
-    uncutEdges = store.createBuffer();
-    cutEdges = store.createBuffer();
   }
 
-  /** Returns the provisional index of the added vertex. */
-  int addVertex(long vertexId) {
-    vertexIds.add(vertexId);
-    return vertexIds.size() - 1;
-  }
-
-  void trimVertices() {
-    vertexIds.trim();
-  }
-
-  void addEdges(byte[] block, boolean cut) {
-    int valueCount = 0;
-    for (byte group : block) {
-      // The last byte of a variable-length integer is the only non-negative one.
-      valueCount += ~group >>> 31;
+  /** Consumes {@code contactRecords}, and numbers the boundary vertices in provisional order. */
+  void numberBoundary(RecordStore contactRecords, GhostSink ghosts) {
+    long[][] vertices = vertexRecords.takeColumns();
+    int[] vertexOrder = RadixSort.sortRows(vertices[HANDLE]);
+    long[] handles = RadixSort.permute(vertices[HANDLE], vertexOrder);
+    long[] ids = RadixSort.permute(vertices[VERTEX_ID], vertexOrder);
+    long[][] contacts = contactRecords.takeColumns();
+    LongArrayList boundary = new LongArrayList();
+    int vertex = 0;
+    long previousCell = -1;
+    for (int contact : RadixSort.sortRows(contacts[HANDLE], contacts[NEIGHBOR_CELL])) {
+      while (handles[vertex] != contacts[HANDLE][contact]) {
+        vertex++;
+      }
+      if (boundary.isEmpty() || boundary.topLong() != vertex) {
+        boundary.add(vertex);
+        previousCell = -1;
+      }
+      if (contacts[NEIGHBOR_CELL][contact] != previousCell) {
+        previousCell = contacts[NEIGHBOR_CELL][contact];
+        ghosts.addGhost(
+            (int) previousCell,
+            handles[vertex],
+            ids[vertex],
+            VertexAddress.pack(cellIndex, boundary.size() - 1));
+      }
     }
-    edgeCount = Math.addExact(edgeCount, valueCount / columnCount);
-    cutEdgeCount += cut ? valueCount / columnCount : 0;
-    (cut ? cutEdges : uncutEdges).appendBytes(block, 0, block.length);
+    ownedColumns = Stream.of(handles, ids, boundary.toLongArray()).map(store::storeLongs).toList();
   }
 
-  long getVertexId(int provisionalIndex) {
-    return vertexIds.getLong(provisionalIndex);
+  void setGhosts(RecordStore records) {
+    ghostRecords = records;
   }
 
-  int getLocalIndex(int provisionalIndex) {
-    return localIndexes[provisionalIndex];
-  }
+  /** Builds the cell and releases the builder's records. */
+  Cell buildCell(HubTable hubs, boolean hasArcCodes) {
+    long[][] ghosts = Objects.requireNonNull(ghostRecords).takeColumns();
+    int[] ghostOrder = RadixSort.sortRows(ghosts[ADDRESS]);
+    long[] handles = ownedColumns.get(0).takeLongs();
+    int firstHub = handles.length;
+    int provisionalHub = firstHub + ghostOrder.length;
+    HandleMap indexOfHandle =
+        new HandleMap(provisionalHub, vertexRecords.getFormat().getField(HANDLE).max());
+    indexOfHandle.putKeys(handles, 0);
+    indexOfHandle.putKeys(RadixSort.permute(ghosts[HANDLE], ghostOrder), firstHub);
+    Edges edges = new Edges(Math.toIntExact(edgeRecords.getRecordCount()), hasArcCodes);
+    BitSet usedHubs = new BitSet();
+    long[] keys = new long[RecordFormat.BATCH_LENGTH];
+    edgeRecords.takeRecords(
+        (columns, count) -> {
+          resolveEnds(
+              columns[EdgeRecords.HOME],
+              0,
+              count,
+              keys,
+              indexOfHandle,
+              provisionalHub,
+              usedHubs,
+              edges.sources,
+              edges.count);
+          resolveEnds(
+              columns[EdgeRecords.OTHER],
+              1,
+              count,
+              keys,
+              indexOfHandle,
+              provisionalHub,
+              usedHubs,
+              edges.targets,
+              edges.count);
+          appendEdges(columns, count, edges);
+        });
+    edges.sortByWeight();
 
-  int getCutEdgeCount() {
-    return cutEdgeCount;
-  }
-
-  /** Gives the boundary vertices their local indexes, in provisional order. */
-  void numberBoundary() {
-    BitSet boundary = new BitSet();
-    visitCutEnds(CellRouter.OWNED, vertex -> boundary.set((int) vertex));
-    localIndexes = new int[vertexIds.size()];
-    Arrays.fill(localIndexes, InteriorOrder.UNNUMBERED);
-    boundary.stream().forEach(vertex -> localIndexes[vertex] = boundaryCount++);
-  }
-
-  /**
-   * Returns the ghosts' provisional handles by cell and index, which is therefore the order of
-   * their final addresses.
-   */
-  long[] listGhosts() {
-    HandleCodec codec = HandleCodec.forOwnerCount(cellCount);
-    LongArrayList keys = new LongArrayList(cutEdgeCount);
-    visitCutEnds(
-        CellRouter.GHOST,
-        handle -> keys.add((long) codec.getOwner(handle) << 32 | codec.getIndex(handle)));
-    long[] sorted = keys.elements();
-    Arrays.sort(sorted, 0, keys.size());
-    return IntStream.range(0, keys.size())
-        .filter(position -> position == 0 || sorted[position] != sorted[position - 1])
-        .mapToLong(position -> codec.pack((int) (sorted[position] >>> 32), (int) sorted[position]))
-        .toArray();
-  }
-
-  /** Sets the properties of the {@code handles} that {@link #listGhosts} returned. */
-  void setGhosts(long[] handles, long[] addresses, long[] ids) {
-    ghosts =
-        new Ghosts(store.storeLongs(handles), store.storeLongs(addresses), store.storeLongs(ids));
-  }
-
-  /** Builds the cell and releases the builder's edges and ghosts. */
-  Cell buildCell(HubTable hubs) {
-    Ghosts stored = Objects.requireNonNull(ghosts);
-    int firstHub = vertexIds.size();
-    Edges edges = decodeEdges(stored.handles().takeLongs());
-    int[] hubIndexes = listHubs(edges, hubs.getHubCount());
+    long[] boundary = ownedColumns.get(2).takeLongs();
     int ownedHubCount = Math.max(0, Math.ceilDiv(hubs.getHubCount() - cellIndex, cellCount));
+    int[] hubIndexes = listHubs(usedHubs, hubs.getHubCount());
     CellLayout layout =
         new CellLayout(
             cellIndex,
-            boundaryCount,
+            boundary.length,
             firstHub,
             firstHub + ownedHubCount,
             hubIndexes,
-            stored.addresses().takeLongs());
-    int[] localIndexOfHub = new int[hubs.getHubCount()];
-    for (int position = 0; position < hubIndexes.length; position++) {
-      localIndexOfHub[hubIndexes[position]] = firstHub + position;
-    }
-    resolveReferences(edges.sources, localIndexOfHub, layout);
-    resolveReferences(edges.targets, localIndexOfHub, layout);
-
-    edges.sortByWeight();
-    InteriorOrder.numberInterior(edges.sources, edges.targets, localIndexes, boundaryCount);
-    for (int[] ends : List.of(edges.sources, edges.targets)) {
-      for (int edge = 0; edge < ends.length; edge++) {
-        ends[edge] = ends[edge] < firstHub ? localIndexes[ends[edge]] : ends[edge];
-      }
-    }
+            RadixSort.permute(ghosts[ADDRESS], ghostOrder));
+    int[] localIndexes =
+        Arrays.copyOf(
+            InteriorOrder.numberVertices(edges.sources, edges.targets, firstHub, boundary),
+            provisionalHub + hubs.getHubCount());
     long[] ids = new long[layout.getLocalCount()];
+    long[] ownedIds = ownedColumns.get(1).takeLongs();
     for (int vertex = 0; vertex < firstHub; vertex++) {
-      ids[localIndexes[vertex]] = vertexIds.getLong(vertex);
+      ids[localIndexes[vertex]] = ownedIds[vertex];
+    }
+    for (int ghost = 0; ghost < ghostOrder.length; ghost++) {
+      localIndexes[firstHub + ghost] = layout.getFirstGhost() + ghost;
+      ids[layout.getFirstGhost() + ghost] = ghosts[VERTEX_ID][ghostOrder[ghost]];
     }
     for (int position = 0; position < hubIndexes.length; position++) {
+      localIndexes[provisionalHub + hubIndexes[position]] = firstHub + position;
       ids[firstHub + position] = hubs.getVertexId(hubIndexes[position]);
     }
-    long[] ghostIds = stored.ids().takeLongs();
-    System.arraycopy(ghostIds, 0, ids, layout.getFirstGhost(), ghostIds.length);
+    replaceIndexes(edges.sources, localIndexes);
+    replaceIndexes(edges.targets, localIndexes);
     return new Cell(
         layout, ids, edges.sources, edges.targets, edges.weights, edges.edgeIds, edges.arcCodes);
   }
 
-  /** Passes the value of each cut edge's end that has {@code kind} to {@code action}. */
-  private void visitCutEnds(int kind, LongConsumer action) {
-    for (ByteReader input = new ByteReader(cutEdges.readBytes()); input.hasRemaining(); ) {
-      long source = input.getVarLong();
-      long target = input.getVarLong();
-      long reference = (source & CellRouter.KIND_MASK) == kind ? source : target;
-      action.accept(reference >>> CellRouter.KIND_BITS);
-      for (int column = 2; column < columnCount; column++) {
-        var _ = input.getVarLong();
+  /**
+   * Stores the provisional index of each reference, which is {@code shift} bits up in {@code
+   * column}.
+   */
+  private static void resolveEnds(
+      long[] column,
+      int shift,
+      int count,
+      long[] keys,
+      HandleMap indexOfHandle,
+      int provisionalHub,
+      BitSet usedHubs,
+      int[] indexes,
+      int offset) {
+    for (int row = 0; row < count; row++) {
+      keys[row] = column[row] >>> (shift + 1);
+    }
+    indexOfHandle.findValues(keys, count, indexes, offset);
+    for (int row = 0; row < count; row++) {
+      if (EdgeRecords.isHub(column[row] >>> shift)) {
+        usedHubs.set((int) keys[row]);
+        indexes[offset + row] = provisionalHub + (int) keys[row];
       }
     }
   }
 
-  /** Returns edges whose ends are references, with a ghost's position in place of its handle. */
-  private Edges decodeEdges(long[] ghostHandles) {
-    Long2IntOpenHashMap ghostPositions = new Long2IntOpenHashMap(ghostHandles.length);
-    for (int position = 0; position < ghostHandles.length; position++) {
-      ghostPositions.put(ghostHandles[position], position);
+  /** Completes a batch whose homes are in the sources, and whose other ends are in the targets. */
+  private static void appendEdges(long[][] columns, int count, Edges edges) {
+    int offset = edges.count;
+    long[] others = columns[EdgeRecords.OTHER];
+    for (int row = 0; row < count; row++) {
+      int difference =
+          (edges.sources[offset + row] ^ edges.targets[offset + row]) & -((int) others[row] & 1);
+      edges.sources[offset + row] ^= difference;
+      edges.targets[offset + row] ^= difference;
     }
-    Edges edges = new Edges(edgeCount, columnCount);
-    int edge = 0;
-    for (SpillBuffer buffer : List.of(uncutEdges, cutEdges)) {
-      for (ByteReader input = new ByteReader(buffer.takeBytes()); input.hasRemaining(); edge++) {
-        edges.sources[edge] = narrowReference(input.getVarLong(), ghostPositions);
-        edges.targets[edge] = narrowReference(input.getVarLong(), ghostPositions);
-        edges.weights[edge] = input.getVarLong();
-        edges.edgeIds[edge] = input.getVarLong();
-        if (edges.arcCodes != null) {
-          edges.arcCodes[edge] = input.getVarLong();
-        }
-      }
+    System.arraycopy(columns[EdgeRecords.WEIGHT], 0, edges.weights, offset, count);
+    System.arraycopy(columns[EdgeRecords.EDGE_ID], 0, edges.edgeIds, offset, count);
+    if (edges.arcCodes != null) {
+      System.arraycopy(columns[EdgeRecords.ARC_CODE], 0, edges.arcCodes, offset, count);
     }
-    return edges;
+    edges.count += count;
   }
 
-  private static int narrowReference(long reference, Long2IntOpenHashMap ghostPositions) {
-    if ((reference & CellRouter.KIND_MASK) != CellRouter.GHOST) {
-      return Math.toIntExact(reference);
+  private static void replaceIndexes(int[] ends, int[] localIndexes) {
+    for (int edge = 0; edge < ends.length; edge++) {
+      ends[edge] = localIndexes[ends[edge]];
     }
-    long position = ghostPositions.get(reference >>> CellRouter.KIND_BITS);
-    return Math.toIntExact(position << CellRouter.KIND_BITS | CellRouter.GHOST);
   }
 
-  /** Returns the owned hubs, then the other hubs that {@code edges} touch. */
-  private int[] listHubs(Edges edges, int hubCount) {
-    BitSet mirrors = new BitSet(hubCount);
-    for (int[] references : List.of(edges.sources, edges.targets)) {
-      for (int reference : references) {
-        if ((reference & CellRouter.KIND_MASK) == CellRouter.HUB) {
-          mirrors.set(reference >>> CellRouter.KIND_BITS);
-        }
-      }
-    }
+  /** Returns the owned hubs, then the other {@code usedHubs}. */
+  private int[] listHubs(BitSet usedHubs, int hubCount) {
     IntArrayList hubIndexes = new IntArrayList();
     for (int hub = cellIndex; hub < hubCount; hub += cellCount) {
       hubIndexes.add(hub);
-      mirrors.clear(hub);
+      usedHubs.clear(hub);
     }
-    mirrors.stream().forEach(hubIndexes::add);
+    usedHubs.stream().forEach(hubIndexes::add);
     return hubIndexes.toIntArray();
-  }
-
-  /** Replaces references by local indexes, but those of owned vertices by provisional ones. */
-  private static void resolveReferences(
-      int[] references, int[] localIndexOfHub, CellLayout layout) {
-    for (int edge = 0; edge < references.length; edge++) {
-      int value = references[edge] >>> CellRouter.KIND_BITS;
-      references[edge] =
-          switch (references[edge] & CellRouter.KIND_MASK) {
-            case CellRouter.OWNED -> value;
-            case CellRouter.HUB -> localIndexOfHub[value];
-            default -> layout.getFirstGhost() + value;
-          };
-    }
   }
 }

@@ -1,223 +1,274 @@
 package io.deltaspan.ingest.partition;
 
-import io.deltaspan.common.ByteWriter;
+import static io.deltaspan.ingest.partition.EdgeRecords.CELL;
+import static io.deltaspan.ingest.partition.EdgeRecords.HOME;
+import static io.deltaspan.ingest.partition.EdgeRecords.OTHER;
+
 import io.deltaspan.common.Hashing;
-import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.ingest.records.RecordFormat;
+import io.deltaspan.ingest.records.RecordFormat.Field;
+import io.deltaspan.ingest.records.RecordSender;
+import io.deltaspan.ingest.records.RecordStore;
 import io.deltaspan.runtime.Exchange;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Moves vertices and edges to the workers that write their cells.
+ * Moves vertices and edges to the workers that write their cells, without a request per edge.
  *
- * <p>A vertex first gets a provisional handle: its cell and its position in the order of arrival.
- * An edge names each end by a reference, whose low bits give the kind of the value above them: an
- * index in the receiving cell, a hub index, or the provisional handle of a ghost.
+ * <p>An edge goes from the owner of its home to the home's cell. Only there does it show whether
+ * the edge is cut. The copy of a cut edge then takes the same route through the owner of its other
+ * end, which also tells both cells that they are neighbors at these vertices.
  */
 final class CellRouter {
-  static final int KIND_BITS = 2;
-  static final int KIND_MASK = (1 << KIND_BITS) - 1;
-  static final int OWNED = 0;
-  static final int HUB = 1;
-  static final int GHOST = 2;
-
   private final Exchange exchange;
+  private final SpillStore store;
+  private final InputGraph input;
+  private final HandleCodec codec;
+  private final HubTable hubs;
   private final int cellCount;
-  private final HandleCodec cellCodec;
+  private final int[] cellOfVertex;
   private final int firstCell;
-  private final int maxRequestCount;
-  private final List<CellBuilder> builders;
+  private final int ownCellCount;
 
-  CellRouter(Exchange exchange, int cellCount, int columnCount, LoadMemory memory) {
-    maxRequestCount = memory.getMaxRequestCount();
+  /** For each cell, its writer and its position among that worker's cells. */
+  private final int[] writerRanks;
+
+  private final int[] positions;
+  private final Field positionField;
+  private final Field cellField;
+
+  private CellRouter(
+      Exchange exchange,
+      InputGraph input,
+      HubTable hubs,
+      CellAssignment assignment,
+      SpillStore store) {
     this.exchange = exchange;
-    this.cellCount = cellCount;
-    cellCodec = HandleCodec.forOwnerCount(cellCount);
-    firstCell = getFirstCell(exchange.getRank());
-    builders =
-        IntStream.range(firstCell, getFirstCell(exchange.getRank() + 1))
-            .mapToObj(cell -> new CellBuilder(cell, cellCount, columnCount, memory.store()))
-            .toList();
-  }
-
-  /** Returns the cells that this worker writes: consecutive ones, which are near each other. */
-  List<CellBuilder> getBuilders() {
-    return builders;
+    this.store = store;
+    this.input = input;
+    this.hubs = hubs;
+    codec = input.handles().codec();
+    cellCount = assignment.cellCount();
+    cellOfVertex = assignment.cellOfVertex();
+    WorkerShares shares = input.shares();
+    firstCell = shares.getFirstItem(exchange.getRank(), cellCount);
+    ownCellCount = shares.getFirstItem(exchange.getRank() + 1, cellCount) - firstCell;
+    writerRanks =
+        IntStream.range(0, cellCount).map(cell -> shares.getRankOfItem(cell, cellCount)).toArray();
+    positions =
+        IntStream.range(0, cellCount)
+            .map(cell -> cell - shares.getFirstItem(writerRanks[cell], cellCount))
+            .toArray();
+    positionField = Field.upTo(Arrays.stream(positions).max().orElseThrow());
+    cellField = Field.upTo(cellCount - 1L);
   }
 
   /**
-   * Collective: sends the vertices, and returns for each a {@code HUB} or {@code GHOST} reference.
+   * Collective: consumes the vertex ids of {@code input} and {@code homeEdges}, and returns the
+   * builders of this worker's cells: consecutive ones, which are near each other.
+   *
+   * @param assignment has a negative cell for each hub and for each index without a vertex
    */
-  long[] routeVertices(long[] vertexIds, int[] cells, HubTable hubs) {
-    long[] references = new long[vertexIds.length];
-    Collectives.forEachSlice(
+  static Deque<CellBuilder> routeGraph(
+      Exchange exchange,
+      InputGraph input,
+      RecordStore homeEdges,
+      HubTable hubs,
+      CellAssignment assignment,
+      SpillStore store) {
+    return new CellRouter(exchange, input, hubs, assignment, store).routeAll(homeEdges);
+  }
+
+  private Deque<CellBuilder> routeAll(RecordStore homeEdges) {
+    List<RecordStore> vertices = routeVertices();
+    RecordFormat edgeFormat =
+        homeEdges
+            .getFormat()
+            .withField(HOME, EdgeRecords.getReferenceField(input.handles().getHandleField(), hubs))
+            .withField(CELL, positionField);
+    List<RecordStore> edges = RecordStore.createStores(store, edgeFormat, ownCellCount);
+    routeEdges(homeEdges, edgeFormat, edges);
+
+    RecordStore copies = new RecordStore(store, homeEdges.getFormat().withField(CELL, cellField));
+    copies.receiveRecords(
         exchange,
-        vertexIds.length,
-        maxRequestCount,
-        (start, end) -> routeSlice(vertexIds, cells, hubs, start, end, references));
-    builders.forEach(CellBuilder::trimVertices);
-    return references;
+        sender -> {
+          for (int position = 0; position < ownCellCount; position++) {
+            exchange.checkAborted();
+            sendCutEdges(firstCell + position, vertices.get(position), edges.get(position), sender);
+          }
+        });
+    List<RecordStore> contacts = routeContacts(copies);
+    routeEdges(copies, edgeFormat, edges);
+
+    List<CellBuilder> builders =
+        IntStream.range(0, ownCellCount)
+            .mapToObj(
+                position ->
+                    new CellBuilder(
+                        firstCell + position,
+                        cellCount,
+                        vertices.get(position),
+                        edges.get(position),
+                        store))
+            .toList();
+    RecordFormat ghostFormat =
+        new RecordFormat(
+            positionField,
+            input.handles().getHandleField(),
+            input.idField(),
+            Field.upTo(VertexAddress.pack(cellCount, 0)));
+    List<RecordStore> ghosts = RecordStore.createStores(store, ghostFormat, ownCellCount);
+    RecordStore.shuffleToStores(
+        exchange,
+        ghostFormat,
+        sender -> {
+          for (int position = 0; position < ownCellCount; position++) {
+            builders
+                .get(position)
+                .numberBoundary(
+                    contacts.get(position),
+                    (cell, handle, id, address) ->
+                        sender.addRecord(writerRanks[cell], positions[cell], handle, id, address));
+          }
+        },
+        0,
+        ghosts);
+    IntStream.range(0, ownCellCount)
+        .forEach(position -> builders.get(position).setGhosts(ghosts.get(position)));
+    return new ArrayDeque<>(builders);
   }
 
-  private void routeSlice(
-      long[] vertexIds, int[] cells, HubTable hubs, int start, int end, long[] references) {
-    HandleCodec rankCodec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
-    IntArrayList nonHubs = new IntArrayList(end - start);
-    for (int vertex = start; vertex < end; vertex++) {
-      int hubIndex = hubs.findHubIndex(rankCodec.pack(exchange.getRank(), vertex));
-      if (hubIndex == HubTable.NOT_A_HUB) {
-        nonHubs.add(vertex);
-      } else {
-        references[vertex] = (long) hubIndex << KIND_BITS | HUB;
-      }
-    }
-    int[] vertices = nonHubs.elements();
-    long[] indexes =
-        Collectives.queryOwners(
-            exchange,
-            nonHubs.size(),
-            request -> getWriterRank(cells[vertices[request]]),
-            (request, output) ->
-                output
-                    .putVarLong(cells[vertices[request]])
-                    .putVarLong(vertexIds[vertices[request]]),
-            Collectives.Responder.forEachRequest(
-                input -> getBuilder(input.getVarInt()).addVertex(input.getVarLong())));
-    for (int request = 0; request < indexes.length; request++) {
-      int vertex = vertices[request];
-      references[vertex] =
-          cellCodec.pack(cells[vertex], (int) indexes[request]) << KIND_BITS | GHOST;
-    }
-  }
-
-  /** Collective: sends each edge of {@code chunk} to the one or two cells that store it. */
-  void routeEdges(EdgeChunk chunk, long[] references) {
-    EdgeBatch edges = chunk.takeBatch();
-    EndpointKeys endpoints = new EndpointKeys(edges.sources(), edges.targets());
-    long[] keyReferences =
-        Collectives.fetchValues(
-            exchange, endpoints.getKeys(), endpoints.getKeyCount(), vertex -> references[vertex]);
-    ByteWriter[] blocks =
-        encodeBlocks(
-            edges.withEndpoints(
-                endpoints.mapSources(keyReferences), endpoints.mapTargets(keyReferences)));
-    exchange.exchangeRecords(
-        outbox -> {
-          for (int step = 0; step < blocks.length; step++) {
-            int blockIndex = (2 * firstCell + step) % blocks.length;
-            ByteWriter block = blocks[blockIndex];
-            if (block != null) {
-              outbox
-                  .beginRecord(getWriterRank(blockIndex / 2))
-                  .putVarLong(blockIndex)
-                  .putVarLong(block.getSize())
-                  .putBytes(block.getArray(), 0, block.getSize());
+  /** Returns each own cell's records of a position, a handle and an id. */
+  private List<RecordStore> routeVertices() {
+    RecordFormat format =
+        new RecordFormat(positionField, input.handles().getHandleField(), input.idField());
+    List<RecordStore> vertices = RecordStore.createStores(store, format, ownCellCount);
+    long[] ids = input.vertexIds().takeLongs();
+    RecordStore.shuffleToStores(
+        exchange,
+        format,
+        sender -> {
+          int rank = exchange.getRank();
+          for (int vertex = 0; vertex < ids.length; vertex++) {
+            int cell = cellOfVertex[vertex];
+            if (cell >= 0) {
+              sender.addRecord(
+                  writerRanks[cell], positions[cell], codec.pack(rank, vertex), ids[vertex]);
             }
           }
         },
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            int blockIndex = records.getVarInt();
-            getBuilder(blockIndex / 2).addEdges(records.getByteArray(), blockIndex % 2 == 1);
+        0,
+        vertices);
+    return vertices;
+  }
+
+  /** Moves {@code homeEdges} to their homes' cells, or by hash if the home is a hub. */
+  private void routeEdges(RecordStore homeEdges, RecordFormat format, List<RecordStore> edges) {
+    int[] ranks = new int[RecordFormat.BATCH_LENGTH];
+    RecordStore.shuffleToStores(
+        exchange,
+        format,
+        sender ->
+            homeEdges.takeRecords(
+                (columns, count) -> {
+                  addressEdges(columns, count, ranks);
+                  sender.sendBatch(columns, ranks, count);
+                }),
+        CELL,
+        edges);
+  }
+
+  private void addressEdges(long[][] columns, int count, int[] ranks) {
+    long[] homes = columns[HOME];
+    long[] cells = columns[CELL];
+    int rank = exchange.getRank();
+    for (int row = 0; row < count; row++) {
+      cells[row] =
+          EdgeRecords.isHub(homes[row])
+              ? Hashing.selectBucket(columns[EdgeRecords.EDGE_ID][row], cellCount)
+              : cellOfVertex[(int) (homes[row] >>> 1)];
+    }
+    for (int row = 0; row < count; row++) {
+      homes[row] =
+          EdgeRecords.isHub(homes[row])
+              ? homes[row]
+              : 2 * codec.pack(rank, (int) (homes[row] >>> 1));
+      ranks[row] = writerRanks[(int) cells[row]];
+      cells[row] = positions[(int) cells[row]];
+    }
+  }
+
+  /**
+   * Sends a copy of each cut edge of {@code cell}, with the other end as its home, to that end's
+   * owner.
+   */
+  private void sendCutEdges(
+      int cell, RecordStore vertices, RecordStore edges, RecordSender sender) {
+    long[] handles = vertices.readColumn(CellBuilder.HANDLE);
+    HandleMap members = new HandleMap(handles.length, input.handles().getHandleField().max());
+    members.putKeys(handles, 0);
+    long[] keys = new long[RecordFormat.BATCH_LENGTH];
+    int[] ranks = new int[RecordFormat.BATCH_LENGTH];
+    edges.readRecords(
+        (columns, count) -> {
+          long[] others = columns[OTHER];
+          for (int row = 0; row < count; row++) {
+            keys[row] = others[row] >>> 2;
           }
+          members.findValues(keys, count, ranks, 0);
+          int cutCount = 0;
+          for (int row = 0; row < count; row++) {
+            if (ranks[row] == HandleMap.ABSENT && !EdgeRecords.isHub(others[row] >>> 1)) {
+              long other = columns[HOME][row] << 1 | (~others[row] & 1);
+              for (long[] column : columns) {
+                column[cutCount] = column[row];
+              }
+              columns[HOME][cutCount] = 2L * codec.getIndex(keys[row]);
+              others[cutCount] = other;
+              columns[CELL][cutCount] = cell;
+              ranks[cutCount++] = codec.getOwner(keys[row]);
+            }
+          }
+          sender.sendBatch(columns, ranks, cutCount);
         });
   }
 
   /**
-   * Collective: numbers the boundary vertices, and gives each cell its ghosts' ids and addresses.
+   * Returns each own cell's records of a position, an own handle and a cell that it has an edge to.
    */
-  void resolveGhosts() {
-    builders.forEach(CellBuilder::numberBoundary);
-    // Without locality nearly every edge has a ghost, so a worker resolves one cell at a time.
-    int roundCount = Math.ceilDiv(cellCount, exchange.getWorkerCount());
-    for (int position = 0; position < roundCount; position++) {
-      long[] ghosts =
-          position < builders.size() ? builders.get(position).listGhosts() : new long[0];
-      long[] ids = queryCells(ghosts, CellBuilder::getVertexId);
-      long[] addresses = queryCells(ghosts, CellBuilder::getLocalIndex);
-      Arrays.setAll(
-          addresses,
-          ghost -> VertexAddress.pack(cellCodec.getOwner(ghosts[ghost]), (int) addresses[ghost]));
-      if (position < builders.size()) {
-        builders.get(position).setGhosts(ghosts, addresses, ids);
-      }
-    }
-  }
-
-  @FunctionalInterface
-  private interface VertexProperty {
-    long getValue(CellBuilder builder, int provisionalIndex);
-  }
-
-  private long[] queryCells(long[] handles, VertexProperty property) {
-    return Collectives.queryOwners(
+  private List<RecordStore> routeContacts(RecordStore copies) {
+    RecordFormat format =
+        new RecordFormat(positionField, input.handles().getHandleField(), cellField);
+    List<RecordStore> contacts = RecordStore.createStores(store, format, ownCellCount);
+    int rank = exchange.getRank();
+    RecordStore.shuffleToStores(
         exchange,
-        handles.length,
-        request -> getWriterRank(cellCodec.getOwner(handles[request])),
-        (request, output) -> output.putVarLong(handles[request]),
-        Collectives.Responder.forEachRequest(
-            input -> {
-              long handle = input.getVarLong();
-              return property.getValue(
-                  getBuilder(cellCodec.getOwner(handle)), cellCodec.getIndex(handle));
-            }));
-  }
-
-  /** Returns, at {@code 2 * cell}, the cell's uncut edges, and after them its cut edges. */
-  private ByteWriter[] encodeBlocks(EdgeBatch edges) {
-    ByteWriter[] blocks = new ByteWriter[2 * cellCount];
-    for (int edge = 0; edge < edges.getEdgeCount(); edge++) {
-      int sourceCell = findCell(edges.sources()[edge]);
-      int targetCell = findCell(edges.targets()[edge]);
-      if (sourceCell < 0 && targetCell < 0) {
-        appendEdge(blocks, 2 * Hashing.selectBucket(edges.edgeIds()[edge], cellCount), edges, edge);
-      } else if (sourceCell == targetCell || sourceCell < 0 || targetCell < 0) {
-        appendEdge(blocks, 2 * Math.max(sourceCell, targetCell), edges, edge);
-      } else {
-        appendEdge(blocks, 2 * sourceCell + 1, edges, edge);
-        appendEdge(blocks, 2 * targetCell + 1, edges, edge);
-      }
-    }
-    return blocks;
-  }
-
-  private void appendEdge(ByteWriter[] blocks, int blockIndex, EdgeBatch edges, int edge) {
-    if (blocks[blockIndex] == null) {
-      blocks[blockIndex] = new ByteWriter();
-    }
-    blocks[blockIndex]
-        .putVarLong(localizeReference(edges.sources()[edge], blockIndex / 2))
-        .putVarLong(localizeReference(edges.targets()[edge], blockIndex / 2))
-        .putVarLong(edges.weights()[edge])
-        .putVarLong(edges.edgeIds()[edge]);
-    if (edges.arcCodes() != null) {
-      blocks[blockIndex].putVarLong(edges.arcCodes()[edge]);
-    }
-  }
-
-  private long localizeReference(long reference, int cell) {
-    return findCell(reference) == cell
-        ? (long) cellCodec.getIndex(reference >>> KIND_BITS) << KIND_BITS | OWNED
-        : reference;
-  }
-
-  /** Returns the cell of a non-hub, or -1 for a hub. */
-  private int findCell(long reference) {
-    return (reference & KIND_MASK) == HUB ? -1 : cellCodec.getOwner(reference >>> KIND_BITS);
-  }
-
-  private CellBuilder getBuilder(int cell) {
-    return builders.get(cell - firstCell);
-  }
-
-  private int getWriterRank(int cell) {
-    return (int) ((long) cell * exchange.getWorkerCount() / cellCount);
-  }
-
-  private int getFirstCell(int rank) {
-    return (int) Math.ceilDiv((long) rank * cellCount, exchange.getWorkerCount());
+        format,
+        sender ->
+            copies.readRecords(
+                (columns, count) -> {
+                  for (int row = 0; row < count; row++) {
+                    int vertex = (int) (columns[HOME][row] >>> 1);
+                    int cell = cellOfVertex[vertex];
+                    int otherCell = (int) columns[CELL][row];
+                    sender.addRecord(
+                        writerRanks[cell], positions[cell], codec.pack(rank, vertex), otherCell);
+                    sender.addRecord(
+                        writerRanks[otherCell],
+                        positions[otherCell],
+                        columns[OTHER][row] >>> 2,
+                        cell);
+                  }
+                }),
+        0,
+        contacts);
+    return contacts;
   }
 }

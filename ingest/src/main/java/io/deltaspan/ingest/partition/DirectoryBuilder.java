@@ -1,7 +1,5 @@
 package io.deltaspan.ingest.partition;
 
-import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillBuffer;
@@ -9,9 +7,12 @@ import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.DirectoryShard;
+import io.deltaspan.ingest.records.RecordFormat;
+import io.deltaspan.ingest.records.RecordFormat.Field;
+import io.deltaspan.ingest.records.RecordSender;
+import io.deltaspan.ingest.records.RecordStore;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -20,6 +21,13 @@ import java.util.TreeMap;
 /** Collects the address of every vertex in the directory shards, which workers write in turn. */
 final class DirectoryBuilder {
   private static final int VERTICES_PER_SHARD = 1 << 17;
+
+  /** The fields of an entry: the shard's position among its writer's, an id and its address. */
+  private static final int POSITION = 0;
+
+  private static final int VERTEX_ID = 1;
+  private static final int CELL = 2;
+  private static final int LOCAL_INDEX = 3;
 
   private final Worker worker;
   private final SpillStore store;
@@ -44,61 +52,50 @@ final class DirectoryBuilder {
         layout.cellIndex(), store.storeLongs(Arrays.copyOf(cell.vertexIds(), layout.ownedCount())));
   }
 
-  /** Collective: writes shard {@code s} as part {@code firstPart + s}. */
-  void writeShards(int firstPart) {
+  /** Collective: writes shard {@code s} as the part after the cells' parts plus {@code s}. */
+  void writeShards(Field idField, int[] cellVertexCounts) {
     Exchange exchange = worker.getExchange();
     int workerCount = exchange.getWorkerCount();
-    List<ByteWriter> entriesOfShard = new ArrayList<>();
-    for (int shard = exchange.getRank(); shard < shardCount; shard += workerCount) {
-      entriesOfShard.add(new ByteWriter());
-    }
-    int[] entryCounts = new int[entriesOfShard.size()];
-    exchange.exchangeRecords(
-        outbox -> ownedIdsOfCell.forEach((cell, ids) -> sendEntries(outbox, cell, ids.takeLongs())),
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            long vertexId = records.getVarLong();
-            int position = Hashing.selectBucket(vertexId, shardCount) / workerCount;
-            entryCounts[position]++;
-            entriesOfShard
-                .get(position)
-                .putVarLong(vertexId)
-                .putVarLong(records.getVarLong())
-                .putVarLong(records.getVarLong());
-          }
-        });
+    int cellCount = cellVertexCounts.length;
+    RecordFormat format =
+        new RecordFormat(
+            Field.upTo(shardCount / workerCount),
+            idField,
+            Field.upTo(cellCount - 1L),
+            Field.upTo(Arrays.stream(cellVertexCounts).max().orElseThrow() - 1L));
+    List<RecordStore> shards =
+        RecordStore.createStores(
+            store, format, Math.ceilDiv(shardCount - exchange.getRank(), workerCount));
+    RecordStore.shuffleToStores(
+        exchange,
+        format,
+        sender -> ownedIdsOfCell.forEach((cell, ids) -> sendEntries(sender, cell, ids.takeLongs())),
+        POSITION,
+        shards);
     ownedIdsOfCell.clear();
-    for (int position = 0; position < entryCounts.length; position++) {
-      DirectoryShard shard = buildShard(entriesOfShard.get(position), entryCounts[position]);
-      worker.writePart(firstPart + position * workerCount + exchange.getRank(), shard.encode());
+    for (int position = 0; position < shards.size(); position++) {
+      worker.writePart(
+          cellCount + position * workerCount + exchange.getRank(),
+          buildShard(shards.get(position).takeColumns()).encode());
     }
   }
 
-  private void sendEntries(Exchange.Outbox outbox, int cell, long[] ids) {
+  private void sendEntries(RecordSender sender, int cell, long[] ids) {
     int workerCount = worker.getExchange().getWorkerCount();
     for (int localIndex = 0; localIndex < ids.length; localIndex++) {
-      outbox
-          .beginRecord(Hashing.selectBucket(ids[localIndex], shardCount) % workerCount)
-          .putVarLong(ids[localIndex])
-          .putVarLong(cell)
-          .putVarLong(localIndex);
+      int shard = Hashing.selectBucket(ids[localIndex], shardCount);
+      sender.addRecord(shard % workerCount, shard / workerCount, ids[localIndex], cell, localIndex);
     }
   }
 
-  private static DirectoryShard buildShard(ByteWriter entries, int entryCount) {
-    ByteReader input = new ByteReader(entries.getArray(), 0, entries.getSize());
-    long[] ids = new long[entryCount];
-    int[] cells = new int[entryCount];
-    int[] localIndexes = new int[entryCount];
-    for (int entry = 0; entry < entryCount; entry++) {
-      ids[entry] = input.getVarLong();
-      cells[entry] = input.getVarInt();
-      localIndexes[entry] = input.getVarInt();
+  private static DirectoryShard buildShard(long[][] entries) {
+    int[] order = RadixSort.sortRows(entries[VERTEX_ID]);
+    int[] cells = new int[order.length];
+    int[] localIndexes = new int[order.length];
+    for (int position = 0; position < order.length; position++) {
+      cells[position] = (int) entries[CELL][order[position]];
+      localIndexes[position] = (int) entries[LOCAL_INDEX][order[position]];
     }
-    int[] order = RadixSort.sortRows(ids);
-    return new DirectoryShard(
-        RadixSort.permute(ids, order),
-        RadixSort.permute(cells, order),
-        RadixSort.permute(localIndexes, order));
+    return new DirectoryShard(RadixSort.permute(entries[VERTEX_ID], order), cells, localIndexes);
   }
 }

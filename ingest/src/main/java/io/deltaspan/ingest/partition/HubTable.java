@@ -1,8 +1,11 @@
 package io.deltaspan.ingest.partition;
 
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntIntBiConsumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The hubs of the graph, replicated on every worker and numbered roughly by descending degree.
@@ -11,7 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * number of hubs within a fraction of one worker's vertices, because jobs replicate per-hub state.
  */
 final class HubTable {
-  static final int NOT_A_HUB = -1;
+  static final int NOT_A_HUB = HandleMap.ABSENT;
 
   private static final int MIN_HUB_DEGREE = 64;
   private static final int MEAN_DEGREE_FACTOR = 4;
@@ -23,38 +26,70 @@ final class HubTable {
 
   private static final int FIRST_CLASS = Float.floatToRawIntBits(1) >>> CLASS_SHIFT;
   private static final int CLASS_COUNT = 8 * Long.SIZE;
-  private static final int HANDLE_BITS = 48;
+  private static final int HANDLE_BITS = 40;
 
-  private final Long2IntOpenHashMap indexOfHandle;
+  private final HandleMap indexOfHandle;
+  private final long[] handles;
   private final long[] vertexIds;
 
-  /** Collective. */
-  HubTable(Exchange exchange, InputGraph input, long requestedThreshold) {
+  /**
+   * Collective. Each of {@code keys} has the order of one of this worker's hubs above its handle.
+   */
+  private HubTable(Exchange exchange, InputGraph input, long[] keys) {
+    handles =
+        Arrays.stream(Collectives.gatherSorted(exchange, keys))
+            .map(key -> key & ((1L << HANDLE_BITS) - 1))
+            .toArray();
+    indexOfHandle = new HandleMap(handles.length, input.handles().getHandleField().max());
+    indexOfHandle.putKeys(handles, 0);
+    HandleCodec codec = input.handles().codec();
+    long[] inputIds = keys.length == 0 ? new long[0] : input.vertexIds().readLongs();
+    long[] ownIds = new long[handles.length];
+    for (int hub = 0; hub < handles.length; hub++) {
+      if (codec.getOwner(handles[hub]) == exchange.getRank()) {
+        ownIds[hub] = inputIds[codec.getIndex(handles[hub])];
+      }
+    }
+    vertexIds = exchange.allReduce(ownIds, Exchange.Reducer.SUM);
+  }
+
+  /** Collective: makes hubs of the vertices whose degree exceeds the threshold. */
+  static HubTable selectHubs(Exchange exchange, InputGraph input, long requestedThreshold) {
     long threshold =
         requestedThreshold == PartitionOptions.AUTOMATIC
             ? chooseThreshold(exchange, input)
             : requestedThreshold;
-    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
-    LongArrayList ownKeys = new LongArrayList();
+    int[] degrees = input.degrees();
+    return collectHubs(
+        exchange,
+        input,
+        vertex ->
+            degrees[vertex] > threshold
+                ? CLASS_COUNT - classifyDegree(degrees[vertex])
+                : NOT_A_HUB);
+  }
+
+  /**
+   * Collective: numbers the vertices by ascending {@code orderOfVertex}, unless that is negative.
+   */
+  static HubTable collectHubs(Exchange exchange, InputGraph input, IntUnaryOperator orderOfVertex) {
+    LongArrayList keys = new LongArrayList();
     for (int vertex = 0; vertex < input.degrees().length; vertex++) {
-      if (input.degrees()[vertex] > threshold) {
-        long descendingClass = (long) CLASS_COUNT - classifyDegree(input.degrees()[vertex]);
-        ownKeys.add(descendingClass << HANDLE_BITS | codec.pack(exchange.getRank(), vertex));
+      long order = orderOfVertex.applyAsInt(vertex);
+      if (order >= 0) {
+        keys.add(order << HANDLE_BITS | input.handles().codec().pack(exchange.getRank(), vertex));
       }
     }
-    long[] keys = Collectives.gatherSorted(exchange, ownKeys.toLongArray());
-    indexOfHandle = new Long2IntOpenHashMap(keys.length + 256);
-    indexOfHandle.defaultReturnValue(NOT_A_HUB);
-    long[] inputIds = input.vertexIds().readLongs();
-    long[] ownIds = new long[keys.length];
-    for (int hub = 0; hub < keys.length; hub++) {
-      long handle = keys[hub] & ((1L << HANDLE_BITS) - 1);
-      indexOfHandle.put(handle, hub);
-      if (codec.getOwner(handle) == exchange.getRank()) {
-        ownIds[hub] = inputIds[codec.getIndex(handle)];
+    return new HubTable(exchange, input, keys.toLongArray());
+  }
+
+  /** Calls {@code action} with the index on {@code rank} of each of its hubs, and the hub index. */
+  void forEachOwnHub(HandleCodec codec, int rank, IntIntBiConsumer action) {
+    for (int hub = 0; hub < handles.length; hub++) {
+      if (codec.getOwner(handles[hub]) == rank) {
+        action.accept(codec.getIndex(handles[hub]), hub);
       }
     }
-    vertexIds = exchange.allReduce(ownIds, Exchange.Reducer.SUM);
   }
 
   int getHubCount() {
@@ -63,7 +98,7 @@ final class HubTable {
 
   /** Returns the hub index of a vertex handle, or {@link #NOT_A_HUB}. */
   int findHubIndex(long handle) {
-    return indexOfHandle.get(handle);
+    return indexOfHandle.findValue(handle);
   }
 
   long getVertexId(int hubIndex) {
@@ -73,7 +108,7 @@ final class HubTable {
   private static long chooseThreshold(Exchange exchange, InputGraph input) {
     long[] histogram = new long[CLASS_COUNT];
     for (int degree : input.degrees()) {
-      histogram[classifyDegree(degree)]++;
+      histogram[classifyDegree(Math.max(1, degree))] += Integer.signum(degree);
     }
     histogram = exchange.allReduce(histogram, Exchange.Reducer.SUM);
     long hubLimit =

@@ -1,68 +1,100 @@
 package io.deltaspan.ingest.partition;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
 /**
  * Numbers a cell's interior vertices for cache locality: in small breadth-first tiles, each of
  * which starts at the oldest frontier vertex of the earlier tiles.
  */
 final class InteriorOrder {
-  static final int UNNUMBERED = -1;
-
+  private static final int UNNUMBERED = -1;
+  private static final int QUEUED = -2;
   private static final int TILE_SIZE = 256;
+
+  /** A vertex has a row of its neighbor count and its first neighbors, in half a cache line. */
+  private static final int ROW_LENGTH = 8;
 
   private InteriorOrder() {}
 
   /**
-   * Replaces each {@link #UNNUMBERED} element of {@code localIndexes}, counting from {@code
-   * firstIndex}. Edge ends of {@code localIndexes.length} or more are not owned, and are ignored.
+   * Returns the local index of each of {@code vertexCount} owned vertices, with {@code boundary}
+   * first. The edges are sorted by weight; ends of {@code vertexCount} or more are ignored.
    */
-  static void numberInterior(int[] sources, int[] targets, int[] localIndexes, int firstIndex) {
-    int vertexCount = localIndexes.length;
-    Grouping adjacency = buildAdjacency(sources, targets, vertexCount);
-    int[] offsets = adjacency.offsets();
-    int[] neighbors = adjacency.indexes();
+  static int[] numberVertices(int[] sources, int[] targets, int vertexCount, long[] boundary) {
+    int[] localIndexes = new int[vertexCount];
+    Arrays.fill(localIndexes, UNNUMBERED);
+    for (int position = 0; position < boundary.length; position++) {
+      localIndexes[(int) boundary[position]] = position;
+    }
+    int[] rows = listNearestNeighbors(sources, targets, vertexCount);
     int[] tile = new int[TILE_SIZE];
-    int[] seeds = new int[vertexCount];
-    boolean[] queued = new boolean[vertexCount];
-    int seedCount = 0;
-    int nextIndex = firstIndex;
+    int[] degrees = new int[TILE_SIZE];
+    IntArrayList seeds = new IntArrayList();
+    int nextIndex = boundary.length;
     for (int seedPosition = 0, root = 0; nextIndex < vertexCount; ) {
-      int seed = seedPosition < seedCount ? seeds[seedPosition++] : root++;
-      if (localIndexes[seed] != UNNUMBERED) {
-        continue;
+      tile[0] = seedPosition < seeds.size() ? seeds.getInt(seedPosition++) : root++;
+      if (localIndexes[tile[0]] < 0) {
+        nextIndex += growTile(rows, tile, degrees, localIndexes, nextIndex, seeds);
       }
-      localIndexes[seed] = nextIndex++;
-      tile[0] = seed;
-      for (int position = 0, tileSize = 1; position < tileSize; position++) {
-        for (int arc = offsets[tile[position]]; arc < offsets[tile[position] + 1]; arc++) {
-          int neighbor = neighbors[arc];
-          if (localIndexes[neighbor] == UNNUMBERED && tileSize < TILE_SIZE) {
-            localIndexes[neighbor] = nextIndex++;
+    }
+    return localIndexes;
+  }
+
+  /** Numbers the tile of {@code tile[0]} from {@code firstIndex}, and returns its size. */
+  private static int growTile(
+      int[] rows,
+      int[] tile,
+      int[] degrees,
+      int[] localIndexes,
+      int firstIndex,
+      IntArrayList seeds) {
+    localIndexes[tile[0]] = firstIndex;
+    int tileSize = 1;
+    for (int position = 0; position < tileSize; ) {
+      // Reading the degrees of a whole level first overlaps the cache misses of its rows.
+      int levelEnd = tileSize;
+      for (int next = position; next < levelEnd; next++) {
+        degrees[next] = rows[ROW_LENGTH * tile[next]];
+      }
+      for (; position < levelEnd; position++) {
+        int row = ROW_LENGTH * tile[position];
+        for (int slot = 1; slot <= degrees[position]; slot++) {
+          int neighbor = rows[row + slot];
+          int state = localIndexes[neighbor];
+          if (state < 0 && tileSize < TILE_SIZE) {
+            localIndexes[neighbor] = firstIndex + tileSize;
             tile[tileSize++] = neighbor;
-          } else if (localIndexes[neighbor] == UNNUMBERED && !queued[neighbor]) {
-            queued[neighbor] = true;
-            seeds[seedCount++] = neighbor;
+          } else if (state == UNNUMBERED) {
+            localIndexes[neighbor] = QUEUED;
+            seeds.add(neighbor);
           }
         }
       }
     }
+    return tileSize;
   }
 
-  private static Grouping buildAdjacency(int[] sources, int[] targets, int vertexCount) {
-    int[] offsets = new int[vertexCount + 1];
+  private static int[] listNearestNeighbors(int[] sources, int[] targets, int vertexCount) {
+    int[] rows = new int[ROW_LENGTH * vertexCount];
+    // The counts are apart from the rows at first, so that no store waits for a cache miss.
+    byte[] counts = new byte[vertexCount];
     for (int edge = 0; edge < sources.length; edge++) {
       if (sources[edge] < vertexCount && targets[edge] < vertexCount) {
-        offsets[sources[edge]]++;
-        offsets[targets[edge]]++;
+        addNeighbor(rows, counts, sources[edge], targets[edge]);
+        addNeighbor(rows, counts, targets[edge], sources[edge]);
       }
     }
-    Grouping.accumulateCounts(offsets);
-    int[] neighbors = new int[offsets[vertexCount]];
-    for (int edge = sources.length - 1; edge >= 0; edge--) {
-      if (sources[edge] < vertexCount && targets[edge] < vertexCount) {
-        neighbors[--offsets[sources[edge]]] = targets[edge];
-        neighbors[--offsets[targets[edge]]] = sources[edge];
-      }
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      rows[ROW_LENGTH * vertex] = Math.min(ROW_LENGTH - 1, counts[vertex]);
     }
-    return new Grouping(offsets, neighbors);
+    return rows;
+  }
+
+  /** A neighbor beyond the row's length goes to its first slot, which the count overwrites. */
+  private static void addNeighbor(int[] rows, byte[] counts, int vertex, int neighbor) {
+    int count = Math.min(ROW_LENGTH, counts[vertex] + 1);
+    counts[vertex] = (byte) count;
+    rows[ROW_LENGTH * vertex + (count & (ROW_LENGTH - 1))] = neighbor;
   }
 }

@@ -6,6 +6,8 @@ import io.deltaspan.common.SpillStore;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The memory that a load needs on each worker, and the sizes of its buffers within the budget.
@@ -13,9 +15,15 @@ import io.deltaspan.runtime.Worker;
  * the rest of the budget and spills what exceeds it. The constants are fitted to the smallest heaps
  * in which loads complete (journal/load-memory.md).
  *
- * @param budgetBytes the smallest memory budget of any worker
+ * @param budgets the memory budget of each rank
  */
-public record LoadMemory(int workerCount, long budgetBytes, SpillStore store) {
+public record LoadMemory(int rank, long[] budgets, SpillStore store) {
+  /** The weight of the largest share, where shares differ. */
+  private static final int MAX_SHARE_WEIGHT = 64;
+
+  /** Budgets within this factor get equal shares. */
+  private static final double EQUAL_BUDGET_RATIO = 1.05;
+
   private static final int BYTES_PER_EDGE = 11;
   private static final int BYTES_PER_VERTEX = 44;
 
@@ -56,9 +64,41 @@ public record LoadMemory(int workerCount, long budgetBytes, SpillStore store) {
   /** Collective. Until the graph's size is known, {@code store} gets half of the budget. */
   public static LoadMemory collectBudgets(Worker worker, SpillStore store) {
     Exchange exchange = worker.getExchange();
-    long budgetBytes = Reductions.minValue(exchange, worker.getMemoryBudgetBytes());
-    store.setHeapLimit(budgetBytes / 2);
-    return new LoadMemory(exchange.getWorkerCount(), budgetBytes, store);
+    store.setHeapLimit(worker.getMemoryBudgetBytes() / 2);
+    return new LoadMemory(
+        exchange.getRank(),
+        Reductions.gatherByRank(exchange, worker.getMemoryBudgetBytes()),
+        store);
+  }
+
+  public int workerCount() {
+    return budgets.length;
+  }
+
+  /** Returns the smallest budget of any worker. */
+  public long budgetBytes() {
+    return Arrays.stream(budgets).min().orElseThrow();
+  }
+
+  /**
+   * Divides the vertices and cells in proportion to the budgets. Memory beyond what an equal share
+   * of any graph with {@code edgeCount} edges needs does not count, since equal shares are fastest.
+   */
+  WorkerShares divideShares(long edgeCount) {
+    long ampleBytes = Math.max(1, 2 * estimateBytes(2 * edgeCount, edgeCount) / budgets.length);
+    long largest = Math.min(ampleBytes, Arrays.stream(budgets).max().orElseThrow());
+    boolean isEqual = largest <= EQUAL_BUDGET_RATIO * budgetBytes();
+    return new WorkerShares(
+        Arrays.stream(budgets)
+            .mapToInt(
+                budget ->
+                    isEqual
+                        ? 1
+                        : Math.clamp(
+                            MAX_SHARE_WEIGHT * Math.min(budget, largest) / largest,
+                            1,
+                            MAX_SHARE_WEIGHT))
+            .toArray());
   }
 
   /** Returns the memory of all workers. {@code vertexCount} is 0 while it is unknown. */
@@ -72,69 +112,79 @@ public record LoadMemory(int workerCount, long budgetBytes, SpillStore store) {
    * INSUFFICIENT_CAPACITY} if the share exceeds the budget.
    */
   public void reserveCapacity(long vertexCount, long edgeCount) {
-    long workerBytes = estimateBytes(vertexCount, edgeCount) / workerCount;
-    requireCapacity(workerBytes, vertexCount, edgeCount);
-    store.setHeapLimit(budgetBytes - workerBytes);
+    WorkerShares shares = divideShares(edgeCount);
+    long slotBytes = estimateBytes(vertexCount, edgeCount) / shares.getSlotCount();
+    for (int other = 0; other < budgets.length; other++) {
+      requireCapacity(slotBytes * shares.getWeight(other), budgets[other], vertexCount, edgeCount);
+    }
+    store.setHeapLimit(budgets[rank] - slotBytes * shares.getWeight(rank));
   }
 
-  /** Limits the store as if every worker had {@code ownVertexCount} vertices. */
-  void reserveTable(int ownVertexCount, long edgeCount) {
-    store.setHeapLimit(
-        budgetBytes - estimateBytes((long) ownVertexCount * workerCount, edgeCount) / workerCount);
+  /** Returns whether {@link #reserveCapacity} succeeds. */
+  boolean hasCapacity(long vertexCount, long edgeCount) {
+    WorkerShares shares = divideShares(edgeCount);
+    long slotBytes = estimateBytes(vertexCount, edgeCount) / shares.getSlotCount();
+    return IntStream.range(0, budgets.length)
+        .allMatch(other -> slotBytes * shares.getWeight(other) <= budgets[other]);
   }
 
   /**
-   * Throws {@code INSUFFICIENT_CAPACITY} if a worker cannot parse {@code nextRowCount} rows at
+   * Throws {@code INSUFFICIENT_CAPACITY} if this worker cannot parse {@code nextRowCount} rows at
    * once, or if its own rows are too many for all workers.
    */
   public void requireParserCapacity(int nextRowCount, long parsedRowCount) {
     long edgeCount = parsedRowCount + nextRowCount;
+    requireCapacity((long) BYTES_PER_PARSED_ROW * nextRowCount, budgets[rank], 0, edgeCount);
     requireCapacity(
-        Math.max(
-            (long) BYTES_PER_PARSED_ROW * nextRowCount, estimateBytes(0, edgeCount) / workerCount),
+        estimateBytes(0, edgeCount) / budgets.length,
+        Arrays.stream(budgets).sum() / budgets.length,
         0,
         edgeCount);
   }
 
-  private void requireCapacity(long workerBytes, long vertexCount, long edgeCount) {
+  private void requireCapacity(
+      long workerBytes, long budgetBytes, long vertexCount, long edgeCount) {
     if (workerBytes > budgetBytes) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
-          ("a load of %d edges%s needs at least %d MiB for each of the %d worker"
-                  + " threads, but one has %d MiB; add nodes or raise the memory per node")
+          ("a load of %d edges%s needs at least %d MiB for one of the %d worker"
+                  + " threads, but it has %d MiB; add nodes or raise the memory per node")
               .formatted(
                   edgeCount,
                   vertexCount == 0 ? "" : " and " + vertexCount + " vertices",
                   Math.ceilDiv(workerBytes, 1 << 20),
-                  workerCount,
+                  budgets.length,
                   budgetBytes >> 20));
     }
   }
 
   /** Returns the edges per superstep, given the edges of the worker that has the most. */
-  int getChunkEdgeCount(long largestShare) {
+  int getRoundEdgeCount(long largestShare) {
     long edgeCount =
         Math.max(
             Math.ceilDiv(largestShare, TARGET_CHUNK_COUNT),
-            (long) CHUNK_EDGES_PER_WORKER * workerCount);
+            (long) CHUNK_EDGES_PER_WORKER * workerCount());
     return Math.clamp(
-        Math.min(edgeCount, budgetBytes / BUDGET_PER_CHUNK_EDGE), MIN_CHUNK_EDGES, MAX_CHUNK_EDGES);
+        Math.min(edgeCount, budgetBytes() / BUDGET_PER_CHUNK_EDGE),
+        MIN_CHUNK_EDGES,
+        MAX_CHUNK_EDGES);
   }
 
   /** Returns how many vertices a worker looks up on other workers in one superstep. */
   int getMaxRequestCount() {
-    return Math.clamp(budgetBytes / BUDGET_PER_REQUEST, MIN_CHUNK_EDGES, Integer.MAX_VALUE);
+    return Math.clamp(budgetBytes() / BUDGET_PER_REQUEST, MIN_CHUNK_EDGES, Integer.MAX_VALUE);
   }
 
   /** Returns the fewest cells per worker at which a worker can build or contract one of them. */
   long countCellsPerWorker(long edgeCount) {
     return Math.max(
         MIN_CELLS_PER_WORKER,
-        Math.ceilDiv(BUDGET_PER_CELL_EDGE * edgeCount / workerCount, budgetBytes));
+        Math.ceilDiv(BUDGET_PER_CELL_EDGE * edgeCount / workerCount(), budgetBytes()));
   }
 
   /** Returns the arcs up to which a graph is bisected on one worker without further contraction. */
   int getMaxGatheredArcs() {
-    return Math.clamp(budgetBytes / BUDGET_PER_GATHERED_ARC, MIN_GATHERED_ARCS, MAX_GATHERED_ARCS);
+    return Math.clamp(
+        budgetBytes() / BUDGET_PER_GATHERED_ARC, MIN_GATHERED_ARCS, MAX_GATHERED_ARCS);
   }
 }

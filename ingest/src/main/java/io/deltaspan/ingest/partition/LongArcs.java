@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.partition;
 
+import io.deltaspan.ingest.records.RecordFormat;
 import io.deltaspan.runtime.Exchange;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,7 +15,7 @@ final class LongArcs {
   /** A long arc exceeds the reference by at least this many length classes: a factor of 2 to 8. */
   private static final int MIN_MARGIN = 2;
 
-  private static final int MAX_REFERENCE_RANK = 4;
+  private static final int NO_LONG_ARC = Integer.MAX_VALUE;
 
   /**
    * Weights may be unrelated to distance, so the margin rises until at most this share is long, or
@@ -26,55 +27,66 @@ final class LongArcs {
 
   private static final int LENGTH_LIMIT = 128;
 
+  /** The margins are counted at about this many vertices per worker. */
+  private static final int SAMPLE_VERTEX_COUNT = 1 << 16;
+
   private LongArcs() {}
 
   /**
-   * Collective: returns the graph of these arcs with its long ones marked.
+   * Collective: returns {@code graph}, which it takes over, with its long arcs marked.
    *
    * @param dropsNoise whether to delete the arcs of weight 1 that are long at both ends
    */
   static DistributedGraph markLongArcs(
-      Exchange exchange, int[] offsets, ArcArray arcs, boolean dropsNoise) {
-    byte[] references = new byte[offsets.length - 1];
-    // The last element counts the vertices that have arcs.
-    long[] countOfMargin = new long[LENGTH_LIMIT + 1];
-    for (int vertex = 0; vertex < references.length; vertex++) {
-      references[vertex] =
-          measureMargins(arcs, offsets[vertex], offsets[vertex + 1], countOfMargin);
-      countOfMargin[LENGTH_LIMIT] += Integer.signum(offsets[vertex + 1] - offsets[vertex]);
-    }
-    int margin = chooseMargin(exchange.allReduce(countOfMargin, Exchange.Reducer.SUM));
-    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
-    BitSet longArcs = new BitSet();
+      Exchange exchange, DistributedGraph graph, boolean dropsNoise) {
+    int[] offsets = graph.offsets();
+    ArcArray arcs = graph.arcs();
+    HandleCodec codec = graph.handles().codec();
+    int margin = chooseMargin(exchange.allReduce(countMargins(graph), Exchange.Reducer.SUM));
+    BitSet longArcs = new BitSet(graph.getArcCount());
     BitSet noise = new BitSet();
-    exchange.exchangeRecords(
-        outbox -> {
-          for (int vertex = 0; vertex < references.length; vertex++) {
-            for (int arc = offsets[vertex]; arc < offsets[vertex + 1]; arc++) {
-              if (DistributedGraph.getLength(arcs.getArc(arc)) >= references[vertex] + margin) {
-                longArcs.set(arc);
-                long reverse = DistributedGraph.packArc(codec.pack(exchange.getRank(), vertex), 1);
-                DistributedGraph.sendArc(
-                    outbox, codec, DistributedGraph.getTarget(arcs.getArc(arc)), reverse);
+    new RecordFormat(graph.handles().getIndexField(), graph.handles().getHandleField())
+        .shuffleRecords(
+            exchange,
+            sender -> {
+              for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+                int limit = findLimit(arcs, offsets[vertex], offsets[vertex + 1], margin);
+                for (int arc = offsets[vertex];
+                    limit != NO_LONG_ARC && arc < offsets[vertex + 1];
+                    arc++) {
+                  if (arcs.getLength(arcs.getArc(arc)) >= limit) {
+                    longArcs.set(arc);
+                    long target = arcs.getTarget(arcs.getArc(arc));
+                    sender.addRecord(
+                        codec.getOwner(target),
+                        codec.getIndex(target),
+                        codec.pack(exchange.getRank(), vertex));
+                  }
+                }
               }
-            }
-          }
-        },
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            int vertex = records.getVarInt();
-            long target = DistributedGraph.getTarget(DistributedGraph.readArc(records));
-            int arc = arcs.findArc(offsets[vertex], offsets[vertex + 1], target);
-            longArcs.set(arc);
-            if (dropsNoise
-                && DistributedGraph.getWeight(arcs.getArc(arc)) == 1
-                && DistributedGraph.getLength(arcs.getArc(arc)) >= references[vertex] + margin) {
-              noise.set(arc);
-            }
-          }
-        });
+            },
+            (columns, count) -> {
+              int[] rowOfCall = {0};
+              graph.visitVertices(
+                  Arrays.stream(columns[0], 0, count).mapToInt(index -> (int) index).toArray(),
+                  vertex -> {
+                    int arc =
+                        arcs.findArc(
+                            offsets[vertex], offsets[vertex + 1], columns[1][rowOfCall[0]++]);
+                    longArcs.set(arc);
+                    if (dropsNoise
+                        && arcs.getWeight(arcs.getArc(arc)) == 1
+                        && arcs.getLength(arcs.getArc(arc))
+                            >= findLimit(arcs, offsets[vertex], offsets[vertex + 1], margin)) {
+                      noise.set(arc);
+                    }
+                  });
+            });
     return new DistributedGraph(
-        offsets, arcs, noise.isEmpty() ? longArcs : deleteArcs(offsets, arcs, noise, longArcs));
+        graph.handles(),
+        offsets,
+        arcs,
+        noise.isEmpty() ? longArcs : deleteArcs(offsets, arcs, noise, longArcs));
   }
 
   /** Compacts {@code offsets} and {@code arcs}, and returns the new positions of the long arcs. */
@@ -93,38 +105,45 @@ final class LongArcs {
     return keptLongArcs;
   }
 
-  /**
-   * Counts the arcs in {@code [start, end)} by their margin over the reference length, and returns
-   * that length. If no margin can reach {@code MIN_MARGIN}, returns the longest length.
-   */
-  private static byte measureMargins(ArcArray arcs, int start, int end, long[] countOfMargin) {
-    int shortest = LENGTH_LIMIT;
-    int longest = 0;
-    for (int arc = start; arc < end; arc++) {
-      shortest = Math.min(shortest, DistributedGraph.getLength(arcs.getArc(arc)));
-      longest = Math.max(longest, DistributedGraph.getLength(arcs.getArc(arc)));
+  /** Counts sampled arcs by their margin. The last element counts the vertices that have arcs. */
+  private static long[] countMargins(DistributedGraph graph) {
+    long[] countOfMargin = new long[LENGTH_LIMIT + 1];
+    ArcArray arcs = graph.arcs();
+    int step = (graph.handles().maxIndex() / SAMPLE_VERTEX_COUNT) | 1;
+    for (int vertex = 0; vertex < graph.getVertexCount(); vertex += step) {
+      int start = graph.offsets()[vertex];
+      int end = graph.offsets()[vertex + 1];
+      int reference = findLimit(arcs, start, end, 0);
+      for (int arc = start; arc < end; arc++) {
+        countOfMargin[Math.max(0, arcs.getLength(arcs.getArc(arc)) - reference)]++;
+      }
+      countOfMargin[LENGTH_LIMIT] += Integer.signum(end - start);
     }
-    if (longest - shortest < MIN_MARGIN) {
-      countOfMargin[0] += end - start;
-      return (byte) longest;
-    }
-    int rank = Math.min(MAX_REFERENCE_RANK, Math.ceilDiv(end - start, 2));
-    int reference = shortest;
-    while (countAtMost(arcs, start, end, reference) < rank) {
-      reference++;
-    }
-    for (int arc = start; arc < end; arc++) {
-      countOfMargin[Math.max(0, DistributedGraph.getLength(arcs.getArc(arc)) - reference)]++;
-    }
-    return (byte) reference;
+    return countOfMargin;
   }
 
-  private static int countAtMost(ArcArray arcs, int start, int end, int length) {
-    int count = 0;
+  /**
+   * Returns the reference length of the arcs in {@code [start, end)} plus {@code margin}, or {@link
+   * #NO_LONG_ARC} if none is that long.
+   */
+  private static int findLimit(ArcArray arcs, int start, int end, int margin) {
+    // The four shortest lengths, ascending, are updated without a branch.
+    int first = LENGTH_LIMIT;
+    int second = LENGTH_LIMIT;
+    int third = LENGTH_LIMIT;
+    int fourth = LENGTH_LIMIT;
+    int longest = 0;
     for (int arc = start; arc < end; arc++) {
-      count += DistributedGraph.getLength(arcs.getArc(arc)) <= length ? 1 : 0;
+      int length = arcs.getLength(arcs.getArc(arc));
+      longest = Math.max(longest, length);
+      fourth = Math.min(fourth, Math.max(third, length));
+      third = Math.min(third, Math.max(second, length));
+      second = Math.min(second, Math.max(first, length));
+      first = Math.min(first, length);
     }
-    return count;
+    int degree = end - start;
+    int limit = margin + (degree > 6 ? fourth : degree > 4 ? third : degree > 2 ? second : first);
+    return longest >= limit ? limit : NO_LONG_ARC;
   }
 
   private static int chooseMargin(long[] countOfMargin) {

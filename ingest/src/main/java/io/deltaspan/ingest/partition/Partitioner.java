@@ -1,6 +1,8 @@
 package io.deltaspan.ingest.partition;
 
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.ingest.records.RecordStore;
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import java.util.Arrays;
@@ -41,11 +43,8 @@ final class Partitioner {
   /** A large coarse graph with a smaller share of adjacent clusters loses its single long arcs. */
   private static final double MIN_ADJACENT_SHARE = 0.85;
 
-  /** Up to 7 parallel input edges count toward a cut. */
-  private static final int INPUT_WEIGHT_BITS = 3;
-
-  /** The {@code finerArcCount} of the input graph. */
-  private static final long NO_FINER_LEVEL = Long.MAX_VALUE;
+  /** The size of a level's graph, without the vertices that have no arcs. */
+  private record Size(long vertexCount, long arcCount, long adjacentArcCount, long load) {}
 
   /**
    * The cells of a level, and at least one end of each of its cut edges. Cells that were packed
@@ -56,38 +55,46 @@ final class Partitioner {
   private final Exchange exchange;
   private final CellPlan plan;
   private final LoadMemory memory;
+  private final WorkerShares shares;
 
-  private Partitioner(Exchange exchange, CellPlan plan, LoadMemory memory) {
-    this.memory = memory;
+  /** A graph with more arcs is too large to gather. */
+  private final long maxArcCount;
+
+  private Partitioner(Exchange exchange, CellPlan plan, LoadMemory memory, WorkerShares shares) {
     this.exchange = exchange;
     this.plan = plan;
+    this.memory = memory;
+    this.shares = shares;
+    maxArcCount =
+        Math.max(memory.getMaxGatheredArcs(), (long) GATHERED_ARCS_PER_CELL * plan.cellCount());
   }
 
-  /** Collective: overwrites the degrees of {@code input}. */
+  /**
+   * Collective: overwrites the degrees of {@code input}, and keeps {@code edges}, its {@link
+   * EdgeRecords}.
+   */
   static CellAssignment assignCells(
       Exchange exchange,
       InputGraph input,
+      RecordStore edges,
       HubTable hubs,
       WeightFormat format,
       PartitionOptions options,
       LoadMemory memory) {
-    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
+    HandleCodec codec = input.handles().codec();
+    int rank = exchange.getRank();
     int[] degrees = input.degrees();
-    for (int vertex = 0; vertex < degrees.length; vertex++) {
-      if (hubs.findHubIndex(codec.pack(exchange.getRank(), vertex)) != HubTable.NOT_A_HUB) {
-        degrees[vertex] = 0;
-      }
-    }
+    hubs.forEachOwnHub(codec, rank, (vertex, _) -> degrees[vertex] = 0);
     long[] hubEdgeCount = {0};
     DistributedGraph graph =
         DistributedGraph.distributeEdges(
             exchange,
             degrees,
-            INPUT_WEIGHT_BITS,
+            0,
             sink ->
-                input
-                    .chunks()
-                    .forEach(chunk -> hubEdgeCount[0] += addEdges(chunk, hubs, format, sink)));
+                edges.readRecords(
+                    (columns, count) ->
+                        hubEdgeCount[0] += addEdges(columns, count, codec, rank, format, sink)));
     CellPlan plan =
         CellPlan.planCells(
             exchange,
@@ -98,24 +105,28 @@ final class Partitioner {
             memory.countCellsPerWorker(input.edgeCount()));
     int[] loads = plan.convertToLoads(degrees);
     Level level =
-        new Partitioner(exchange, plan, memory).partitionLevel(graph, loads, NO_FINER_LEVEL);
+        new Partitioner(exchange, plan, memory, input.shares())
+            .partitionLevel(graph, loads, BorderRefiner.Strategy.FINE_FLOW);
     return CellSplitter.enforceLimit(exchange, graph, loads, level.assignment(), plan);
   }
 
   /** Adds the edges between distinct non-hubs, and returns the number of hub-to-hub edges. */
   private static int addEdges(
-      EdgeChunk chunk, HubTable hubs, WeightFormat format, DistributedGraph.EdgeSink sink) {
-    long[] sources = chunk.sources().readLongs();
-    long[] targets = chunk.targets().readLongs();
-    long[] weights = chunk.weights().readLongs();
+      long[][] columns,
+      int count,
+      HandleCodec codec,
+      int rank,
+      WeightFormat format,
+      DistributedGraph.EdgeSink sink) {
     int hubEdgeCount = 0;
-    for (int edge = 0; edge < sources.length; edge++) {
-      boolean sourceIsHub = hubs.findHubIndex(sources[edge]) != HubTable.NOT_A_HUB;
-      boolean targetIsHub = hubs.findHubIndex(targets[edge]) != HubTable.NOT_A_HUB;
-      if (sourceIsHub && targetIsHub) {
-        hubEdgeCount++;
-      } else if (!sourceIsHub && !targetIsHub && sources[edge] != targets[edge]) {
-        sink.addEdge(sources[edge], targets[edge], classifyLength(weights[edge], format), 1);
+    for (int row = 0; row < count; row++) {
+      long home = columns[EdgeRecords.HOME][row];
+      long other = columns[EdgeRecords.OTHER][row] >>> 1;
+      long handle = codec.pack(rank, (int) (home >>> 1));
+      hubEdgeCount += (int) home & 1;
+      if (!EdgeRecords.isHub(other) && handle != other >>> 1) {
+        sink.addEdge(
+            handle, other >>> 1, classifyLength(columns[EdgeRecords.WEIGHT][row], format), 1);
       }
     }
     return hubEdgeCount;
@@ -124,53 +135,35 @@ final class Partitioner {
   private static int classifyLength(long weight, WeightFormat format) {
     long exponent =
         format.float64()
-            ? Math.getExponent(Double.longBitsToDouble(weight))
-                + DistributedGraph.MAX_LENGTH_CLASS / 2
+            ? Math.getExponent(Double.longBitsToDouble(weight)) + ArcArray.MAX_LENGTH_CLASS / 2
             : Long.SIZE - Long.numberOfLeadingZeros(weight);
-    return Math.clamp(exponent, 0, DistributedGraph.MAX_LENGTH_CLASS);
+    return Math.clamp(exponent, 0, ArcArray.MAX_LENGTH_CLASS);
   }
 
-  private Level partitionLevel(DistributedGraph graph, int[] loads, long finerArcCount) {
-    boolean finest = finerArcCount == NO_FINER_LEVEL;
-    long[] totals =
-        exchange.allReduce(
-            new long[] {
-              graph.countConnectedVertices(),
-              graph.getArcCount(),
-              graph.sumConnectedLoads(loads),
-              finest ? 0 : graph.countAdjacentArcs()
-            },
+  private Level partitionLevel(
+      DistributedGraph graph, int[] loads, BorderRefiner.Strategy strategy) {
+    Size size =
+        Reductions.reduceRecord(
+            exchange,
+            new Size(
+                graph.countConnectedVertices(),
+                graph.getArcCount(),
+                0,
+                graph.sumConnectedLoads(loads)),
             Exchange.Reducer.SUM);
-    long vertexCount = totals[0];
-    long arcCount = totals[1];
-    long adjacentArcCount = totals[3];
     long cellCount = plan.cellCount();
-    long maxArcCount = Math.max(memory.getMaxGatheredArcs(), GATHERED_ARCS_PER_CELL * cellCount);
-    boolean withoutLocality =
-        !finest
-            && arcCount > maxArcCount
-            && (adjacentArcCount > MAX_KEPT_ARC_SHARE * finerArcCount
-                || adjacentArcCount > MAX_CLUSTER_DEGREE * vertexCount);
-    if (!finest
-        && !withoutLocality
-        && arcCount > maxArcCount
-        && adjacentArcCount < MIN_ADJACENT_SHARE * arcCount) {
-      // No contraction merges links between random clusters, and they hide the borders.
-      graph = LongArcs.markLongArcs(exchange, graph.offsets(), graph.arcs(), true);
-      arcCount = Reductions.sumValue(exchange, graph.getArcCount());
-    }
     boolean gatherable =
-        arcCount <= maxArcCount && vertexCount <= GATHERED_VERTICES_PER_CELL * cellCount;
-    double meanLoad = (double) totals[2] / Math.max(1, vertexCount);
-    boolean contractible =
-        !withoutLocality && meanLoad * MIN_CONTRACTED_VERTICES_PER_CELL <= plan.maxCellLoad();
+        size.arcCount() <= maxArcCount
+            && size.vertexCount() <= GATHERED_VERTICES_PER_CELL * cellCount;
+    double meanLoad = (double) size.load() / Math.max(1, size.vertexCount());
+    boolean contractible = meanLoad * MIN_CONTRACTED_VERTICES_PER_CELL <= plan.maxCellLoad();
     if (cellCount == 1 || !(gatherable || contractible)) {
-      return packVertices(loads, withoutLocality ? new BitSet() : selectAll(loads.length));
+      return packVertices(loads, cellCount == 1 ? new BitSet() : selectAll(loads.length));
     }
     Level level;
     if (gatherable) {
       CellAssignment assignment =
-          RecursiveBisection.assignConnected(exchange, graph, loads, totals[2], plan);
+          RecursiveBisection.assignConnected(exchange, graph, loads, size.load(), plan);
       assignment.packUnassigned(exchange, loads);
       level = new Level(assignment, selectAll(loads.length));
     } else {
@@ -181,19 +174,44 @@ final class Partitioner {
               (double) plan.maxCellLoad() / MIN_SEEDS_PER_CELL);
       level =
           partitionClusters(
-              Coarsening.contractGraph(exchange, graph, loads, loadPerSeed, memory.store()),
-              arcCount);
+              Coarsening.contractGraph(exchange, graph, loads, loadPerSeed, shares, memory.store()),
+              size.arcCount());
     }
     BorderRefiner refiner =
-        new BorderRefiner(exchange, graph, loads, level.assignment(), plan.maxCellLoad());
-    BorderRefiner.Strategy strategy =
-        finest ? BorderRefiner.Strategy.FINE_FLOW : BorderRefiner.Strategy.COARSE_SEARCH;
+        new BorderRefiner(exchange, graph, loads, level.assignment(), plan.maxCellLoad(), shares);
     return new Level(level.assignment(), refiner.refineBorders(level.borderCandidates(), strategy));
   }
 
-  /** Partitions the coarse graph and projects the result onto the fine one. */
+  /** Partitions the graph of the clusters, unless it shows that the fine graph has no locality. */
+  private Level partitionCoarseGraph(ClusterEdges edges, int[] loads, long fineArcCount) {
+    Size size =
+        Reductions.reduceRecord(
+            exchange,
+            new Size(
+                Arrays.stream(edges.degrees()).filter(degree -> degree > 0).count(),
+                2 * edges.edges().getRecordCount(),
+                2 * edges.adjacentCount(),
+                0),
+            Exchange.Reducer.SUM);
+    boolean isLarge = size.arcCount() > maxArcCount;
+    if (isLarge
+        && (size.adjacentArcCount() > MAX_KEPT_ARC_SHARE * fineArcCount
+            || size.adjacentArcCount() > MAX_CLUSTER_DEGREE * size.vertexCount())) {
+      edges.edges().clear();
+      return packVertices(loads, new BitSet());
+    }
+    DistributedGraph graph = edges.buildGraph(exchange);
+    if (isLarge && size.adjacentArcCount() < MIN_ADJACENT_SHARE * size.arcCount()) {
+      // No contraction merges links between random clusters, and they hide the borders.
+      graph = LongArcs.markLongArcs(exchange, graph, true);
+    }
+    return partitionLevel(graph, loads, BorderRefiner.Strategy.COARSE_SEARCH);
+  }
+
+  /** Partitions the clusters and projects the result onto the fine graph. */
   private Level partitionClusters(Coarsening coarsening, long fineArcCount) {
-    Level coarse = partitionLevel(coarsening.graph(), coarsening.loads(), fineArcCount);
+    Level coarse = partitionCoarseGraph(coarsening.edges(), coarsening.loads(), fineArcCount);
+    HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     long[] clusters = coarsening.clusterOfVertex();
     int[] cells = new int[clusters.length];
     BitSet candidates = new BitSet(cells.length);
@@ -202,17 +220,32 @@ final class Partitioner {
         clusters.length,
         memory.getMaxRequestCount(),
         (start, end) -> {
-          long[] flaggedCells =
-              Collectives.fetchValues(
-                  exchange,
-                  Arrays.copyOfRange(clusters, start, end),
-                  end - start,
-                  cluster ->
-                      2L * coarse.assignment().cellOfVertex()[cluster]
-                          + (coarse.borderCandidates().get(cluster) ? 1 : 0));
+          long[] keys = new long[end - start];
+          int[] ranks = new int[keys.length];
+          int keyCount = 0;
           for (int vertex = start; vertex < end; vertex++) {
-            cells[vertex] = (int) (flaggedCells[vertex - start] >>> 1);
-            if ((flaggedCells[vertex - start] & 1) == 1) {
+            if (clusters[vertex] != RegionGrowth.UNLABELED) {
+              keys[keyCount] = codec.getIndex(clusters[vertex]);
+              ranks[keyCount++] = codec.getOwner(clusters[vertex]);
+            }
+          }
+          Collectives.queryOwners(
+              exchange,
+              keys,
+              ranks,
+              keyCount,
+              (batch, count) -> {
+                for (int row = 0; row < count; row++) {
+                  int cluster = (int) batch[row];
+                  batch[row] =
+                      2L * coarse.assignment().cellOfVertex()[cluster]
+                          + (coarse.borderCandidates().get(cluster) ? 1 : 0);
+                }
+              });
+          for (int vertex = start, key = 0; vertex < end; vertex++) {
+            long flaggedCell = clusters[vertex] == RegionGrowth.UNLABELED ? 0 : keys[key++];
+            cells[vertex] = (int) (flaggedCell >>> 1);
+            if ((flaggedCell & 1) == 1) {
               candidates.set(vertex);
             }
           }

@@ -1,6 +1,8 @@
 package io.deltaspan.ingest.partition;
 
 import io.deltaspan.common.Hashing;
+import io.deltaspan.ingest.records.RecordFormat;
+import io.deltaspan.ingest.records.RecordSender;
 import io.deltaspan.runtime.Exchange;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,20 +22,20 @@ final class RegionGrowth {
   private static final int ROUND_MASK = (1 << ROUND_BITS) - 1;
 
   private final Exchange exchange;
-  private final HandleCodec codec;
   private final DistributedGraph graph;
   private final long[] states;
-  private final ArcBuffer buffer = new ArcBuffer();
-  private final long[] oldLabels = new long[ArcBuffer.CAPACITY];
-  private final BitSet frontier = new BitSet();
+  private final long[] oldStates = new long[RecordFormat.BATCH_LENGTH];
+  private final int[] keptRows = new int[RecordFormat.BATCH_LENGTH];
+  private final BitSet frontier;
+  private long maxLabel;
   private int round;
 
   RegionGrowth(Exchange exchange, DistributedGraph graph) {
     this.exchange = exchange;
     this.graph = graph;
-    codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     states = new long[graph.getVertexCount()];
     Arrays.fill(states, UNLABELED);
+    frontier = new BitSet(states.length);
   }
 
   /** Returns the label of {@code vertex}, or {@link #UNLABELED}. */
@@ -49,6 +51,7 @@ final class RegionGrowth {
 
   /** Labels an unlabeled vertex, which then spreads the label in the next round. */
   void addSeed(int vertex, long label) {
+    maxLabel = Math.max(maxLabel, label);
     states[vertex] = label << ROUND_BITS | round;
     frontier.set(vertex);
   }
@@ -59,80 +62,90 @@ final class RegionGrowth {
    * between two regions once, on some worker, with the two labels as its ends.
    */
   long growOneHop(DistributedGraph.EdgeSink contacts) {
-    int[] senders = frontier.stream().toArray();
+    int[] senders = DistributedGraph.listVertices(frontier);
     frontier.clear();
     round++;
-    return exchange
-        .runSuperstep(
-            outbox -> {
-              graph.visitVertices(senders, vertex -> sendLabel(outbox, vertex));
-              return new long[] {senders.length};
-            },
-            (_, records) -> {
-              while (records.hasRemaining()) {
-                receiveLabels(buffer.readArcs(records, false), contacts);
-              }
-            },
-            Exchange.Reducer.SUM)[0];
+    long[] totals =
+        exchange.allReduce(
+            new long[] {senders.length, maxLabel},
+            (left, right) -> new long[] {left[0] + right[0], Math.max(left[1], right[1])});
+    maxLabel = totals[1];
+    graph
+        .createLabelFormat(maxLabel)
+        .shuffleRecords(
+            exchange,
+            sender -> graph.visitVertices(senders, vertex -> sendLabel(sender, vertex)),
+            (columns, count) -> receiveLabels(columns, count, contacts));
+    return totals[0];
   }
 
   /** Collective: reports the contacts over long arcs, after every vertex has sent its label. */
   void reportLongArcs(DistributedGraph.EdgeSink contacts) {
-    exchange.exchangeRecords(
-        outbox -> {
-          int vertex = 0;
-          for (int arc = graph.longArcs().nextSetBit(0);
-              arc >= 0;
-              arc = graph.longArcs().nextSetBit(arc + 1)) {
-            while (graph.offsets()[vertex + 1] <= arc) {
-              vertex++;
-            }
-            graph.sendLabel(outbox, codec, arc, getLabel(vertex));
-          }
-        },
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            long ownLabel = getLabel(records.getVarInt());
-            long arc = DistributedGraph.readArc(records);
-            if (ownLabel < DistributedGraph.getTarget(arc)) {
-              reportContact(ownLabel, arc, contacts);
-            }
-          }
-        });
+    graph
+        .createLabelFormat(maxLabel)
+        .shuffleRecords(
+            exchange,
+            sender -> {
+              int vertex = 0;
+              for (int arc = graph.longArcs().nextSetBit(0);
+                  arc >= 0;
+                  arc = graph.longArcs().nextSetBit(arc + 1)) {
+                while (graph.offsets()[vertex + 1] <= arc) {
+                  vertex++;
+                }
+                graph.sendLabel(sender, arc, getLabel(vertex));
+              }
+            },
+            (columns, count) -> {
+              loadStates(columns[DistributedGraph.VERTEX], count);
+              for (int row = 0; row < count; row++) {
+                long ownLabel = oldStates[row] >> ROUND_BITS;
+                if (ownLabel < columns[DistributedGraph.LABEL][row]) {
+                  contacts.addEdge(
+                      ownLabel,
+                      columns[DistributedGraph.LABEL][row],
+                      0,
+                      (int) columns[DistributedGraph.WEIGHT][row]);
+                }
+              }
+            });
   }
 
-  private void sendLabel(Exchange.Outbox outbox, int vertex) {
+  private void sendLabel(RecordSender sender, int vertex) {
     long label = getLabel(vertex);
     for (int arc = graph.offsets()[vertex]; arc < graph.offsets()[vertex + 1]; arc++) {
       if (!graph.longArcs().get(arc)) {
-        graph.sendLabel(outbox, codec, arc, label);
+        graph.sendLabel(sender, arc, label);
       }
     }
   }
 
-  private void receiveLabels(int count, DistributedGraph.EdgeSink contacts) {
-    int[] vertices = buffer.vertices;
-    long[] arcs = buffer.arcs;
-    for (int arc = 0; arc < count; arc++) {
-      oldLabels[arc] = getLabel(vertices[arc]);
-    }
-    // Most arcs lie inside a region and have no effect. This drops them without a branch.
-    int keptCount = 0;
-    for (int arc = 0; arc < count; arc++) {
-      vertices[keptCount] = vertices[arc];
-      arcs[keptCount] = arcs[arc];
-      keptCount +=
-          (int)
-              Math.min(
-                  1, (oldLabels[arc] ^ DistributedGraph.getTarget(arcs[arc])) & Long.MAX_VALUE);
-    }
-    for (int arc = 0; arc < keptCount; arc++) {
-      receiveLabel(vertices[arc], arcs[arc], contacts);
+  private void loadStates(long[] vertices, int count) {
+    for (int row = 0; row < count; row++) {
+      oldStates[row] = states[(int) vertices[row]];
     }
   }
 
-  private void receiveLabel(int vertex, long arc, DistributedGraph.EdgeSink contacts) {
-    long label = DistributedGraph.getTarget(arc);
+  private void receiveLabels(long[][] columns, int count, DistributedGraph.EdgeSink contacts) {
+    long[] vertices = columns[DistributedGraph.VERTEX];
+    long[] labels = columns[DistributedGraph.LABEL];
+    loadStates(vertices, count);
+    // Most arcs lie inside a region and have no effect. This drops them without a branch.
+    int keptCount = 0;
+    for (int row = 0; row < count; row++) {
+      keptRows[keptCount] = row;
+      long difference = (oldStates[row] >> ROUND_BITS) ^ labels[row];
+      keptCount += (int) ((difference | -difference) >>> 63);
+    }
+    for (int position = 0; position < keptCount; position++) {
+      int row = keptRows[position];
+      receiveLabel(
+          (int) vertices[row], labels[row], (int) columns[DistributedGraph.WEIGHT][row], contacts);
+    }
+  }
+
+  private void receiveLabel(
+      int vertex, long label, int weight, DistributedGraph.EdgeSink contacts) {
     long ownLabel = getLabel(vertex);
     long age = round - (states[vertex] & ROUND_MASK);
     if (ownLabel == UNLABELED) {
@@ -141,11 +154,7 @@ final class RegionGrowth {
       states[vertex] = label << ROUND_BITS | round;
     } else if (age > 1 || (age == 1 && ownLabel < label)) {
       // The end that was labeled first reports the edge. At age 1 both ends see each other.
-      reportContact(ownLabel, arc, contacts);
+      contacts.addEdge(ownLabel, label, 0, weight);
     }
-  }
-
-  private static void reportContact(long ownLabel, long arc, DistributedGraph.EdgeSink contacts) {
-    contacts.addEdge(ownLabel, DistributedGraph.getTarget(arc), 0, DistributedGraph.getWeight(arc));
   }
 }

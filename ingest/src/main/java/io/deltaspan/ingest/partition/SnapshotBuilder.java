@@ -7,38 +7,84 @@ import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexRange;
+import io.deltaspan.ingest.records.RecordFormat.Field;
+import io.deltaspan.ingest.records.RecordStore;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The distributed load: from each worker's share of the input edges to stored cells.
  *
  * <ol>
- *   <li>A hash-partitioned dictionary replaces ids by dense handles and counts degrees.
- *   <li>Vertices of high degree become hubs.
+ *   <li>Each id gets an owner and a dense handle, and vertices of high degree become hubs.
+ *   <li>Each edge moves to the owner of one of its ends.
  *   <li>The {@link Partitioner} assigns the other vertices to cells, from the topology alone.
- *   <li>Each edge, with its weight and id, crosses the network once, to the writer of its cell.
+ *   <li>Each edge moves on to the writer of its cell.
  *   <li>The writers number the vertices, sort the edges and fill the directory.
  * </ol>
  *
  * <p>The output depends on the workers' shares, but not on the order in which messages arrive.
  */
 public final class SnapshotBuilder {
+  /** Receives the partition before the edges move to their cells. A collective call. */
+  @FunctionalInterface
+  public interface PartitionListener {
+    /** {@code share} computes this worker's share, for a listener that needs it. */
+    void acceptPartition(Supplier<VertexCells> share);
+  }
+
   private record RoutedGraph(
       long vertexCount,
       long edgeCount,
+      Field idField,
       HubTable hubs,
       int cellCount,
       Deque<CellBuilder> builders) {}
 
-  private SnapshotBuilder() {}
+  private final Worker worker;
+  private final Exchange exchange;
+  private final LoadMemory memory;
+  private final List<EdgeChunk> chunks;
+  private final VertexRange declaredVertices;
+  private final boolean directed;
+  private final WeightFormat weightFormat;
+  private final Consumer<Cell> cellListener;
+  private final boolean hasArcCodes;
+
+  /**
+   * Collective: prepares a build that consumes {@code chunks}, which are in the store of {@code
+   * memory}. It also creates {@code declaredVertices}, which need no edge, and passes each cell
+   * that this worker writes to {@code cellListener}.
+   */
+  public SnapshotBuilder(
+      Worker worker,
+      LoadMemory memory,
+      List<EdgeChunk> chunks,
+      VertexRange declaredVertices,
+      boolean directed,
+      WeightFormat weightFormat,
+      Consumer<Cell> cellListener) {
+    this.worker = worker;
+    this.memory = memory;
+    this.chunks = chunks;
+    this.declaredVertices = declaredVertices;
+    this.directed = directed;
+    this.weightFormat = weightFormat;
+    this.cellListener = cellListener;
+    exchange = worker.getExchange();
+    hasArcCodes =
+        Reductions.matchAny(
+            exchange,
+            chunks.stream().anyMatch(chunk -> chunk.columns().size() > EdgeChunk.ARC_CODE));
+  }
 
   /**
    * Collective: writes every part of the snapshot once, and returns the same layout on all workers.
@@ -57,38 +103,88 @@ public final class SnapshotBuilder {
       List<EdgeChunk> chunks = new ArrayList<>();
       batches.forEach(batch -> chunks.add(EdgeChunk.storeBatch(store, batch)));
       batches.clear();
-      return buildSnapshot(
-          worker, memory, chunks, VertexRange.EMPTY, directed, weightFormat, options, _ -> {});
+      return new SnapshotBuilder(
+              worker, memory, chunks, VertexRange.EMPTY, directed, weightFormat, _ -> {})
+          .partitionAndWrite(options, _ -> {});
     }
   }
 
+  /** Collective: finds the cells and writes them. */
+  public SnapshotLayout partitionAndWrite(PartitionOptions options, PartitionListener listener) {
+    return writeCells(partitionGraph(options, listener));
+  }
+
   /**
-   * Consumes {@code chunks}, which are in the store of {@code memory}. Also creates {@code
-   * declaredVertices}, which need no edge, and passes each cell that this worker writes to {@code
-   * cellListener}.
+   * Collective: writes the cells of an earlier partition of the same edges, whose {@code shares}
+   * may be divided among the workers in any way.
    */
-  public static SnapshotLayout buildSnapshot(
-      Worker worker,
-      LoadMemory memory,
-      List<EdgeChunk> chunks,
-      VertexRange declaredVertices,
-      boolean directed,
-      WeightFormat weightFormat,
-      PartitionOptions options,
-      Consumer<Cell> cellListener) {
-    Exchange exchange = worker.getExchange();
-    RoutedGraph graph = routeGraph(worker, memory, chunks, declaredVertices, weightFormat, options);
+  public SnapshotLayout writePartition(Iterator<VertexCells> shares) {
+    return writeCells(restorePartition(shares));
+  }
+
+  private InputGraph numberVertices() {
+    worker.reportProgress("numbering vertices", 0);
+    return InputGraph.numberVertices(
+        exchange,
+        chunks,
+        declaredVertices,
+        memory,
+        done -> worker.reportProgress("numbering vertices", 0.15 * done));
+  }
+
+  private RoutedGraph partitionGraph(PartitionOptions options, PartitionListener listener) {
+    InputGraph input = numberVertices();
+    HubTable hubs = HubTable.selectHubs(exchange, input, options.hubThreshold());
+    worker.reportProgress("distributing edges", 0.15);
+    RecordStore edges = EdgeRecords.sendToHomes(exchange, input, hubs, memory.store());
+    worker.reportProgress("finding cells", 0.25);
+    CellAssignment assignment =
+        Partitioner.assignCells(exchange, input, edges, hubs, weightFormat, options, memory);
+    int[] cells = assignment.cellOfVertex();
+    int[] loads = input.degrees();
+    Arrays.setAll(cells, vertex -> loads[vertex] == 0 ? VertexCells.ABSENT : cells[vertex]);
+    hubs.forEachOwnHub(
+        input.handles().codec(), exchange.getRank(), (vertex, hub) -> cells[vertex] = ~hub);
+    listener.acceptPartition(() -> VertexCells.listVertices(input, assignment));
+    return routeGraph(input, edges, hubs, assignment);
+  }
+
+  private RoutedGraph restorePartition(Iterator<VertexCells> shares) {
+    InputGraph input = numberVertices();
+    CellAssignment assignment = VertexCells.assignToOwners(exchange, input, shares);
+    int[] cells = assignment.cellOfVertex();
+    HubTable hubs =
+        HubTable.collectHubs(
+            exchange,
+            input,
+            vertex -> cells[vertex] == VertexCells.ABSENT ? HubTable.NOT_A_HUB : ~cells[vertex]);
+    worker.reportProgress("distributing edges", 0.55);
+    return routeGraph(
+        input, EdgeRecords.sendToHomes(exchange, input, hubs, memory.store()), hubs, assignment);
+  }
+
+  private RoutedGraph routeGraph(
+      InputGraph input, RecordStore edges, HubTable hubs, CellAssignment assignment) {
+    worker.reportProgress("moving edges", 0.65);
+    return new RoutedGraph(
+        input.vertexCount(),
+        input.edgeCount(),
+        input.idField(),
+        hubs,
+        assignment.cellCount(),
+        CellRouter.routeGraph(exchange, input, edges, hubs, assignment, memory.store()));
+  }
+
+  private SnapshotLayout writeCells(RoutedGraph graph) {
     int cellCount = graph.cellCount();
     DirectoryBuilder directory = new DirectoryBuilder(worker, memory.store(), graph.vertexCount());
     long[] vertexCounts = new long[cellCount];
     long[] edgeCounts = new long[cellCount];
     long boundaryCount = 0;
-    long cutCopyCount = 0;
     for (int position = 0, count = graph.builders().size(); position < count; position++) {
       exchange.checkAborted();
-      worker.reportProgress("writing cells", 0.8 + 0.15 * position / count);
-      CellBuilder builder = graph.builders().removeFirst();
-      Cell cell = builder.buildCell(graph.hubs());
+      worker.reportProgress("writing cells", 0.78 + 0.17 * position / count);
+      Cell cell = graph.builders().removeFirst().buildCell(graph.hubs(), hasArcCodes);
       CellLayout layout = cell.layout();
       worker.writePart(layout.cellIndex(), cell.encode());
       directory.addCell(cell);
@@ -96,10 +192,13 @@ public final class SnapshotBuilder {
       vertexCounts[layout.cellIndex()] = layout.ownedCount();
       edgeCounts[layout.cellIndex()] = cell.getEdgeCount();
       boundaryCount += layout.boundaryCount();
-      cutCopyCount += builder.getCutEdgeCount();
     }
     worker.reportProgress("writing the vertex directory", 0.95);
-    directory.writeShards(cellCount);
+    int[] cellVertexCounts = sumCounts(vertexCounts);
+    int[] cellEdgeCounts = sumCounts(edgeCounts);
+    directory.writeShards(graph.idField(), cellVertexCounts);
+    // Exactly the cut edges are stored twice.
+    long cutEdgeCount = Arrays.stream(cellEdgeCounts).asLongStream().sum() - graph.edgeCount();
     return new SnapshotLayout(
         directed,
         weightFormat,
@@ -107,51 +206,13 @@ public final class SnapshotBuilder {
         graph.edgeCount(),
         graph.hubs().getHubCount(),
         Reductions.sumValue(exchange, boundaryCount),
-        Reductions.sumValue(exchange, cutCopyCount) / 2,
+        cutEdgeCount,
         directory.getShardCount(),
-        sumCounts(exchange, vertexCounts),
-        sumCounts(exchange, edgeCounts));
+        cellVertexCounts,
+        cellEdgeCounts);
   }
 
-  private static RoutedGraph routeGraph(
-      Worker worker,
-      LoadMemory memory,
-      List<EdgeChunk> chunks,
-      VertexRange declaredVertices,
-      WeightFormat weightFormat,
-      PartitionOptions options) {
-    Exchange exchange = worker.getExchange();
-
-    InputGraph input =
-        InputGraph.readChunks(
-            exchange,
-            chunks,
-            declaredVertices,
-            memory,
-            done -> worker.reportProgress("numbering vertices", 0.2 * done));
-    HubTable hubs = new HubTable(exchange, input, options.hubThreshold());
-    worker.reportProgress("finding cells", 0.2);
-    CellAssignment assignment =
-        Partitioner.assignCells(exchange, input, hubs, weightFormat, options, memory);
-    worker.reportProgress("moving edges", 0.65);
-    CellRouter router =
-        new CellRouter(exchange, assignment.cellCount(), input.columnCount(), memory);
-    long[] references =
-        router.routeVertices(input.vertexIds().takeLongs(), assignment.cellOfVertex(), hubs);
-    for (int chunk = 0, chunkCount = input.chunks().size(); chunk < chunkCount; chunk++) {
-      worker.reportProgress("moving edges", 0.65 + 0.15 * chunk / chunkCount);
-      router.routeEdges(input.chunks().removeFirst(), references);
-    }
-    router.resolveGhosts();
-    return new RoutedGraph(
-        input.vertexCount(),
-        input.edgeCount(),
-        hubs,
-        assignment.cellCount(),
-        new ArrayDeque<>(router.getBuilders()));
-  }
-
-  private static int[] sumCounts(Exchange exchange, long[] counts) {
+  private int[] sumCounts(long[] counts) {
     return Arrays.stream(exchange.allReduce(counts, Exchange.Reducer.SUM))
         .mapToInt(Math::toIntExact)
         .toArray();

@@ -109,7 +109,13 @@ record SubgraphBisections(
           output.putVarLong((long) loads[vertex] << 1 | sides[vertex]);
           output.putVarLong(bias << 1 ^ bias >> 63).putVarLong(graph.getDegree(vertex));
           for (int arc = graph.offsets()[vertex]; arc < graph.offsets()[vertex + 1]; arc++) {
-            DistributedGraph.writeArc(output, graph.arcs().getArc(arc));
+            long packed = graph.arcs().getArc(arc);
+            int weight = graph.arcs().getWeight(packed);
+            // The usual weight of 1 takes one bit.
+            output.putVarLong(graph.arcs().getTarget(packed) << 1 | (weight == 1 ? 0 : 1));
+            if (weight > 1) {
+              output.putVarLong(weight);
+            }
           }
         });
     int arcCount = Arrays.stream(vertices).map(graph::getDegree).sum();
@@ -165,11 +171,12 @@ record SubgraphBisections(
         subgraph.loads()[vertex] = loadAndSide >>> 1;
         subgraph.biases()[vertex] = zigzagBias >>> 1 ^ -(zigzagBias & 1);
         for (int degree = input.getVarInt(); degree > 0; degree--) {
-          long arc = DistributedGraph.readArc(input);
-          int target = vertexOfHandle.getOrDefault(DistributedGraph.getTarget(arc), -1);
+          long flaggedTarget = input.getVarLong();
+          int weight = (flaggedTarget & 1) == 0 ? 1 : input.getVarInt();
+          int target = vertexOfHandle.getOrDefault(flaggedTarget >>> 1, -1);
           if (target >= 0) {
             subgraph.targets()[arcCount] = target;
-            subgraph.weights()[arcCount++] = DistributedGraph.getWeight(arc);
+            subgraph.weights()[arcCount++] = weight;
           }
         }
         subgraph.offsets()[++vertex] = arcCount;

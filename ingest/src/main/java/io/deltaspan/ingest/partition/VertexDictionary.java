@@ -1,83 +1,99 @@
 package io.deltaspan.ingest.partition;
 
-import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
-import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.snapshot.VertexRange;
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
 
-/** One worker's hash partition of the vertex ids. It assigns handles and counts degrees. */
-final class VertexDictionary {
+/** Numbers sparse ids in hash tables: each id's owner gives it the next index at first sight. */
+final class VertexDictionary implements VertexNumbering {
+  /** Repeated ids are found in a direct-mapped cache, so that a hub does not flood its owner. */
+  private static final int CACHE_BITS = 12;
+
   private final Exchange exchange;
+  private final WorkerShares shares;
   private final HandleCodec codec;
   private final VertexTable table = new VertexTable();
-  private final long[] requestedIds = new long[Collectives.VALUES_PER_RECORD];
-  private final int[] multiplicities = new int[Collectives.VALUES_PER_RECORD];
+  private final int[] cachedKeyIndexes = new int[1 << CACHE_BITS];
+  private final long[] cachedKeys = new long[1 << CACHE_BITS];
+  private long[] keys = new long[0];
+  private int[] ranks = new int[0];
+  private int keyCount;
 
-  VertexDictionary(Exchange exchange) {
+  VertexDictionary(Exchange exchange, WorkerShares shares) {
     this.exchange = exchange;
+    this.shares = shares;
     codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
   }
 
-  /** Collective: registers the endpoints of {@code edges} and replaces them by handles. */
-  EdgeBatch translateEdges(EdgeBatch edges) {
-    EndpointKeys endpoints = new EndpointKeys(edges.sources(), edges.targets());
-    long[] ids = endpoints.getKeys();
-    int workerCount = exchange.getWorkerCount();
-    long[] handles =
-        Collectives.queryOwners(
-            exchange,
-            endpoints.getKeyCount(),
-            key -> Hashing.selectBucket(ids[key], workerCount),
-            (key, output) -> writeRequest(output, ids[key], endpoints.getMultiplicity(key)),
-            this::registerVertices);
-    for (int key = 0; key < handles.length; key++) {
-      handles[key] = codec.pack(Hashing.selectBucket(ids[key], workerCount), (int) handles[key]);
-    }
-    return edges.withEndpoints(endpoints.mapSources(handles), endpoints.mapTargets(handles));
+  /** Collective: registers the ids in {@code columns} and replaces them by handles. */
+  void translateColumns(List<long[]> columns) {
+    int capacity = columns.stream().mapToInt(column -> column.length).sum();
+    keys = LongArrays.ensureCapacity(keys, capacity, 0);
+    ranks = IntArrays.ensureCapacity(ranks, capacity, 0);
+    keyCount = 0;
+    Arrays.fill(cachedKeyIndexes, -1);
+    columns.forEach(this::replaceByKeyIndexes);
+    Collectives.queryOwners(exchange, keys, ranks, keyCount, table::addVertices);
+    columns.forEach(this::replaceByHandles);
   }
 
-  /** Collective, after all edges: adds the missing ids of {@code range}, in chunks per worker. */
-  void declareVertices(VertexRange range, int chunkVertexCount) {
-    int workerCount = exchange.getWorkerCount();
-    for (long offset = 0;
-        offset < range.vertexCount();
-        offset += (long) chunkVertexCount * workerCount) {
-      long ownOffset = offset + (long) chunkVertexCount * exchange.getRank();
-      long firstId = range.firstId() + ownOffset;
-      var _ =
-          Collectives.queryOwners(
-              exchange,
-              Math.clamp(range.vertexCount() - ownOffset, 0, chunkVertexCount),
-              index -> Hashing.selectBucket(firstId + index, workerCount),
-              (index, output) -> writeRequest(output, firstId + index, 0),
-              this::registerVertices);
+  /**
+   * Collective: adds the missing ids of {@code range}, {@code sliceLength} per worker at a time.
+   */
+  void declareVertices(VertexRange range, int sliceLength) {
+    long roundLength = (long) sliceLength * exchange.getWorkerCount();
+    for (long offset = 0; offset < range.vertexCount(); offset += roundLength) {
+      long ownOffset = offset + (long) sliceLength * exchange.getRank();
+      long[] ids = new long[Math.clamp(range.vertexCount() - ownOffset, 0, sliceLength)];
+      Arrays.setAll(ids, index -> range.firstId() + ownOffset + index);
+      translateColumns(List.of(ids));
     }
   }
 
-  VertexTable getTable() {
-    return table;
+  @Override
+  public int getOwner(long vertexId) {
+    return shares.selectRank(vertexId);
   }
 
-  /** Writes a negative id as its complement. Only such an id or a repeated one has a suffix. */
-  private static void writeRequest(ByteWriter output, long id, int multiplicity) {
-    boolean hasSuffix = multiplicity != 1 || id < 0;
-    output.putVarLong((id ^ id >> 63) << 1 | (hasSuffix ? 1 : 0));
-    if (hasSuffix) {
-      output.putVarLong((long) multiplicity << 1 | id >>> 63);
+  @Override
+  public int getIndexCount() {
+    return table.getVertexCount();
+  }
+
+  @Override
+  public long[] takeVertexIds() {
+    keys = new long[0];
+    ranks = new int[0];
+    return table.takeVertexIds();
+  }
+
+  /** The chunks already hold handles. */
+  @Override
+  public void convertToHandles(long[] endpoints, int count) {}
+
+  private void replaceByKeyIndexes(long[] column) {
+    for (int row = 0; row < column.length; row++) {
+      long id = column[row];
+      int slot = (int) Hashing.mixBits(id) & ((1 << CACHE_BITS) - 1);
+      if (cachedKeys[slot] != id || cachedKeyIndexes[slot] < 0) {
+        cachedKeys[slot] = id;
+        cachedKeyIndexes[slot] = keyCount;
+        keys[keyCount] = id;
+        ranks[keyCount++] = getOwner(id);
+      }
+      column[row] = cachedKeyIndexes[slot];
     }
   }
 
-  private int registerVertices(ByteReader requests, long[] indexes) {
-    int count = 0;
-    for (; count < indexes.length && requests.hasRemaining(); count++) {
-      long flaggedId = requests.getVarLong();
-      long suffix = (flaggedId & 1) == 0 ? 1 << 1 : requests.getVarLong();
-      requestedIds[count] = (flaggedId >>> 1) ^ -(suffix & 1);
-      multiplicities[count] = (int) (suffix >>> 1);
+  private void replaceByHandles(long[] column) {
+    for (int row = 0; row < column.length; row++) {
+      int key = (int) column[row];
+      column[row] = codec.pack(ranks[key], (int) keys[key]);
     }
-    table.addVertices(requestedIds, multiplicities, count, indexes);
-    return count;
   }
 }

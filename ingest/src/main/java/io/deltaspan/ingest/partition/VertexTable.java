@@ -3,76 +3,71 @@ package io.deltaspan.ingest.partition;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
+import io.deltaspan.runtime.Collectives;
 import java.util.Arrays;
 
 /**
- * An open-addressing map from vertex id to dense index and degree. Unlike a library map, it keeps
- * the three in one cache line and looks up batches, so that the cache misses overlap. It consists
- * of segments that grow one by one, so that growth never holds the table twice.
+ * An open-addressing map from vertex id to dense index. Unlike a library map, it keeps both in one
+ * cache line and looks up batches, so that the cache misses overlap. It consists of segments that
+ * grow one by one, so that growth never holds the table twice.
  */
 final class VertexTable {
-  private static final int INDEX_BITS = 30;
-  private static final int MAX_VERTEX_COUNT = 1 << INDEX_BITS;
+  static final int MAX_VERTEX_COUNT = 1 << 30;
   private static final int SEGMENT_COUNT = 256;
+  private static final double MAX_LOAD_FACTOR = 0.75;
 
-  /** Pairs of an id and its degree above its index. A degree of 0 marks a free slot. */
+  /** Pairs of an id and its index plus 1. An entry of 0 marks a free slot. */
   private final long[][] segments = new long[SEGMENT_COUNT][2 * 4];
 
   private final int[] segmentSizes = new int[SEGMENT_COUNT];
+  private final long[] loadedIds = new long[Collectives.QUERY_BATCH_LENGTH];
   private int vertexCount;
 
   int getVertexCount() {
     return vertexCount;
   }
 
-  /**
-   * Adds {@code multiplicities} to the degrees of the first {@code count} ids, and sets {@code
-   * indexes}. A degree is from 1 to {@link CellPlan#MAX_LOAD}.
-   */
-  void addVertices(long[] ids, int[] multiplicities, int count, long[] indexes) {
+  /** Replaces each of the first {@code count} ids by its index; a new id gets the next one. */
+  void addVertices(long[] ids, int count) {
     if (count > MAX_VERTEX_COUNT - vertexCount) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "one worker would own more than " + vertexCount + " vertices; add nodes");
     }
     for (int request = 0; request < count; request++) {
-      // This load only brings the slot into the cache; the next loop overwrites the result.
+      // This load only brings the slot into the cache.
       long[] slots = segments[selectSegment(ids[request])];
-      indexes[request] = slots[findHomeSlot(slots, ids[request])];
+      loadedIds[request] = slots[findHomeSlot(slots, ids[request])];
     }
     for (int request = 0; request < count; request++) {
       int segment = selectSegment(ids[request]);
       long[] slots = segments[segment];
       int slot = findSlot(slots, ids[request]);
       long entry = slots[slot + 1];
-      int index = entry == 0 ? vertexCount++ : getIndex(entry);
-      long degree =
-          Math.clamp((entry >>> INDEX_BITS) + multiplicities[request], 1, CellPlan.MAX_LOAD);
-      indexes[request] = index;
-      slots[slot] = ids[request];
-      slots[slot + 1] = degree << INDEX_BITS | index;
-      if (entry == 0 && ++segmentSizes[segment] > 0.7 * slots.length / 2) {
-        growSegment(segment);
+      if (entry == 0) {
+        entry = ++vertexCount;
+        slots[slot] = ids[request];
+        slots[slot + 1] = entry;
+        if (++segmentSizes[segment] > MAX_LOAD_FACTOR * slots.length / 2) {
+          growSegment(segment);
+        }
       }
+      ids[request] = entry - 1;
     }
   }
 
-  /** Stores each vertex's id and degree at its index, and releases the table. */
-  void takeVertices(long[] ids, int[] degrees) {
+  /** Returns the id at each index, and releases the table. */
+  long[] takeVertexIds() {
+    long[] ids = new long[vertexCount];
     for (long[] slots : segments) {
       for (int slot = 0; slot < slots.length; slot += 2) {
-        long entry = slots[slot + 1];
-        if (entry != 0) {
-          ids[getIndex(entry)] = slots[slot];
-          degrees[getIndex(entry)] = (int) (entry >>> INDEX_BITS);
+        if (slots[slot + 1] != 0) {
+          ids[(int) slots[slot + 1] - 1] = slots[slot];
         }
       }
     }
     Arrays.fill(segments, new long[0]);
-  }
-
-  private static int getIndex(long entry) {
-    return (int) entry & (MAX_VERTEX_COUNT - 1);
+    return ids;
   }
 
   private static int selectSegment(long id) {

@@ -8,8 +8,10 @@ import io.deltaspan.testing.LocalWorkers;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +48,7 @@ class CoarseningTest {
                   DistributedGraph.distributeEdges(
                       exchange,
                       maxDegrees,
-                      DistributedGraph.WEIGHT_BITS,
+                      0,
                       sink -> {
                         for (int edge = exchange.getRank();
                             edge < sources.length;
@@ -57,14 +59,23 @@ class CoarseningTest {
               int[] loads = IntStream.generate(() -> 2).limit(maxDegrees.length).toArray();
               try (SpillStore store = new SpillStore(directory)) {
                 return describeShare(
-                    exchange, Coarsening.contractGraph(exchange, graph, loads, 40, store));
+                    exchange,
+                    Coarsening.contractGraph(
+                        exchange,
+                        graph,
+                        loads,
+                        40,
+                        new WorkerShares(new int[] {1, 1, 1, 1}),
+                        store));
               }
             });
     Map<List<Long>, Integer> expected = new HashMap<>();
+    Set<Set<Integer>> distinctEdges = new HashSet<>();
     for (int edge = 0; edge < sources.length; edge++) {
       long first = shares.get(sources[edge] % workerCount).clusters()[sources[edge] / workerCount];
       long second = shares.get(targets[edge] % workerCount).clusters()[targets[edge] / workerCount];
-      if (first != second) {
+      boolean isFirstCopy = distinctEdges.add(Set.of(sources[edge], targets[edge]));
+      if (first != second && isFirstCopy) {
         expected.merge(List.of(first, second), 1, Integer::sum);
         expected.merge(List.of(second, first), 1, Integer::sum);
       }
@@ -77,14 +88,14 @@ class CoarseningTest {
 
   private static Share describeShare(Exchange exchange, Coarsening coarsening) {
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
-    DistributedGraph graph = coarsening.graph();
+    DistributedGraph graph = coarsening.edges().buildGraph(exchange);
     Map<List<Long>, Integer> weights = new HashMap<>();
     for (int cluster = 0; cluster < graph.getVertexCount(); cluster++) {
       for (int arc = graph.offsets()[cluster]; arc < graph.offsets()[cluster + 1]; arc++) {
         long packed = graph.arcs().getArc(arc);
         weights.put(
-            List.of(codec.pack(exchange.getRank(), cluster), DistributedGraph.getTarget(packed)),
-            DistributedGraph.getWeight(packed));
+            List.of(codec.pack(exchange.getRank(), cluster), graph.arcs().getTarget(packed)),
+            graph.arcs().getWeight(packed));
       }
     }
     return new Share(coarsening.clusterOfVertex(), weights, IntStream.of(coarsening.loads()).sum());

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
@@ -14,10 +17,14 @@ import io.deltaspan.testing.TestWorkers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotBuilderTest {
   static LongStream listSeeds() {
@@ -41,6 +48,83 @@ class SnapshotBuilderTest {
       assertThat(snapshot.getCells())
           .allMatch(cell -> cell.layout().firstHub() <= options.maxCellVertexCount());
     }
+  }
+
+  /** Dense ids are numbered without a dictionary; this range has gaps and starts below zero. */
+  @ParameterizedTest
+  @ValueSource(longs = {-700, Long.MIN_VALUE, Long.MAX_VALUE - 3000})
+  void denseIdsKeepEveryInvariant(long firstId) {
+    SplittableRandom random = new SplittableRandom(firstId);
+    long[] triples =
+        IntStream.range(0, 4000)
+            .boxed()
+            .flatMapToLong(
+                edge ->
+                    LongStream.of(
+                        firstId + (edge % 9 == 0 ? 6 : 3L * random.nextInt(1001)),
+                        firstId + 3L * random.nextInt(1001),
+                        random.nextInt(50)))
+            .toArray();
+    LoadedSnapshot snapshot =
+        LoadedSnapshot.loadGraph(
+            TestGraph.fromTriples(true, triples),
+            6,
+            5,
+            new PartitionOptions(PartitionOptions.AUTOMATIC, 100));
+    assertThat(snapshot.checkInvariants().layout().hubCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void restoredPartitionGivesTheSameCellsOnOtherWorkers(long seed) {
+    TestGraph graph = RandomGraphs.createMixedGraph(seed, 2000);
+    List<VertexCells> shares = new CopyOnWriteArrayList<>();
+    LoadedSnapshot first =
+        buildCells(
+            graph,
+            4,
+            (builder, _) ->
+                builder.partitionAndWrite(
+                    new PartitionOptions(8, 100), share -> shares.add(share.get())));
+    LoadedSnapshot second =
+        buildCells(
+            graph,
+            3,
+            (builder, rank) ->
+                builder.writePartition((rank == 1 ? shares : List.<VertexCells>of()).iterator()));
+    assertThat(Json.toTree(second.checkInvariants().layout()))
+        .isEqualTo(Json.toTree(first.layout()));
+  }
+
+  private static LoadedSnapshot buildCells(
+      TestGraph graph,
+      int workerCount,
+      BiFunction<SnapshotBuilder, Integer, SnapshotLayout> build) {
+    MemoryArtifact parts = new MemoryArtifact();
+    List<SnapshotLayout> layouts =
+        TestWorkers.runWorkers(
+            workerCount,
+            1,
+            parts,
+            worker -> {
+              int rank = worker.getExchange().getRank();
+              try (SpillStore store = SpillStore.openTemporary()) {
+                List<EdgeChunk> chunks =
+                    new ArrayList<>(
+                        List.of(EdgeChunk.storeBatch(store, graph.selectShare(rank, workerCount))));
+                return build.apply(
+                    new SnapshotBuilder(
+                        worker,
+                        LoadMemory.collectBudgets(worker, store),
+                        chunks,
+                        VertexRange.EMPTY,
+                        graph.directed(),
+                        graph.weightFormat(),
+                        _ -> {}),
+                    rank);
+              }
+            });
+    return new LoadedSnapshot(graph, layouts.getFirst(), parts);
   }
 
   /** The store has no heap, lookups take several slices, and the cells are smaller. */

@@ -80,17 +80,19 @@ final class LoadProgram implements StepProgram {
                 worker, Objects.requireNonNull(spec.generator()), memory);
     NameDictionary names = edges.names();
     SnapshotLayout layout =
-        SnapshotBuilder.buildSnapshot(
-            worker,
-            memory,
-            edges.chunks(),
-            edges.declaredVertices(),
-            edges.directed(),
-            edges.weightFormat(),
-            Remedy.collectEnabled(worker.getExchange()).contains(Remedy.HUB_DELEGATION)
-                ? PartitionOptions.DEFAULT
-                : new PartitionOptions(PartitionOptions.NO_HUBS, PartitionOptions.AUTOMATIC),
-            names == null ? _ -> {} : names::addCell);
+        new SnapshotBuilder(
+                worker,
+                memory,
+                edges.chunks(),
+                edges.declaredVertices(),
+                edges.directed(),
+                edges.weightFormat(),
+                names == null ? _ -> {} : names::addCell)
+            .partitionAndWrite(
+                Remedy.collectEnabled(worker.getExchange()).contains(Remedy.HUB_DELEGATION)
+                    ? PartitionOptions.DEFAULT
+                    : new PartitionOptions(PartitionOptions.NO_HUBS, PartitionOptions.AUTOMATIC),
+                _ -> {});
     TextIds textIds =
         names == null
             ? null
