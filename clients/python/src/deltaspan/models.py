@@ -104,6 +104,8 @@ class PrunePlan(Model):
 
 
 class Node(Model):
+    """``fault`` names what is wrong with its machine, and ``fault_detail`` the measurement."""
+
     id: int
     machine: str
     zone: str
@@ -113,6 +115,8 @@ class Node(Model):
     pid: int
     http_address: str
     disk_bytes: int
+    fault: str | None = None
+    fault_detail: str | None = None
 
 
 class ClusterStatus(Model):

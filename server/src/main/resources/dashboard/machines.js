@@ -59,6 +59,7 @@ const NODE_COLUMNS = [
   { title: "State", render: (node) => createBadge(node.state) },
   { title: "Role", render: (node) => getRole([node]) },
   { title: "Address", render: (node) => node.address },
+  { title: "Fault", render: (node) => (node.fault ? `${node.fault}: ${node.fault_detail}` : "") },
 ];
 
 export function renderMachines(nodes) {

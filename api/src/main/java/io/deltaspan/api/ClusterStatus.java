@@ -20,9 +20,11 @@ public record ClusterStatus(
     @Nullable String writeRefusal) {
 
   /**
-   * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out
-   * after a failure. {@code memoryBytes} is the budget of its jobs and caches, and {@code
-   * diskBytes} the size of its file system. {@code zone} is the machine's name if none was given.
+   * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out.
+   * {@code fault} is absent, or slow_disk, hung_disk, failing_disk, full_disk, slow_node,
+   * slow_link, packet_loss or broken_link, and {@code faultDetail} its measurement. {@code
+   * memoryBytes} is the budget of its jobs and caches, and {@code diskBytes} the size of its file
+   * system. {@code zone} is the machine's name if none was given.
    */
   public record Node(
       int id,
@@ -37,5 +39,7 @@ public record ClusterStatus(
       String httpAddress,
       int threadCount,
       long memoryBytes,
-      long diskBytes) {}
+      long diskBytes,
+      @Nullable String fault,
+      @Nullable String faultDetail) {}
 }

@@ -188,7 +188,9 @@ final class RepairPlanningCommand implements Callable<Integer> {
           live
               ? Inventory.compareListing(placements, node.id(), listCopies(placements, node.id()))
               : null;
-      nodes.add(new NodeStatus(node, live, true, !live, SyntheticCatalog.DISK_BYTES, 0, inventory));
+      nodes.add(
+          new NodeStatus(
+              node, live, true, !live, false, SyntheticCatalog.DISK_BYTES, 0, inventory));
     }
     return new ReplicaView(nodes, SyntheticCatalog.REPLICA_COUNT);
   }

@@ -7,6 +7,7 @@ import io.deltaspan.server.DataDirectory;
 import io.deltaspan.server.EssentialThreads;
 import io.deltaspan.server.NodeConfig;
 import io.deltaspan.server.NodeServer;
+import io.deltaspan.server.NonBlockingLog;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -130,6 +131,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
     } else if (checkUpgrade) {
       DataDirectory.checkUpgrade(config);
     } else {
+      NonBlockingLog.install();
       EssentialThreads.installHandler();
       NodeServer.start(config).awaitTermination();
     }

@@ -104,9 +104,15 @@ final class TextFormats {
           node.pid(),
           node.dataDirectory());
     }
-    return table
-        + "\n\n"
-        + tabulateFields(status)
-            .addRow("redundancy", Redundancy.findDeficit(status).orElse("full"));
+    TextTable fields =
+        tabulateFields(status).addRow("redundancy", Redundancy.findDeficit(status).orElse("full"));
+    status.nodes().stream()
+        .filter(node -> node.fault() != null)
+        .map(
+            node ->
+                "machine %s: %s: %s".formatted(node.machine(), node.fault(), node.faultDetail()))
+        .distinct()
+        .forEach(line -> fields.addRow("fault", line));
+    return table + "\n\n" + fields;
   }
 }

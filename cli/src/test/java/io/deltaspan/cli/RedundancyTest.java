@@ -36,7 +36,9 @@ class RedundancyTest {
                         "",
                         1,
                         1,
-                        1))
+                        1,
+                        null,
+                        null))
             .toList();
     return new ClusterStatus(nodes, 3, underReplicatedCount, 0, 0, null);
   }

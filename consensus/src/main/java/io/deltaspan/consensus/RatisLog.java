@@ -156,6 +156,22 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<?> transferLeadership(String address) {
+    return callLeader(
+        leader ->
+            leader
+                .getConfiguration()
+                .findMember(address)
+                .map(
+                    successor ->
+                        leader
+                            .getClient()
+                            .transferLeadership(successor, settings.getLeaderTimeout()))
+                .orElseGet(
+                    () -> createFailure(ErrorCode.UNAVAILABLE, address + " is not a voter")));
+  }
+
+  @Override
   public CompletableFuture<VoterCheck> checkVoters() {
     return callLeader(membership::checkVoters);
   }

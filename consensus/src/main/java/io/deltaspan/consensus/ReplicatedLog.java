@@ -57,6 +57,11 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   CompletableFuture<Void> changeVoters(List<String> addresses);
 
+  /**
+   * Leader only: makes the voter at {@code address} the leader. It needs no write to the own disk.
+   */
+  CompletableFuture<?> transferLeadership(String address);
+
   /** Leader only: has every voter that responds check its files. */
   CompletableFuture<VoterCheck> checkVoters();
 

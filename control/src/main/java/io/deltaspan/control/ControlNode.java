@@ -2,6 +2,7 @@ package io.deltaspan.control;
 
 import io.deltaspan.consensus.RatisLog;
 import io.deltaspan.consensus.ReplicatedLog;
+import io.deltaspan.control.agent.HealthAgent;
 import io.deltaspan.control.agent.LeaderClient;
 import io.deltaspan.control.agent.NodeAgent;
 import io.deltaspan.control.agent.NodeIdentity;
@@ -85,6 +86,7 @@ public final class ControlNode implements AutoCloseable {
     AssignmentCodec assignments = new AssignmentCodec(endpoint, timings.callTimeout());
     steps = new StepHost(driver, assignments::decodeAssignment);
     ReplicaHost blobs = new ReplicaHost(store, blobClient, registration.incarnation());
+    HealthAgent health = new HealthAgent(endpoint, store.getDiskMonitor());
     agent =
         new NodeAgent(
             endpoint,
@@ -94,13 +96,14 @@ public final class ControlNode implements AutoCloseable {
             leader,
             steps,
             blobs,
+            health,
             timings);
     leaderService =
         new LeaderService(
             endpoint,
             timings,
             assignments,
-            new LeaderService.NodeServices(controlPlane, blobClient, driver));
+            new LeaderService.NodeServices(controlPlane, blobClient, health, driver));
     log =
         RatisLog.start(
             settings.dataDirectory().resolve(LOG_DIRECTORY),

@@ -34,6 +34,7 @@ public final class BlobStore {
   private static final String DAMAGED_SUFFIX = ".damaged";
 
   private final Path directory;
+  private final DiskMonitor diskMonitor;
   private final BlobIndex blobs = new BlobIndex();
 
   /** Copies that left the listing because of I/O errors, and return if the disk recovers. */
@@ -50,6 +51,7 @@ public final class BlobStore {
   /** Opens or creates the store, and removes the files of unfinished writes. */
   public BlobStore(Path directory) {
     this.directory = directory;
+    diskMonitor = new DiskMonitor(directory);
     try {
       DurableFiles.createDirectories(directory);
       // A killed process may have renamed a file without syncing the directory.
@@ -101,10 +103,8 @@ public final class BlobStore {
 
   private void writeFile(BlobId id, byte[] content) {
     try {
-      if (!Files.isDirectory(directory)) {
-        DurableFiles.createDirectories(directory);
-      }
-      BlobFile.writeBlob(resolveFile(id, ""), id, content);
+      diskMonitor.timeWrite(
+          content.length, () -> BlobFile.writeBlob(resolveFile(id, ""), id, content));
       unreadableBlobs.removeBlob(id);
       blobs.addBlob(id);
       if (damagedBlobs.removeBlob(id)) {
@@ -216,6 +216,10 @@ public final class BlobStore {
     for (BlobIndex index : List.of(blobs, unreadableBlobs, damagedBlobs)) {
       index.iterateBlobs(firstId, lastId).forEach(this::deleteBlob);
     }
+  }
+
+  public DiskMonitor getDiskMonitor() {
+    return diskMonitor;
   }
 
   public long getFreeBytes() {

@@ -83,6 +83,14 @@ public final class MemoryNetwork {
     }
 
     @Override
+    public long countTransferredBytes() {
+      return 0;
+    }
+
+    @Override
+    public void retireConnections(String destination) {}
+
+    @Override
     public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler) {
       handlers.put(
           method.name(),

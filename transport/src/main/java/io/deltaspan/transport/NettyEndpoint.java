@@ -40,7 +40,7 @@ public final class NettyEndpoint implements RpcEndpoint {
           (task, _) -> task.run());
 
   private final RpcServer server = new RpcServer(executor);
-  private final PeerHealth peerHealth = new PeerHealth();
+
   private final Network network;
   private final RpcClient client;
   private final int diskThreadCount;
@@ -101,7 +101,12 @@ public final class NettyEndpoint implements RpcEndpoint {
 
   @Override
   public PeerHealth getPeerHealth() {
-    return peerHealth;
+    return network.getPeerHealth();
+  }
+
+  @Override
+  public long countTransferredBytes() {
+    return network.transferredBytes.sum();
   }
 
   /** Returns the number of connections that this node has initiated and not closed. */
@@ -113,6 +118,7 @@ public final class NettyEndpoint implements RpcEndpoint {
    * Makes later calls and groups open new connections to {@code address}. After a power loss of the
    * peer, the old ones look open until their next write is answered with a reset.
    */
+  @Override
   public void retireConnections(String address) {
     network.retireConnections(address);
   }

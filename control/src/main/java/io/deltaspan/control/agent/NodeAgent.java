@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,15 +37,16 @@ public final class NodeAgent {
   private final LeaderClient leader;
   private final StepHost steps;
   private final ReplicaHost blobs;
+  private final HealthAgent health;
   private final ControlTimings timings;
   private final Signal collectionRequests = new Signal();
   private volatile int nodeId;
   private volatile boolean registrationNeeded = true;
   private volatile long probedAtNanos = System.nanoTime();
   private volatile long tombstoneCount;
-  private volatile long referenceNanos;
+
   private volatile NodeProtocol.Directory directory =
-      new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of(), 1);
+      new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of(), 1, List.of());
   private NodeProtocol.Epoch knownNodesVersion = NodeProtocol.Epoch.ZERO;
   private List<NodeRecord> knownNodes = List.of();
   private long collectedTombstoneCount;
@@ -62,6 +62,7 @@ public final class NodeAgent {
       LeaderClient leader,
       StepHost steps,
       ReplicaHost blobs,
+      HealthAgent health,
       ControlTimings timings) {
     this.endpoint = endpoint;
     this.identity = identity;
@@ -70,6 +71,7 @@ public final class NodeAgent {
     this.leader = leader;
     this.steps = steps;
     this.blobs = blobs;
+    this.health = health;
     this.timings = timings;
   }
 
@@ -160,24 +162,12 @@ public final class NodeAgent {
       // The node counts as live only once the cluster's id is on its disk.
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the process has not registered yet");
     }
-    measureRoundTrip(probe.referenceAddress());
-    return blobs.createHeartbeat(referenceNanos, steps.getProgress());
+    health.updateFaults(probe.directory().faults());
+    return blobs.createHeartbeat(health.drainSuspicions(), steps.getProgress());
   }
 
   private ControlTimings getTimings() {
     return timings.scaleBy(endpoint.getTimeoutScale());
-  }
-
-  private void measureRoundTrip(@Nullable String address) {
-    if (address == null) {
-      referenceNanos = 0;
-      return;
-    }
-    long startNanos = System.nanoTime();
-    var _ =
-        endpoint
-            .call(address, NodeProtocol.FIND_LEADER, true, getTimings().probeTimeout())
-            .thenRun(() -> referenceNanos = System.nanoTime() - startNanos);
   }
 
   private void maintainRegistration() {

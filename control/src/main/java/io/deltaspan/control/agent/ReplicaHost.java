@@ -2,7 +2,9 @@ package io.deltaspan.control.agent;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.protocol.HealthProtocol;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.Epoch;
@@ -15,7 +17,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * This node's side of repair and garbage collection.
@@ -25,6 +35,15 @@ import java.util.stream.Collectors;
  * request seen is refused.
  */
 public final class ReplicaHost {
+  /**
+   * Concurrent copies share round trips and journal commits. The leader limits a request to about
+   * 32 MiB, which bounds their memory.
+   */
+  private static final int MAX_CONCURRENT_COPIES = 16;
+
+  private static final ThreadFactory COPY_THREADS =
+      Thread.ofPlatform().daemon().name("copy").factory();
+
   private final BlobStore store;
   private final BlobClient blobClient;
   private final String incarnation;
@@ -37,9 +56,9 @@ public final class ReplicaHost {
   }
 
   NodeProtocol.Heartbeat createHeartbeat(
-      long referenceNanos, Map<Long, JobRecord.Progress> progress) {
+      HealthProtocol.Suspicions suspicions, Map<Long, JobRecord.Progress> progress) {
     return new NodeProtocol.Heartbeat(
-        incarnation, store.getFreeBytes(), store.getLossCount(), referenceNanos, progress);
+        incarnation, store.getFreeBytes(), store.getLossCount(), suspicions, progress);
   }
 
   NodeProtocol.Listing listCopies(NodeProtocol.ListRequest request) {
@@ -52,25 +71,50 @@ public final class ReplicaHost {
     advanceEpoch(request.fence());
     Map<Integer, StorageNode> sources =
         request.sources().stream().collect(Collectors.toMap(StorageNode::id, node -> node));
-    List<BlobId> lostIds = new ArrayList<>();
-    for (NodeProtocol.BlobSources blob : request.blobs()) {
-      if (!store.containsBlob(blob.blobId()) && store.getFreeBytes() < request.minFreeBytes()) {
-        throw new DeltaspanException(
-            ErrorCode.INSUFFICIENT_CAPACITY,
-            "the disk has %d free bytes, and must keep %d"
-                .formatted(store.getFreeBytes(), request.minFreeBytes()));
-      }
-      try {
-        blobClient.copyBlob(
-            blob.blobId(), Arrays.stream(blob.sourceIds()).mapToObj(sources::get).toList());
-      } catch (DeltaspanException failure) {
-        if (failure.getCode() != ErrorCode.DATA_LOST) {
-          throw failure;
+    List<Future<Boolean>> copies = new ArrayList<>();
+    Semaphore slots = new Semaphore(MAX_CONCURRENT_COPIES);
+    AtomicBoolean failed = new AtomicBoolean();
+    // Closing the executor waits for the copies, so that none outlives the request.
+    try (ExecutorService threads = Executors.newCachedThreadPool(COPY_THREADS)) {
+      for (NodeProtocol.BlobSources blob : request.blobs()) {
+        slots.acquireUninterruptibly();
+        if (failed.get()) {
+          break;
         }
-        lostIds.add(blob.blobId());
+        List<StorageNode> nodes = Arrays.stream(blob.sourceIds()).mapToObj(sources::get).toList();
+        copies.add(
+            CompletableFuture.supplyAsync(
+                    () -> makeCopy(blob.blobId(), nodes, request.minFreeBytes()), threads)
+                .whenComplete(
+                    (_, failure) -> {
+                      failed.compareAndSet(false, failure != null);
+                      slots.release();
+                    }));
       }
     }
-    return lostIds.toArray(BlobId[]::new);
+    return IntStream.range(0, copies.size())
+        .filter(index -> !Futures.awaitResult(copies.get(index)))
+        .mapToObj(index -> request.blobs().get(index).blobId())
+        .toArray(BlobId[]::new);
+  }
+
+  /** Returns false if no source has an intact copy. */
+  private boolean makeCopy(BlobId id, List<StorageNode> sources, long minFreeBytes) {
+    if (!store.containsBlob(id) && store.getFreeBytes() < minFreeBytes) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "the disk has %d free bytes, and must keep %d"
+              .formatted(store.getFreeBytes(), minFreeBytes));
+    }
+    try {
+      blobClient.copyBlob(id, sources);
+      return true;
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() != ErrorCode.DATA_LOST) {
+        throw failure;
+      }
+      return false;
+    }
   }
 
   synchronized boolean deleteCopies(NodeProtocol.DeleteRequest request) {

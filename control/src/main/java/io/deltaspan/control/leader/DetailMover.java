@@ -40,9 +40,11 @@ record DetailMover(
     while (!context.tasks().isClosed()) {
       List<JobEntry> batch = context.catalog().listUnmovedJobs(MAX_BATCH_JOBS, MAX_BATCH_BYTES);
       List<Member> holders =
-          membership.getMembers().values().stream()
-              .filter(member -> member.isUp() && member.getUsableBytes() > 0)
-              .toList();
+          Exclusions.removeExcluded(
+              membership.getMembers().values().stream()
+                  .filter(member -> member.isUp() && member.getUsableBytes() > 0)
+                  .toList(),
+              context.catalog().getSettings().countReplicas());
       if (batch.isEmpty()
           || Member.countMachines(holders) < context.catalog().getSettings().countReplicas()
           || !moveBatch(batch, holders)

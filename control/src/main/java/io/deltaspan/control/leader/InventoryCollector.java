@@ -19,6 +19,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,8 @@ final class InventoryCollector {
 
   /** Periodic inventories only find late writes, so they list at most this much per interval. */
   private static final long ARTIFACTS_PER_INTERVAL = 1_000_000;
+
+  private static final int EVICTION_FACTOR = 10;
 
   private final LeaderContext context;
   private final Membership membership;
@@ -145,6 +149,16 @@ final class InventoryCollector {
 
   private ReplicaView createView(
       Map<Integer, Member> members, BiPredicate<Entry, Member> isUsable) {
+    int replicaCount = context.catalog().getSettings().countReplicas();
+    Set<Integer> includedIds =
+        Exclusions.removeExcluded(
+                members.values().stream().filter(Member::isUp).toList(), replicaCount)
+            .stream()
+            .map(Member::getId)
+            .collect(Collectors.toSet());
+    Predicate<Member> isExcluded = member -> member.isUp() && !includedIds.contains(member.getId());
+    // Like a node with a full disk, one that stays excluded gives up the groups that get new blobs.
+    Duration evictionDelay = context.timings().exclusionDuration().multipliedBy(EVICTION_FACTOR);
     return new ReplicaView(
         members.values().stream()
             .map(
@@ -154,11 +168,14 @@ final class InventoryCollector {
                         member.live(),
                         member.entry().isActive(),
                         member.overdue(),
-                        member.getUsableBytes(),
+                        isExcluded.test(member),
+                        isExcluded.test(member) && member.isFaultyFor(evictionDelay)
+                            ? 0
+                            : member.getUsableBytes(),
                         countFailures(member.getId()),
                         findInventory(member, isUsable)))
             .toList(),
-        context.catalog().getSettings().countReplicas());
+        replicaCount);
   }
 
   private @Nullable Inventory findInventory(Member member, BiPredicate<Entry, Member> isUsable) {

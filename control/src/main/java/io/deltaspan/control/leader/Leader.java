@@ -12,6 +12,7 @@ import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import java.time.Duration;
@@ -29,6 +30,8 @@ final class Leader implements AutoCloseable {
   private final LeaderContext context;
   private final Catalog catalog;
   private final Membership membership;
+  private final HealthMonitor health;
+  private final List<NodeFault> inheritedFaults;
   private final InventoryCollector inventories;
   private final Reconciler reconciler;
   private final StepPlanner planner;
@@ -41,13 +44,14 @@ final class Leader implements AutoCloseable {
     this.context = context;
     catalog = context.catalog();
     AttemptFences fences = new AttemptFences(context.term());
-    LinkFailures linkFailures = new LinkFailures(() -> context.timings().exclusionDuration());
+    inheritedFaults = node.health().getFaults();
     membership = new Membership(context, fences);
+    health = new HealthMonitor(context, membership, fences);
     inventories = new InventoryCollector(context, membership);
     reconciler = new Reconciler(context, membership, inventories, fences);
     ArtifactPublisher publisher =
         new ArtifactPublisher(context, node.blobs(), inventories, reconciler);
-    planner = new StepPlanner(catalog, membership, inventories, linkFailures);
+    planner = new StepPlanner(catalog, membership, inventories);
     scheduler =
         new Scheduler(
             new StepAttempt.Services(
@@ -56,7 +60,7 @@ final class Leader implements AutoCloseable {
                 reconciler,
                 publisher,
                 fences,
-                linkFailures,
+                health,
                 planner,
                 node.control()));
     jobReader = new JobReader(catalog, membership, scheduler, node.driver());
@@ -65,7 +69,8 @@ final class Leader implements AutoCloseable {
 
   /** Does not block. */
   void start() {
-    membership.start();
+    membership.start(inheritedFaults);
+    health.start();
     inventories.start();
     context
         .tasks()
@@ -164,6 +169,7 @@ final class Leader implements AutoCloseable {
                     .map(member -> member.entry().toRecord(member.live()))
                     .toList(),
                 planner.listExcludedIds(members.values()),
+                StepPlanner.mapFaults(members.values()),
                 voterAddresses,
                 context.endpoint().getAddress(),
                 settings.countReplicas(),

@@ -31,6 +31,8 @@ record LeaderContext(
     Signal changes,
     TaskGroup tasks) {
 
+  private static final long LATE_COMMIT_MILLIS = 150;
+
   /** Returns the timings at the current timeout scale. */
   ControlTimings timings() {
     return baseTimings.scaleBy(endpoint.getTimeoutScale());
@@ -40,7 +42,20 @@ record LeaderContext(
   JsonNode commitCommand(Command command) {
     checkLeading();
     byte[] entry = Catalog.encodeCommand(term, System.currentTimeMillis(), command);
-    return Catalog.decodeResponse(awaitLog(log.submitCommand(entry)));
+    CompletableFuture<byte[]> commit = log.submitCommand(entry);
+    // The log's writes are not timed, so a late commit has the leader's own disk checked.
+    var _ =
+        commit
+            .handle((_, _) -> false)
+            .completeOnTimeout(
+                true, LATE_COMMIT_MILLIS * endpoint.getTimeoutScale(), TimeUnit.MILLISECONDS)
+            .thenAccept(
+                isLate -> {
+                  if (isLate) {
+                    endpoint.getPeerHealth().recordSuspect(endpoint.getAddress());
+                  }
+                });
+    return Catalog.decodeResponse(awaitLog(commit));
   }
 
   /** Makes the reads that follow linearizable. */

@@ -7,6 +7,7 @@ import io.deltaspan.consensus.ReplicatedState;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.agent.HealthAgent;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobStatus;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
 /** Serves {@link LeaderProtocol} while this node leads, and refuses it otherwise. */
 public final class LeaderService implements ReplicatedLog.LeadershipListener, AutoCloseable {
   /** The parts of this node that a leader uses. */
-  public record NodeServices(ControlPlane control, BlobClient blobs, StepDriver driver) {}
+  public record NodeServices(
+      ControlPlane control, BlobClient blobs, HealthAgent health, StepDriver driver) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderService.class);
 

@@ -1,6 +1,7 @@
 package io.deltaspan.control.leader;
 
 import io.deltaspan.control.catalog.NodeEntry;
+import java.time.Duration;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -9,14 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param live whether its registered process answers probes
  * @param overdue whether it has been down for the replacement delay
- * @param slow whether its probes take far longer than those of the other nodes
+ * @param exclusion the confirmed fault of its machine, if any
  * @param liveSinceNanos when it last became live
  */
 record Member(
     NodeEntry entry,
     boolean live,
     boolean overdue,
-    boolean slow,
+    Exclusions.@Nullable Exclusion exclusion,
     long liveSinceNanos,
     long freeBytes,
     long lossCount) {
@@ -29,6 +30,19 @@ record Member(
 
   int getId() {
     return entry.id();
+  }
+
+  String getAddress() {
+    return entry.getAddress();
+  }
+
+  boolean isFaulty() {
+    return exclusion != null;
+  }
+
+  /** Returns whether the machine's fault was confirmed more than {@code duration} ago. */
+  boolean isFaultyFor(Duration duration) {
+    return exclusion != null && System.nanoTime() - exclusion.timeNanos() > duration.toNanos();
   }
 
   /** Returns whether the node may be given work and copies. */

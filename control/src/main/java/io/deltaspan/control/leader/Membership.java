@@ -2,7 +2,9 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.protocol.HealthProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.Directory;
 import io.deltaspan.control.protocol.NodeProtocol.Heartbeat;
@@ -30,16 +32,20 @@ final class Membership {
   /** The probing state of one registered process. */
   private static final class Peer {
     final FailureDetector detector;
-    final RoundTrips probeTimes = new RoundTrips();
-    final RoundTrips peerTimes = new RoundTrips();
+
     NodeEntry entry;
-    Heartbeat heartbeat = new Heartbeat("", 0, 0, 0, Map.of());
+    Heartbeat heartbeat =
+        new Heartbeat("", 0, 0, new HealthProtocol.Suspicions(false, List.of()), Map.of());
     boolean probing;
     long sentProbeNanos;
     long answeredProbeNanos;
     long nextProbeNanos;
     long liveSinceNanos;
-    @Nullable String referenceAddress;
+
+    /** When the first probe since its latest answer was sent. */
+    long unansweredSinceNanos = Long.MAX_VALUE;
+
+    int lateProbeCount;
 
     Peer(NodeEntry entry, FailureDetector detector) {
       this.entry = entry;
@@ -62,9 +68,17 @@ final class Membership {
    */
   private static final long TICK_SPACING_NANOS = 100_000;
 
+  /** A probe that takes longer, times the timeout scale, makes its node a suspect. */
+  private static final Duration LATE_PROBE = Duration.ofMillis(150);
+
+  /** After this long, times the timeout scale, other voters are asked about a silent node. */
+  private static final Duration SILENT_PROBE = Duration.ofMillis(400);
+
   private final LeaderContext context;
   private final AttemptFences fences;
   private final TimeoutScale timeoutScale = new TimeoutScale();
+  private final Suspects suspects = new Suspects();
+  private final Exclusions exclusions;
   private final Signal probeRequests = new Signal();
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private volatile Map<Integer, Member> members = Map.of();
@@ -77,15 +91,73 @@ final class Membership {
   Membership(LeaderContext context, AttemptFences fences) {
     this.context = context;
     this.fences = fences;
+    exclusions = new Exclusions(() -> context.timings().exclusionDuration());
   }
 
-  void start() {
+  /** {@code inheritedFaults} are those that the previous leader announced. */
+  void start(List<NodeFault> inheritedFaults) {
+    inheritedFaults.forEach(this::recordFault);
     context.tasks().startLoop("membership", probeRequests, TICK, this::probeNodes);
   }
 
   /** Returns the nodes that were not replaced, by ascending id. */
   Map<Integer, Member> getMembers() {
     return members;
+  }
+
+  Optional<Member> findMember(String address) {
+    return members.values().stream()
+        .filter(member -> member.getAddress().equals(address))
+        .findAny();
+  }
+
+  Suspects getSuspects() {
+    return suspects;
+  }
+
+  Exclusions getExclusions() {
+    return exclusions;
+  }
+
+  /** Excludes the machine of the faulty node. */
+  void recordFault(NodeFault fault) {
+    context.catalog().listNodes().stream()
+        .filter(entry -> entry.getAddress().equals(fault.address()))
+        .forEach(entry -> exclusions.recordFault(entry.getMachine(), fault, System.nanoTime()));
+    probeRequests.notifyChange();
+  }
+
+  /** Returns the live nodes that have no late probe. */
+  synchronized List<Member> listResponsive() {
+    return members.values().stream()
+        .filter(member -> member.live() && !isSilentFor(member, LATE_PROBE))
+        .toList();
+  }
+
+  /**
+   * Returns the nodes that have stopped answering, whether or not they count as down yet. While a
+   * live one is among them, so are those that have only just stopped.
+   */
+  synchronized List<Member> listSilent() {
+    boolean hasNewSilence =
+        members.values().stream()
+            .anyMatch(member -> member.live() && isSilentFor(member, SILENT_PROBE));
+    return members.values().stream()
+        .filter(member -> isSilentFor(member, hasNewSilence ? LATE_PROBE : SILENT_PROBE))
+        .toList();
+  }
+
+  /** Returns how many of the node's latest answers in a row were late. A pause causes one. */
+  synchronized int countLateProbes(Member member) {
+    Peer peer = peers.get(member.getId());
+    return peer == null ? 0 : peer.lateProbeCount;
+  }
+
+  private boolean isSilentFor(Member member, Duration duration) {
+    Peer peer = peers.get(member.getId());
+    return peer != null
+        && peer.unansweredSinceNanos
+            < clockNanos - duration.toNanos() * context.endpoint().getTimeoutScale();
   }
 
   List<NodeRecord> getNodeRecords() {
@@ -137,7 +209,8 @@ final class Membership {
           new Directory(
               new NodeProtocol.Epoch(context.term(), nodeListSequence),
               voterAddresses,
-              context.endpoint().getTimeoutScale());
+              context.endpoint().getTimeoutScale(),
+              exclusions.listFaults());
       for (Peer peer : peers.values()) {
         if (isProbeDue(peer)) {
           sends.add(prepareProbe(peer, tombstoneCount, directory));
@@ -197,16 +270,8 @@ final class Membership {
   }
 
   private void publishMembers() {
-    List<Peer> livePeers = peers.values().stream().filter(peer -> peer.detector.isLive()).toList();
-    SlownessRule slowness =
-        SlownessRule.fromSamples(
-            context.endpoint().getTimeoutScale(),
-            livePeers.stream().map(peer -> peer.probeTimes).toList(),
-            livePeers.stream().mapToLong(peer -> peer.peerTimes.getUpperQuartile()));
-    assignReferences(
-        slowness.needsPeerSamples()
-            ? livePeers.stream().filter(peer -> !isLeader(peer)).toList()
-            : List.of());
+    Map<String, Exclusions.Exclusion> exclusionsByMachine = exclusions.getCurrent();
+    boolean faultsChanged = false;
     Map<Integer, Member> latest = new LinkedHashMap<>();
     boolean changed = !members.keySet().equals(peers.keySet());
     for (Peer peer : peers.values()) {
@@ -222,12 +287,13 @@ final class Membership {
               live,
               peer.detector.getDownNanos(clockNanos)
                   > context.timings().replacementDelay().toNanos(),
-              isLeader(peer) ? slowness.isLeaderSlow() : slowness.isNodeSlow(peer.probeTimes),
+              exclusionsByMachine.get(peer.entry.getMachine()),
               peer.liveSinceNanos,
               peer.heartbeat.freeBytes(),
               peer.heartbeat.lossCount());
       changed |=
           previous == null || previous.live() != live || !previous.entry().equals(peer.entry);
+      faultsChanged |= previous != null && previous.isFaulty() != member.isFaulty();
       latest.put(member.getId(), member);
     }
     members = Collections.unmodifiableMap(latest);
@@ -240,7 +306,7 @@ final class Membership {
       decided = true;
       changed = true;
     }
-    if (changed) {
+    if (changed || faultsChanged) {
       context.changes().notifyChange();
     }
   }
@@ -254,18 +320,6 @@ final class Membership {
     context.endpoint().setTimeoutScale(timeoutScale.getScale());
   }
 
-  private boolean isLeader(Peer peer) {
-    return peer.entry.getAddress().equals(context.endpoint().getAddress());
-  }
-
-  /** Makes each of {@code ring} time a call to the next, and the other nodes none. */
-  private void assignReferences(List<Peer> ring) {
-    peers.values().forEach(peer -> peer.referenceAddress = null);
-    for (int index = 0; index < ring.size(); index++) {
-      ring.get(index).referenceAddress = ring.get((index + 1) % ring.size()).entry.getAddress();
-    }
-  }
-
   private Runnable prepareProbe(Peer peer, long tombstoneCount, Directory directory) {
     NodeProtocol.Probe probe =
         new NodeProtocol.Probe(
@@ -274,8 +328,8 @@ final class Membership {
             peer.entry.registration().incarnation(),
             fences.getFence(),
             tombstoneCount,
-            directory,
-            peer.referenceAddress);
+            directory);
+    peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, clockNanos);
     peer.probing = true;
     peer.sentProbeNanos = clockNanos;
     peer.nextProbeNanos =
@@ -304,8 +358,8 @@ final class Membership {
       peer.heartbeat = heartbeat;
       peer.answeredProbeNanos = sentAtNanos;
       peer.detector.recordAnswer(clockNanos);
-      peer.probeTimes.addSample(clockNanos - sentAtNanos);
-      peer.peerTimes.addSample(heartbeat.referenceNanos());
+      recordSuspicions(peer, heartbeat.suspicions());
+      peer.unansweredSinceNanos = Long.MAX_VALUE;
       if (!wasLive) {
         peer.liveSinceNanos = System.nanoTime();
       }
@@ -318,6 +372,24 @@ final class Membership {
     }
     if (repeats || wasLive != peer.detector.isLive()) {
       probeRequests.notifyChange();
+    }
+  }
+
+  private void recordSuspicions(Peer peer, HealthProtocol.Suspicions suspicions) {
+    String address = peer.entry.getAddress();
+    long nowNanos = System.nanoTime();
+    if (suspicions.diskDelayed()) {
+      suspects.recordSuspect(Suspects.Part.DISK, address, address, nowNanos);
+    }
+    suspicions.suspectAddresses().forEach(late -> suspects.recordLatePeer(address, late, nowNanos));
+    boolean isLate =
+        peer.unansweredSinceNanos
+            < clockNanos - LATE_PROBE.toNanos() * context.endpoint().getTimeoutScale();
+    peer.lateProbeCount = isLate ? peer.lateProbeCount + 1 : 0;
+    if (isLate) {
+      for (String end : List.of(address, context.endpoint().getAddress())) {
+        suspects.recordSuspect(Suspects.Part.LINK, end, end, nowNanos);
+      }
     }
   }
 }

@@ -104,10 +104,17 @@ final class MoveExecution {
     return failedIds;
   }
 
-  /** Returns whether a target may have lost a copy, or an old or a new holder has gone down. */
+  /**
+   * Returns whether a target may have lost a copy or has become faulty, or an old or a new holder
+   * has gone down.
+   */
   boolean isInterrupted(Map<Integer, Member> currentMembers) {
     return listTargets().stream()
-            .anyMatch(target -> !target.hasSameDisk(currentMembers.get(target.getId())))
+            .anyMatch(
+                target ->
+                    !target.hasSameDisk(currentMembers.get(target.getId()))
+                        || (!target.isFaulty()
+                            && currentMembers.getOrDefault(target.getId(), target).isFaulty()))
         || Stream.of(transfer.getOldHolderIds(), move.holderIds())
             .flatMapToInt(Arrays::stream)
             .anyMatch(nodeId -> isLive(members.get(nodeId)) && !isLive(currentMembers.get(nodeId)));

@@ -168,6 +168,7 @@ final class Reconciler {
                     member.entry(),
                     member.live(),
                     member.overdue(),
+                    member.isFaulty(),
                     member.getUsableBytes() > 0,
                     member.getDiskVersion()))
         .toList();

@@ -36,7 +36,7 @@ final class StepAttempt {
       Reconciler reconciler,
       ArtifactPublisher publisher,
       AttemptFences fences,
-      LinkFailures linkFailures,
+      HealthMonitor health,
       StepPlanner planner,
       ControlPlane control) {}
 
@@ -154,7 +154,7 @@ final class StepAttempt {
     return assignment;
   }
 
-  /** A failed call counts against the node alone, so the retry avoids it before a probe fails. */
+  /** A failed call counts against the node alone. */
   private static StepOutcome describeCallFailure(String address, Throwable failure) {
     return new StepOutcome(null, JobRecord.Failure.fromThrowable(failure), address);
   }
@@ -162,14 +162,10 @@ final class StepAttempt {
   private void recordOutcome(int participantIndex, StepOutcome outcome) {
     String peerAddress = outcome.unreachableAddress();
     if (peerAddress != null) {
-      int reporterId = plan.participants().get(participantIndex).getId();
+      Member reporter = plan.participants().get(participantIndex);
       plan.readableNodes().stream()
           .filter(member -> member.entry().getAddress().equals(peerAddress))
-          .forEach(
-              peer ->
-                  services
-                      .linkFailures()
-                      .recordFailure(reporterId, peer.getId(), System.nanoTime()));
+          .forEach(peer -> services.health().recordLinkFailure(reporter, peer));
       services.membership().requestProbe(peerAddress);
     }
     outcomes.put(participantIndex, outcome);
@@ -227,12 +223,12 @@ final class StepAttempt {
         .or(
             () ->
                 plan.participants().stream()
-                    .filter(member -> members.getOrDefault(member.getId(), member).slow())
+                    .filter(member -> members.getOrDefault(member.getId(), member).isFaulty())
                     .filter(member -> services.planner().isAvoidable(request, member))
                     .findFirst()
                     .map(
                         slow ->
-                            "node %d at %s is slow"
+                            "node %d at %s is excluded"
                                 .formatted(slow.getId(), slow.entry().getAddress())));
   }
 

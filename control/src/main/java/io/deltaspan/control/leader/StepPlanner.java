@@ -6,6 +6,7 @@ import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.placement.ReplicaView;
 import io.deltaspan.storage.BlobId;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,17 +36,11 @@ final class StepPlanner {
   private final Catalog catalog;
   private final Membership membership;
   private final InventoryCollector inventories;
-  private final LinkFailures linkFailures;
 
-  StepPlanner(
-      Catalog catalog,
-      Membership membership,
-      InventoryCollector inventories,
-      LinkFailures linkFailures) {
+  StepPlanner(Catalog catalog, Membership membership, InventoryCollector inventories) {
     this.catalog = catalog;
     this.membership = membership;
     this.inventories = inventories;
-    this.linkFailures = linkFailures;
   }
 
   Inputs getInputs(JobRequest request) {
@@ -106,6 +102,22 @@ final class StepPlanner {
     return upNodes.stream().map(Member::getId).filter(id -> !selectedIds.contains(id)).toList();
   }
 
+  /** Returns by node id why each faulty node is so, whether or not steps can do without it. */
+  static Map<Integer, NodeFault> mapFaults(Collection<Member> members) {
+    Map<Integer, NodeFault> faults = new TreeMap<>();
+    for (Member member : members) {
+      if (member.live() && member.getUsableBytes() == 0) {
+        String detail =
+            "its disk has %s free".formatted(Admission.formatMebibytes(member.freeBytes()));
+        faults.put(
+            member.getId(), new NodeFault(NodeFault.Kind.FULL_DISK, member.getAddress(), detail));
+      } else if (member.exclusion() != null) {
+        faults.put(member.getId(), member.exclusion().fault());
+      }
+    }
+    return faults;
+  }
+
   private List<Member> selectParticipants(JobRequest request, Collection<Member> members) {
     int replicaCount = catalog.getSettings().countReplicas();
     List<Member> candidates = members.stream().filter(Member::isUp).toList();
@@ -129,12 +141,7 @@ final class StepPlanner {
   }
 
   private List<Member> excludeFaultyNodes(List<Member> candidates) {
-    long nowNanos = System.nanoTime();
-    candidates.stream()
-        .filter(Member::slow)
-        .forEach(member -> linkFailures.recordFailure(member.getId(), member.getId(), nowNanos));
-    return linkFailures.excludeFailedLinks(
-        candidates, catalog.getSettings().countReplicas(), nowNanos);
+    return Exclusions.removeExcluded(candidates, catalog.getSettings().countReplicas());
   }
 
   private static List<Member> selectWritable(List<Member> members) {

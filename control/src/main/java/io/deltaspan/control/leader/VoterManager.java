@@ -94,7 +94,8 @@ final class VoterManager {
     // Of the voters in a crowded zone, the leader stays.
     members.sort(Comparator.comparing(member -> !member.entry().getAddress().equals(ownAddress)));
     List<String> selected =
-        selectVoters(voters, members, findUnwritableAddresses(members), settings.countVoters());
+        selectVoters(
+            voters, members, findUnwritableAddresses(members, voters), settings.countVoters());
     if (!Set.copyOf(selected).equals(Set.copyOf(voters))) {
       LOG.info("changing the voters from {} to {}", voters, selected);
       context.awaitLog(context.log().changeVoters(selected));
@@ -103,8 +104,11 @@ final class VoterManager {
     }
   }
 
-  /** Returns the live nodes that cannot keep a log: their disk is full, or they fail to rejoin. */
-  private Set<String> findUnwritableAddresses(List<Member> members) {
+  /**
+   * Returns the live nodes that cannot keep a log: their disk is full, they fail to rejoin, or
+   * their machine is faulty. A voter gets the replacement delay to recover from a fault.
+   */
+  private Set<String> findUnwritableAddresses(List<Member> members, List<String> voters) {
     long nowNanos = System.nanoTime();
     long timeoutNanos = REJOIN_DELAY_FACTOR * context.timings().replacementDelay().toNanos();
     List<String> rejoiningAddresses = context.log().getRejoiningAddresses();
@@ -114,7 +118,12 @@ final class VoterManager {
     for (Member member : members) {
       String address = member.entry().getAddress();
       long rejoiningNanos = nowNanos - rejoiningSinceNanos.getOrDefault(address, nowNanos);
-      if (member.live() && (member.getUsableBytes() == 0 || rejoiningNanos > timeoutNanos)) {
+      boolean isFaulty =
+          voters.contains(address)
+              ? member.isFaultyFor(context.timings().replacementDelay())
+              : member.isFaulty();
+      if (member.live()
+          && (member.getUsableBytes() == 0 || rejoiningNanos > timeoutNanos || isFaulty)) {
         addresses.add(address);
       }
     }

@@ -1,19 +1,21 @@
 package io.deltaspan.control.model;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of the cluster.
  *
- * @param excludedNodeIds nodes that are up but that steps leave out, for a failed link, slowness or
- *     a full disk
+ * @param excludedNodeIds nodes that are up but that steps leave out,
+ * @param faults by node id; a faulty node is excluded unless too few machines would remain
  * @param voterAddresses the voters, without those that have restarted and not yet caught up
  * @param writeRefusal why loads and jobs are refused now, or null when they are accepted
  */
 public record ClusterView(
     List<NodeRecord> nodes,
     List<Integer> excludedNodeIds,
+    Map<Integer, NodeFault> faults,
     List<String> voterAddresses,
     String leaderAddress,
     int replicaCount,

@@ -189,7 +189,9 @@ public final class MovePlanner {
   private static boolean isUnable(NodeStatus holder, Defect defect) {
     return holder.live()
         && defect.lackingIds.get(holder.getId())
-        && (holder.usableBytes() == 0 || holder.failureCount() >= MAX_FAILURE_COUNT);
+        && (holder.usableBytes() == 0
+            || (holder.excluded() && holder.hasMissingCopy(defect.table, defect.group.index()))
+            || holder.failureCount() >= MAX_FAILURE_COUNT);
   }
 
   /**

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param active whether it may receive copies; a draining node may not
  * @param overdue whether it has been down for the replacement delay
+ * @param excluded whether it has a fault, so that copies to it wait
  * @param failureCount its latest consecutive failures to make copies
  * @param inventory null unless it is live and has listed its copies since it last could lose one
  */
@@ -17,6 +18,7 @@ public record NodeStatus(
     boolean live,
     boolean active,
     boolean overdue,
+    boolean excluded,
     long usableBytes,
     int failureCount,
     @Nullable Inventory inventory) {
@@ -26,7 +28,7 @@ public record NodeStatus(
   }
 
   boolean isWritable() {
-    return inventory != null && active && usableBytes > 0;
+    return inventory != null && active && !excluded && usableBytes > 0;
   }
 
   /** Returns whether the node, which the blob's placement names, is known to lack the blob. */

@@ -1,6 +1,7 @@
 package io.deltaspan.control.protocol;
 
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
@@ -38,14 +39,18 @@ public final class NodeProtocol {
    *
    * @param nodeListVersion the version of the list of nodes, which a node fetches when it needs it
    * @param timeoutScale see {@link RpcEndpoint#getTimeoutScale}
+   * @param faults those of the excluded machines
    */
-  public record Directory(Epoch nodeListVersion, List<String> voterAddresses, int timeoutScale) {}
+  public record Directory(
+      Epoch nodeListVersion,
+      List<String> voterAddresses,
+      int timeoutScale,
+      List<NodeFault> faults) {}
 
   /**
    * The leader's periodic message to a node.
    *
    * @param incarnation the process that is registered at the node's address
-   * @param referenceAddress a node to which the leader wants the round trip measured
    */
   public record Probe(
       String clusterId,
@@ -53,20 +58,18 @@ public final class NodeProtocol {
       String incarnation,
       Fence fence,
       long tombstoneCount,
-      Directory directory,
-      @Nullable String referenceAddress) {}
+      Directory directory) {}
 
   /**
    * A node's answer to a probe.
    *
-   * @param referenceNanos the round trip that an earlier probe asked for, or 0
    * @param progress keyed by artifact id
    */
   public record Heartbeat(
       String incarnation,
       long freeBytes,
       long lossCount,
-      long referenceNanos,
+      HealthProtocol.Suspicions suspicions,
       Map<Long, JobRecord.Progress> progress) {}
 
   /** The addresses of the leader and the voters, as last known to one node. */

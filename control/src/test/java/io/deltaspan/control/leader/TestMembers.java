@@ -29,7 +29,7 @@ final class TestMembers {
   }
 
   private static Member createMember(NodeEntry entry, boolean live, boolean overdue) {
-    return new Member(entry, live, overdue, false, 0, 1L << 30, 0);
+    return new Member(entry, live, overdue, null, 0, 1L << 30, 0);
   }
 
   static Member createInZone(int id, String zone) {

@@ -140,6 +140,7 @@ final class ModelCluster {
               node.live,
               entry.isActive(),
               !node.live && !node.mayReturn,
+              false,
               usableBytes,
               0,
               node.live

@@ -4,6 +4,7 @@ import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.WeightFormat;
@@ -59,6 +60,7 @@ public final class CatalogViews {
 
   private static ClusterStatus.Node describeNode(NodeRecord record, ClusterView view) {
     StorageNode node = record.node();
+    NodeFault fault = view.faults().get(node.id());
     return new ClusterStatus.Node(
         node.id(),
         node.machine(),
@@ -74,6 +76,8 @@ public final class CatalogViews {
         record.httpAddress(),
         record.threadCount(),
         record.memoryBytes(),
-        node.diskBytes());
+        node.diskBytes(),
+        fault == null ? null : fault.kind().getLabel(),
+        fault == null ? null : fault.detail());
   }
 }

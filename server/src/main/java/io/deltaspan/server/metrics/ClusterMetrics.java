@@ -37,6 +37,16 @@ public final class ClusterMetrics {
         "Nodes by state.",
         NODE_STATES,
         state -> Collections.frequency(nodeStates, state));
+    metrics.addGauges(
+        "deltaspan_node_fault",
+        "1 for each node whose machine has a fault.",
+        List.of("node", "machine", "fault"),
+        callback ->
+            status.nodes().stream()
+                .filter(node -> node.fault() != null)
+                .forEach(
+                    node ->
+                        callback.call(1, String.valueOf(node.id()), node.machine(), node.fault())));
     metrics.addGauge(
         "deltaspan_live_voters",
         "Voters that are not down.",

@@ -71,7 +71,8 @@ class UploadServiceTest {
                         ""))
             .toList();
     ClusterView view =
-        new ClusterView(nodes, excludedIds, List.of(), "", 3, new ReplicaHealth(0, 0, 0), null);
+        new ClusterView(
+            nodes, excludedIds, Map.of(), List.of(), "", 3, new ReplicaHealth(0, 0, 0), null);
     return services
         .getFirst()
         .acceptUpload(new ByteArrayInputStream(content), maxCopyCount, 0, () -> view);

@@ -21,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Connection extends ChannelInboundHandlerAdapter {
 
-  private static final int HANDSHAKE_TICK_COUNT = 20;
+  private static final int HANDSHAKE_TICK_COUNT = 40;
+
+  /** A peer is a suspect if messages arrive at less than 20 MB/s for this long. */
+  private static final long SLOW_INPUT_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long SLOW_NANOS_PER_BYTE = 50;
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int CHUNKS_PER_TASK = 4;
   private static final int MAX_PAYLOAD_BYTES = Integer.MAX_VALUE - 8;
@@ -38,6 +43,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   public String peerAddress;
 
   boolean isAuthenticated;
+  final long createdAtNanos = System.nanoTime();
+  volatile long readAtNanos = createdAtNanos;
+  private final LinkFaults.Sender faultState = new LinkFaults.Sender();
+  private long partialInputNanos;
+  private long partialInputBytes;
 
   private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
   private final int timeoutTickCount;
@@ -47,6 +57,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private boolean isTimerRunning;
   private boolean hasReadSinceTick;
   private int silentTickCount;
+  private volatile boolean isSilent;
 
   Connection(Network network, EventLoop loop, String peerAddress, int timeoutTickCount) {
     this.network = network;
@@ -62,6 +73,16 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   abstract boolean handleTick(boolean hasRead);
 
   abstract void handleClose(String reason);
+
+  /** Returns whether expected input has been missing for a whole tick. */
+  final boolean isSilent() {
+    return isSilent;
+  }
+
+  final void markAuthenticated() {
+    isAuthenticated = true;
+    network.getDropDetector().addConnection(this);
+  }
 
   /** Queues {@code message} without blocking. A closed connection drops it. */
   public final void sendMessage(Message message) {
@@ -115,6 +136,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         scheduleWrite(Duration.ofNanos(1));
         return;
       }
+      if (!faults.equals(LinkFaults.NONE) && faultState.isDelayed(faults)) {
+        scheduleWrite(HELD_RETRY_INTERVAL);
+        return;
+      }
       int capacity = Math.clamp(sendQueue.getQueuedBytes(), 512, CHUNK_BYTES);
       ByteBuf chunk = socket.alloc().directBuffer(capacity, capacity);
       sendQueue.copyMessages(chunk, isAuthenticated, next -> faults.isHeld(peerAddress, next));
@@ -125,6 +150,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         }
         return;
       }
+      faultState.recordChunk(faults, chunk.readableBytes());
+      network.transferredBytes.add(chunk.readableBytes());
       var _ = socket.writeAndFlush(chunk, socket.voidPromise());
     }
   }
@@ -132,8 +159,12 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   final void startTimer() {
     if (!isTimerRunning && !isClosed) {
       isTimerRunning = true;
-      scheduleTask(this::runTick, network.getTickInterval());
+      scheduleTask(this::runTick, getTickInterval());
     }
+  }
+
+  final Duration getTickInterval() {
+    return network.getTickInterval().dividedBy(2);
   }
 
   private void runTick() {
@@ -142,10 +173,14 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     hasReadSinceTick = false;
     boolean isExpectingInput = !isClosed && handleTick(hasRead);
     silentTickCount = isExpectingInput && !(hasRead && isAuthenticated) ? silentTickCount + 1 : 0;
+    isSilent = silentTickCount > 0;
+    if (silentTickCount == 2 && this instanceof OutboundConnection) {
+      network.getDropDetector().handleSilence(peerAddress, isAuthenticated);
+    }
     // A peer that accepted the socket is reachable, and may have hundreds of handshakes to compute.
     int tickLimit = isConnected && !isAuthenticated ? HANDSHAKE_TICK_COUNT : timeoutTickCount;
     if (silentTickCount >= tickLimit) {
-      close("no response for " + network.getTickInterval().toMillis() * tickLimit + " ms");
+      close("no response for " + getTickInterval().toMillis() * tickLimit + " ms");
     } else if (isExpectingInput) {
       startTimer();
     }
@@ -156,6 +191,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     isClosed = true;
+    network.getDropDetector().removeConnection(this);
     sendQueue.close();
     closeSocket();
     handleClose(reason);
@@ -199,6 +235,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf bytes = (ByteBuf) input;
     hasReadSinceTick = true;
     try {
+      recordInput(bytes.readableBytes());
       startTimer();
       while (!isClosed && bytes.isReadable()) {
         int limit = isAuthenticated ? MAX_PAYLOAD_BYTES : Handshake.MAX_PAYLOAD_BYTES;
@@ -210,6 +247,24 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     } finally {
       bytes.release();
     }
+  }
+
+  /** While a message is incomplete, the time between reads shows the link's speed. */
+  private void recordInput(int byteCount) {
+    long nowNanos = System.nanoTime();
+    network.transferredBytes.add(byteCount);
+    if (isAuthenticated && decoder.hasPartialMessage()) {
+      partialInputNanos += nowNanos - readAtNanos;
+      partialInputBytes += byteCount;
+      if (partialInputNanos > SLOW_INPUT_NANOS * network.getTimeoutScale()) {
+        if (partialInputNanos > SLOW_NANOS_PER_BYTE * partialInputBytes) {
+          network.getPeerHealth().recordSuspect(peerAddress);
+        }
+        partialInputNanos = 0;
+        partialInputBytes = 0;
+      }
+    }
+    readAtNanos = nowNanos;
   }
 
   @Override

@@ -6,11 +6,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The side of a connection that accepted it. It acknowledges input once per tick, and at once after
- * a gap, which the peer may have been counting as silence.
+ * a ping or a gap, which the peer may have been counting as silence.
  */
 final class InboundConnection extends Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
-  private static final int TIMEOUT_TICK_COUNT = 20;
+  private static final int TIMEOUT_TICK_COUNT = 40;
 
   private long receivedCount;
   private long acknowledgedCount;
@@ -28,12 +28,15 @@ final class InboundConnection extends Connection {
       sendLinkMessage(handshake.createChallenge());
     } else if (!isAuthenticated) {
       handshake.verifyAnswer(message);
-      isAuthenticated = true;
+      markAuthenticated();
+    } else if (message.type() == Message.Type.RESET) {
+      network.getDropDetector().handleReset(peerAddress);
     } else if (message.type() != Message.Type.PING) {
       network.getReceiver().receiveMessage(this, message);
     }
     if (isAuthenticated
-        && System.nanoTime() - acknowledgedAtNanos > 2 * network.getTickInterval().toNanos()) {
+        && (message.type() == Message.Type.PING
+            || System.nanoTime() - acknowledgedAtNanos > 2 * getTickInterval().toNanos())) {
       sendAcknowledgment();
     }
   }

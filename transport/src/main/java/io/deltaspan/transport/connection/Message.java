@@ -28,7 +28,9 @@ public record Message(
     /** The response is large; the caller fetches it over its bulk connection. */
     RESPONSE_READY,
     FETCH,
-    EXCHANGE
+    EXCHANGE,
+    /** The sender has found its earlier connections dropped. */
+    RESET
   }
 
   public Message(Type type, byte[] header, byte[] payload, int length, Runnable recycler) {

@@ -3,6 +3,7 @@ package io.deltaspan.transport.connection;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.HostAndPort;
+import io.deltaspan.transport.rpc.PeerHealth;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import io.deltaspan.transport.tls.TlsContexts;
 import io.netty.bootstrap.Bootstrap;
@@ -27,6 +28,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,11 @@ public final class Network implements AutoCloseable {
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
 
+  /** The bytes sent and received on all connections. */
+  public final LongAdder transferredBytes = new LongAdder();
+
+  private final PeerHealth peerHealth = new PeerHealth();
+  private final DropDetector dropDetector = new DropDetector(this);
   private final ClusterCredentials credentials;
   private final @Nullable TlsContexts tlsContexts;
   private final Receiver receiver;
@@ -129,6 +136,14 @@ public final class Network implements AutoCloseable {
         removeConnection(route, connection);
       }
     }
+  }
+
+  /** Opens a connection that has no user, and closes it soon after. */
+  void openTestConnection(String peerAddress) {
+    OutboundConnection connection =
+        new OutboundConnection(this, loops.next(), new Route(peerAddress, TrafficClass.CONTROL));
+    startConnection(connection);
+    connection.scheduleTask(() -> connection.close("the test has ended"), getTickInterval());
   }
 
   private void startConnection(OutboundConnection connection) {
@@ -217,7 +232,7 @@ public final class Network implements AutoCloseable {
     timeoutScale = scale;
   }
 
-  /** Returns the interval of acknowledgments and probes, and the unit of silence timeouts. */
+  /** Returns the interval of probes. Connections acknowledge input twice as often. */
   public Duration getTickInterval() {
     return TICK_INTERVAL.multipliedBy(timeoutScale);
   }
@@ -244,6 +259,14 @@ public final class Network implements AutoCloseable {
 
   public String getAddress() {
     return address;
+  }
+
+  public PeerHealth getPeerHealth() {
+    return peerHealth;
+  }
+
+  DropDetector getDropDetector() {
+    return dropDetector;
   }
 
   ClusterCredentials getCredentials() {

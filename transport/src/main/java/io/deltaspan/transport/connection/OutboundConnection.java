@@ -18,7 +18,7 @@ public final class OutboundConnection extends Connection {
     void handleConnectionFailure(PeerUnreachableException failure);
   }
 
-  private static final int TIMEOUT_TICK_COUNT = 8;
+  private static final int TIMEOUT_TICK_COUNT = 16;
   private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
 
   private final Network.Route route;
@@ -56,7 +56,7 @@ public final class OutboundConnection extends Connection {
   void handleMessage(Message message) {
     if (!isAuthenticated) {
       sendLinkMessage(handshake.answerChallenge(message));
-      isAuthenticated = true;
+      markAuthenticated();
     } else if (message.type() == Message.Type.ACKNOWLEDGMENT) {
       acknowledgedCount = new ByteReader(message.header()).getLong();
     } else {
@@ -70,9 +70,18 @@ public final class OutboundConnection extends Connection {
     boolean isAwaitingResponse =
         route.trafficClass() != Network.TrafficClass.EXCHANGE && hasUsers();
     if (isAwaitingResponse && isAuthenticated && sendQueue.getQueuedBytes() == 0) {
-      sendLinkMessage(new Message(Message.Type.PING, Message.EMPTY, Message.EMPTY));
+      sendPing();
     }
     return isAwaitingResponse || hasUndeliveredMessages();
+  }
+
+  void sendPing() {
+    sendLinkMessage(new Message(Message.Type.PING, Message.EMPTY, Message.EMPTY));
+  }
+
+  /** Makes later users open another connection. */
+  void retire() {
+    network.removeConnection(route, this);
   }
 
   private boolean hasUndeliveredMessages() {

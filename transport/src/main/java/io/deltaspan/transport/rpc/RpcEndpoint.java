@@ -19,6 +19,12 @@ public interface RpcEndpoint extends AutoCloseable {
 
   PeerHealth getPeerHealth();
 
+  /** Returns the bytes that this node has sent and received so far. */
+  long countTransferredBytes();
+
+  /** Makes later calls open new connections to {@code address}; the old ones keep their users. */
+  void retireConnections(String address);
+
   /** Serves {@code method}. Handlers run on pool threads and may block. */
   <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler);
 

@@ -1,0 +1,282 @@
+package io.deltaspan.control.agent;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.control.protocol.HealthProtocol;
+import io.deltaspan.control.protocol.HealthProtocol.Measurement;
+import io.deltaspan.storage.DiskMonitor;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Reports this node's late writes and transfers, and measures its disk and its links for the
+ * leader.
+ *
+ * <p>Durations count only the time in which this process ran, so neither a garbage collection nor
+ * an overloaded host looks like a fault. Neither does a disk or link that is busy with real work.
+ */
+public final class HealthAgent {
+  private static final Duration TIME_STEP = Duration.ofMillis(5);
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+
+  // These durations are multiplied by the timeout scale.
+  private static final Duration LATE_WRITE = Duration.ofMillis(200);
+  private static final Duration TEST_FILE_INTERVAL = Duration.ofMillis(300);
+  private static final Duration DISK_WINDOW = Duration.ofMillis(700);
+  private static final Duration PING_WINDOW = Duration.ofSeconds(1);
+  private static final Duration LATE_PING = Duration.ofMillis(80);
+  private static final Duration LATE_TRANSFER = Duration.ofMillis(125);
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
+  private static final Duration REACH_TIMEOUT = Duration.ofMillis(300);
+
+  /** Just below TCP's shortest retransmission timeout. */
+  private static final Duration MIN_LATE_PING = Duration.ofMillis(150);
+
+  /** A disk that completes this many writes in the window is busy, not slow. */
+  private static final int BUSY_WRITE_COUNT = 8;
+
+  /** A link that carries this much, in both directions together, is busy, not slow. */
+  private static final double BUSY_BYTES_PER_NANO = 0.03;
+
+  private static final int PING_COUNT = 150;
+  private static final int LATE_PING_LIMIT = 2;
+
+  /** The small transfer spares a very slow link the large one. */
+  private static final int[] TRANSFER_BYTES = {160 << 10, 2 << 20};
+
+  private static final Measurement BUSY = new Measurement(null, Long.MAX_VALUE);
+
+  private static final Executor WRITE_THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("disk-test").factory());
+
+  private final RpcEndpoint endpoint;
+  private final DiskMonitor disk;
+  private volatile List<NodeFault> faults = List.of();
+  private Future<?> unsyncedWrite = CompletableFuture.completedFuture(true);
+  private CompletableFuture<?> durableWrite = CompletableFuture.completedFuture(true);
+  private long testedAtNanos = System.nanoTime();
+
+  public HealthAgent(RpcEndpoint endpoint, DiskMonitor disk) {
+    this.endpoint = endpoint;
+    this.disk = disk;
+    endpoint.register(HealthProtocol.ECHO, bytes -> bytes);
+    endpoint.register(HealthProtocol.MEASURE_DISK, _ -> measureDisk());
+    endpoint.register(HealthProtocol.MEASURE_LINK, this::measureLink);
+    endpoint.register(HealthProtocol.FIND_UNREACHABLE, this::findUnreachable);
+    endpoint.register(
+        HealthProtocol.UPDATE_FAULTS,
+        latest -> {
+          updateFaults(List.of(latest));
+          return true;
+        });
+  }
+
+  /** Returns the faults that a leader last announced; the next leader starts from them. */
+  public List<NodeFault> getFaults() {
+    return faults;
+  }
+
+  void updateFaults(List<NodeFault> latest) {
+    faults = latest;
+    endpoint
+        .getPeerHealth()
+        .setExcludedAddresses(latest.stream().map(NodeFault::address).collect(Collectors.toSet()));
+  }
+
+  /** Also tests the file system, since a node may hang in a write that is not a blob's. */
+  synchronized HealthProtocol.Suspicions drainSuspicions() {
+    if (unsyncedWrite.isDone()
+        && System.nanoTime() - testedAtNanos > scaleDuration(TEST_FILE_INTERVAL)) {
+      testedAtNanos = System.nanoTime();
+      unsyncedWrite = startTestWrite(false);
+    }
+    return new HealthProtocol.Suspicions(
+        disk.drainMaxDelayNanos() > scaleDuration(LATE_WRITE),
+        endpoint.getPeerHealth().drainSuspects());
+  }
+
+  private CompletableFuture<?> startTestWrite(boolean durable) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            disk.writeTestFile(durable);
+          } catch (IOException failure) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString());
+          }
+        },
+        WRITE_THREADS);
+  }
+
+  /** A write that hangs is not repeated, so a hung disk costs two threads. */
+  private synchronized CompletableFuture<?> getDurableWrite() {
+    if (durableWrite.isDone()) {
+      durableWrite = startTestWrite(true);
+    }
+    return durableWrite;
+  }
+
+  private Measurement measureDisk() {
+    DiskMonitor.Counters before = disk.getCounters();
+    long windowNanos =
+        scaleDuration(DISK_WINDOW) + DiskMonitor.NANOS_PER_BYTE * before.pendingBytes();
+    long totalNanos = 0;
+    while (totalNanos < windowNanos) {
+      CompletableFuture<?> write = getDurableWrite();
+      long nanos = measureWait(write, windowNanos - totalNanos);
+      if (write.isCompletedExceptionally()) {
+        return describeFault(
+            NodeFault.Kind.FAILING_DISK,
+            "a test write failed: " + DeltaspanException.from(write.exceptionNow()).getMessage());
+      }
+      if (write.isDone() && nanos < scaleDuration(LATE_WRITE) / 2) {
+        return new Measurement(null, nanos);
+      }
+      totalNanos += nanos;
+    }
+    DiskMonitor.Counters after = disk.getCounters();
+    long writeCount = after.writeCount() - before.writeCount();
+    long writtenBytes = after.writtenBytes() - before.writtenBytes();
+    if (writeCount >= BUSY_WRITE_COUNT
+        || 2 * DiskMonitor.NANOS_PER_BYTE * writtenBytes > totalNanos) {
+      return BUSY;
+    }
+    return describeFault(
+        writeCount == 0 ? NodeFault.Kind.HUNG_DISK : NodeFault.Kind.SLOW_DISK,
+        "its disk completed %d writes of %d KiB in all in %d ms"
+            .formatted(writeCount, writtenBytes >> 10, totalNanos / 1_000_000));
+  }
+
+  private Measurement measureLink(String address) {
+    // The first calls may have to connect.
+    measureWait(sendEcho(address, 0), scaleDuration(PING_WINDOW));
+    long lateNanos = Math.max(MIN_LATE_PING.toNanos(), scaleDuration(LATE_PING));
+    long minRoundTripNanos = Long.MAX_VALUE;
+    long totalNanos = 0;
+    int pingCount = 0;
+    int lateCount = 0;
+    long startBytes = endpoint.countTransferredBytes();
+    while (pingCount < PING_COUNT
+        && totalNanos < scaleDuration(PING_WINDOW)
+        && lateCount < LATE_PING_LIMIT) {
+      long nanos = measureEcho(address, 0, scaleDuration(PING_WINDOW));
+      minRoundTripNanos = Math.min(minRoundTripNanos, nanos);
+      totalNanos += nanos;
+      pingCount++;
+      lateCount += nanos > lateNanos ? 1 : 0;
+    }
+    if (lateCount < LATE_PING_LIMIT && minRoundTripNanos <= lateNanos) {
+      return measureTransfers(address, minRoundTripNanos);
+    }
+    if (isLinkBusy(startBytes, totalNanos)) {
+      return BUSY;
+    }
+    return describeFault(
+        minRoundTripNanos > lateNanos ? NodeFault.Kind.SLOW_LINK : NodeFault.Kind.PACKET_LOSS,
+        "%d of %d round trips to %s took over %d ms"
+            .formatted(lateCount, pingCount, address, lateNanos / 1_000_000));
+  }
+
+  private Measurement measureTransfers(String address, long roundTripNanos) {
+    // TCP needs several round trips to open its window.
+    long lateNanos = scaleDuration(LATE_TRANSFER) + 16 * roundTripNanos;
+    long nanos = 0;
+    for (int sizeBytes : TRANSFER_BYTES) {
+      long startBytes = endpoint.countTransferredBytes();
+      nanos = measureEcho(address, sizeBytes, scaleDuration(PING_WINDOW) + lateNanos);
+      if (nanos > lateNanos) {
+        return isLinkBusy(startBytes, nanos)
+            ? BUSY
+            : new Measurement(
+                new NodeFault(
+                    NodeFault.Kind.SLOW_LINK,
+                    endpoint.getAddress(),
+                    "sending %d KiB to %s and back took at least %d ms"
+                        .formatted(sizeBytes >> 10, address, nanos / 1_000_000)),
+                nanos);
+      }
+    }
+    return new Measurement(null, nanos);
+  }
+
+  private boolean isLinkBusy(long startBytes, long nanos) {
+    return endpoint.countTransferredBytes() - startBytes > BUSY_BYTES_PER_NANO * nanos;
+  }
+
+  private String[] findUnreachable(String[] addresses) {
+    Map<String, CompletableFuture<Boolean>> answers = new TreeMap<>();
+    Stream.of(addresses).forEach(address -> answers.put(address, new CompletableFuture<>()));
+    CompletableFuture<?> all =
+        CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new));
+    for (Duration timeout : List.of(RECONNECT_DELAY, REACH_TIMEOUT)) {
+      answers.forEach(
+          (address, answer) -> {
+            if (!answer.isDone()) {
+              if (timeout.equals(REACH_TIMEOUT)) {
+                endpoint.retireConnections(address);
+              }
+              var _ = sendEcho(address, 0).thenRun(() -> answer.complete(true));
+            }
+          });
+      measureWait(all, scaleDuration(timeout));
+    }
+    answers.values().removeIf(Future::isDone);
+    return answers.keySet().toArray(String[]::new);
+  }
+
+  private CompletableFuture<byte[]> sendEcho(String address, int sizeBytes) {
+    return endpoint.call(address, HealthProtocol.ECHO, new byte[sizeBytes], CALL_TIMEOUT);
+  }
+
+  /** Fails if the call does, since that says nothing about the link's speed. */
+  private long measureEcho(String address, int sizeBytes, long limitNanos) {
+    CompletableFuture<byte[]> echo = sendEcho(address, sizeBytes);
+    long nanos = measureWait(echo, limitNanos);
+    if (!echo.cancel(false)) {
+      Futures.awaitResult(echo);
+    }
+    return nanos;
+  }
+
+  /**
+   * Waits for any outcome, at most {@code limitNanos}; a pause of this process counts as a step.
+   */
+  private static long measureWait(Future<?> future, long limitNanos) {
+    long waitedNanos = 0;
+    while (waitedNanos < limitNanos && !future.isDone()) {
+      long startNanos = System.nanoTime();
+      try {
+        future.get(TIME_STEP.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException | ExecutionException _) {
+        // The loop's condition tells the two apart.
+      } catch (InterruptedException interruption) {
+        Thread.currentThread().interrupt();
+        throw DeltaspanException.from(interruption);
+      }
+      waitedNanos += Math.min(System.nanoTime() - startNanos, TIME_STEP.toNanos());
+    }
+    return waitedNanos;
+  }
+
+  private Measurement describeFault(NodeFault.Kind kind, String detail) {
+    return new Measurement(new NodeFault(kind, endpoint.getAddress(), detail), Long.MAX_VALUE);
+  }
+
+  private long scaleDuration(Duration duration) {
+    return duration.toNanos() * endpoint.getTimeoutScale();
+  }
+}

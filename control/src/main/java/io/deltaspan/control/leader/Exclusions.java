@@ -1,0 +1,120 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.control.model.NodeFault;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The confirmed faults, at most one per machine. An exclusion ends when its minimum duration has
+ * passed and the node passes a check. That duration doubles if the fault soon returns. Thread-safe.
+ */
+final class Exclusions {
+  /** {@code timeNanos} is the start of a current exclusion, or the end of a former one. */
+  record Exclusion(NodeFault fault, long timeNanos) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Exclusions.class);
+  private static final int MAX_REPEAT_COUNT = 4;
+
+  /** An exclusion is forgotten after this multiple of its duration. */
+  private static final int MEMORY_FACTOR = 4;
+
+  private final Supplier<Duration> firstDuration;
+  private final Map<String, Exclusion> currentByMachine = new LinkedHashMap<>();
+  private final Map<String, Exclusion> formerByMachine = new HashMap<>();
+
+  Exclusions(Supplier<Duration> firstDuration) {
+    this.firstDuration = firstDuration;
+  }
+
+  /** Starts an exclusion, or updates the reason of the current one. */
+  synchronized void recordFault(String machine, NodeFault fault, long nowNanos) {
+    Exclusion current = currentByMachine.get(machine);
+    if (current != null) {
+      currentByMachine.put(
+          machine,
+          new Exclusion(
+              fault.replaceRepeatCount(current.fault().repeatCount()), current.timeNanos()));
+      if (current.fault().kind() != fault.kind()) {
+        LOG.warn("machine {} stays excluded: {}", machine, describeFault(fault));
+      }
+      return;
+    }
+    Exclusion former = formerByMachine.remove(machine);
+    NodeFault counted =
+        former != null
+                && nowNanos - former.timeNanos()
+                    < MEMORY_FACTOR * getDuration(former.fault()).toNanos()
+            ? fault.replaceRepeatCount(Math.min(former.fault().repeatCount() + 1, MAX_REPEAT_COUNT))
+            : fault;
+    currentByMachine.put(machine, new Exclusion(counted, nowNanos));
+    LOG.warn(
+        "excluding machine {} for at least {} s: {}",
+        machine,
+        getDuration(counted).toSeconds(),
+        describeFault(fault));
+  }
+
+  /** Ends the exclusion of {@code machine}, if its minimum duration has passed. */
+  synchronized void recordPassedCheck(String machine, long nowNanos) {
+    Exclusion current = currentByMachine.get(machine);
+    if (current != null
+        && nowNanos - current.timeNanos() >= getDuration(current.fault()).toNanos()) {
+      endExclusion(machine, "it has passed its checks", nowNanos);
+    }
+  }
+
+  synchronized void endExclusion(String machine, String reason, long nowNanos) {
+    Exclusion current = currentByMachine.remove(machine);
+    if (current != null) {
+      formerByMachine.put(machine, new Exclusion(current.fault(), nowNanos));
+      LOG.info("machine {} is no longer excluded: {}", machine, reason);
+    }
+  }
+
+  /** Returns the current exclusions by machine, the oldest first. */
+  synchronized Map<String, Exclusion> getCurrent() {
+    return new LinkedHashMap<>(currentByMachine);
+  }
+
+  synchronized List<NodeFault> listFaults() {
+    return currentByMachine.values().stream().map(Exclusion::fault).toList();
+  }
+
+  /**
+   * Returns {@code candidates} without the excluded machines, but on at least {@code
+   * minimumMachineCount} machines. The newest exclusions take precedence.
+   */
+  static List<Member> removeExcluded(List<Member> candidates, int minimumMachineCount) {
+    Set<String> excludedMachines =
+        candidates.stream()
+            .filter(Member::isFaulty)
+            .sorted(
+                Comparator.comparingLong(
+                    member -> -Objects.requireNonNull(member.exclusion()).timeNanos()))
+            .map(member -> member.entry().getMachine())
+            .distinct()
+            .limit(Math.max(0, Member.countMachines(candidates) - minimumMachineCount))
+            .collect(Collectors.toSet());
+    return candidates.stream()
+        .filter(member -> !excludedMachines.contains(member.entry().getMachine()))
+        .toList();
+  }
+
+  private Duration getDuration(NodeFault fault) {
+    return firstDuration.get().multipliedBy(1L << fault.repeatCount());
+  }
+
+  private static String describeFault(NodeFault fault) {
+    return "%s at %s: %s".formatted(fault.kind().getLabel(), fault.address(), fault.detail());
+  }
+}

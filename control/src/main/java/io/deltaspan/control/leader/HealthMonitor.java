@@ -1,0 +1,219 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.control.protocol.Signal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/**
+ * Finds half-broken machines. Late writes and transfers only make a node a suspect; it is excluded
+ * when {@link NodeChecker} confirms the fault, and readmitted when it no longer does.
+ */
+final class HealthMonitor {
+  private record Link(int reporterId, int peerId) {}
+
+  private record LinkFailures(int count, long timeNanos) {}
+
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(3);
+
+  /**
+   * An exclusion restarts collective steps, so a fault must last for this fraction of the age of
+   * the oldest attempt, up to the limit.
+   */
+  private static final int ATTEMPT_AGE_DIVISOR = 8;
+
+  private static final Duration MAX_CONFIRMATION = Duration.ofSeconds(30);
+
+  /** A link that fails this many attempts is broken, even if it passes its checks. */
+  private static final int LINK_FAILURE_LIMIT = 3;
+
+  /** Failures of concurrent attempts within this time have one cause. */
+  private static final Duration LINK_FAILURE_SPACING = Duration.ofMillis(100);
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final AttemptFences fences;
+  private final Suspects suspects;
+  private final Exclusions exclusions;
+  private final NodeChecker checker;
+  private final Map<Link, LinkFailures> linkFailures = new ConcurrentHashMap<>();
+  private final Map<String, Long> recheckedAtNanos = new ConcurrentHashMap<>();
+  private final Set<String> recheckingMachines = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Long> attemptStartNanos = new ConcurrentHashMap<>();
+
+  HealthMonitor(LeaderContext context, Membership membership, AttemptFences fences) {
+    this.context = context;
+    this.membership = membership;
+    this.fences = fences;
+    suspects = membership.getSuspects();
+    exclusions = membership.getExclusions();
+    checker = new NodeChecker(context, membership);
+  }
+
+  void start() {
+    context.tasks().startLoop("health", new Signal(), TICK, this::startChecks);
+    new LeaderHandover(context, membership, checker, this::getConfirmationNanos).start();
+  }
+
+  /** Records that an attempt failed because a node could not send to or write to another. */
+  void recordLinkFailure(Member reporter, Member peer) {
+    long nowNanos = System.nanoTime();
+    suspects.recordLatePeer(reporter.getAddress(), peer.getAddress(), nowNanos);
+    linkFailures.merge(
+        new Link(reporter.getId(), peer.getId()),
+        new LinkFailures(1, nowNanos),
+        (previous, _) ->
+            nowNanos - previous.timeNanos() < LINK_FAILURE_SPACING.toNanos()
+                ? previous
+                : new LinkFailures(previous.count() + 1, nowNanos));
+  }
+
+  private void startChecks() {
+    long nowNanos = System.nanoTime();
+    List<Long> attemptIds = fences.getFence().artifactIds();
+    attemptStartNanos.keySet().retainAll(attemptIds);
+    attemptIds.forEach(id -> attemptStartNanos.putIfAbsent(id, nowNanos));
+    linkFailures.entrySet().removeIf(entry -> settleFailures(entry.getKey(), entry.getValue()));
+    int scale = context.endpoint().getTimeoutScale();
+    for (Suspects.Suspect suspect :
+        suspects.startChecks(CHECK_INTERVAL.toNanos() * scale, nowNanos)) {
+      context
+          .tasks()
+          .startVirtualTask(
+              () -> checkSuspect(suspect), () -> suspects.finishCheck(suspect, System.nanoTime()));
+    }
+    exclusions
+        .getCurrent()
+        .forEach(
+            (machine, exclusion) -> {
+              long lastNanos =
+                  Math.max(
+                      exclusion.timeNanos(),
+                      recheckedAtNanos.getOrDefault(machine, Long.MIN_VALUE));
+              if (nowNanos - lastNanos > RECHECK_INTERVAL.toNanos() * scale
+                  && recheckingMachines.add(machine)) {
+                context
+                    .tasks()
+                    .startVirtualTask(
+                        () -> recheckMachine(machine, exclusion),
+                        () -> {
+                          recheckedAtNanos.put(machine, System.nanoTime());
+                          recheckingMachines.remove(machine);
+                        });
+              }
+            });
+  }
+
+  /** Returns whether the failures are obsolete, or have led to an exclusion. */
+  private boolean settleFailures(Link link, LinkFailures failures) {
+    Member reporter = membership.getMembers().get(link.reporterId());
+    Member peer = membership.getMembers().get(link.peerId());
+    // An end that has been down since explains the failures.
+    if (reporter == null
+        || peer == null
+        || Stream.of(reporter, peer)
+            .anyMatch(end -> !end.live() || end.liveSinceNanos() - failures.timeNanos() > 0)
+        || System.nanoTime() - failures.timeNanos()
+            > context.timings().exclusionDuration().toNanos()) {
+      return true;
+    }
+    if (failures.count() < LINK_FAILURE_LIMIT || !membership.listResponsive().contains(peer)) {
+      return false;
+    }
+    membership.recordFault(
+        NodeFault.createBrokenLink(
+            peer.getAddress(),
+            reporter.getAddress(),
+            "%d attempts failed between %s and %s"
+                .formatted(failures.count(), reporter.getAddress(), peer.getAddress())));
+    return true;
+  }
+
+  private void checkSuspect(Suspects.Suspect suspect) {
+    Member node = findHealthy(suspect.address()).orElse(null);
+    Member reporter = findHealthy(suspect.reporterAddress()).orElse(null);
+    if (node == null || reporter == null) {
+      return;
+    }
+    // One disk check spans several writes, and a full disk is handled by its free space.
+    int minimumRoundCount = suspect.part() == Suspects.Part.DISK ? 1 : 2;
+    long deadlineNanos = System.nanoTime() + getConfirmationNanos();
+    for (int round = 1; !context.tasks().isClosed(); round++) {
+      Optional<NodeFault> fault =
+          switch (suspect.part()) {
+            case DISK -> checkDisk(node);
+            case LINK -> checker.checkLink(node);
+            case CONNECTION -> checker.checkConnection(reporter, node);
+          };
+      if (fault.isEmpty()
+          || findHealthy(reporter.getAddress()).isEmpty()
+          || findHealthy(node.getAddress()).isEmpty()) {
+        return;
+      }
+      if (round >= minimumRoundCount && System.nanoTime() - deadlineNanos >= 0) {
+        membership.recordFault(fault.get());
+        return;
+      }
+      LockSupport.parkNanos(TICK.toNanos());
+    }
+  }
+
+  private Optional<NodeFault> checkDisk(Member node) {
+    return node.getUsableBytes() == 0 ? Optional.empty() : checker.checkDisk(node);
+  }
+
+  private void recheckMachine(String machine, Exclusions.Exclusion exclusion) {
+    NodeFault fault = exclusion.fault();
+    Member node = membership.findMember(fault.address()).orElse(null);
+    if (node == null) {
+      exclusions.endExclusion(machine, fault.address() + " was removed", System.nanoTime());
+    }
+    if (node == null || !node.live()) {
+      return;
+    }
+    Optional<Member> peer =
+        Optional.ofNullable(fault.peerAddress())
+            .flatMap(membership::findMember)
+            .filter(Member::live);
+    boolean hasReferences =
+        Member.countMachines(
+                membership.listResponsive().stream().filter(member -> !member.isFaulty()).toList())
+            >= 2;
+    Optional<NodeFault> latest =
+        peer.flatMap(
+                other ->
+                    checker
+                        .checkConnection(node, other)
+                        .or(() -> checker.checkConnection(other, node)))
+            .map(_ -> fault)
+            .or(() -> checkDisk(node))
+            .or(() -> hasReferences ? checker.checkLink(node) : Optional.empty());
+    if (latest.isPresent()) {
+      membership.recordFault(latest.get());
+    } else if (node.liveSinceNanos() - exclusion.timeNanos() > RECHECK_INTERVAL.toNanos()) {
+      exclusions.endExclusion(machine, "it has returned and passed its checks", System.nanoTime());
+    } else {
+      exclusions.recordPassedCheck(machine, System.nanoTime());
+    }
+  }
+
+  private Optional<Member> findHealthy(String address) {
+    return membership.findMember(address).filter(member -> member.live() && !member.isFaulty());
+  }
+
+  /** Returns how long a fault must last before it may restart the running attempts. */
+  private long getConfirmationNanos() {
+    long nowNanos = System.nanoTime();
+    long ageNanos =
+        attemptStartNanos.values().stream().mapToLong(start -> nowNanos - start).max().orElse(0);
+    return Math.min(ageNanos / ATTEMPT_AGE_DIVISOR, MAX_CONFIRMATION.toNanos());
+  }
+}

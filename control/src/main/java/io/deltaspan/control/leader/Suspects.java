@@ -1,0 +1,103 @@
+package io.deltaspan.control.leader;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The checks that are due. A suspect that passes is checked less and less often, so that false
+ * reports cost little. Thread-safe.
+ */
+final class Suspects {
+  enum Part {
+    DISK,
+    LINK,
+    CONNECTION
+  }
+
+  /** {@code reporterAddress} is the other end of a connection, and otherwise {@code address}. */
+  record Suspect(Part part, String address, String reporterAddress) {}
+
+  private static final class History {
+    int reportCount;
+    long reportedAtNanos;
+    int checkCount;
+    long checkedAtNanos;
+    boolean checking;
+  }
+
+  private static final int MAX_RUNNING_CHECKS_PER_PART = 2;
+  private static final int MAX_DOUBLING_COUNT = 4;
+
+  /** A report or a check is forgotten after this many intervals. */
+  private static final int MEMORY_INTERVAL_COUNT = 32;
+
+  private final Map<Suspect, History> histories = new HashMap<>();
+
+  synchronized void recordSuspect(
+      Part part, String address, String reporterAddress, long nowNanos) {
+    History history =
+        histories.computeIfAbsent(new Suspect(part, address, reporterAddress), _ -> new History());
+    history.reportCount++;
+    history.reportedAtNanos = nowNanos;
+  }
+
+  /** Returns the most reported suspects, each of which must be passed to {@link #finishCheck}. */
+  synchronized List<Suspect> startChecks(long intervalNanos, long nowNanos) {
+    histories
+        .values()
+        .removeIf(
+            history ->
+                !history.checking
+                    && nowNanos - history.reportedAtNanos > MEMORY_INTERVAL_COUNT * intervalNanos);
+    Map<Part, Integer> runningCounts = new EnumMap<>(Part.class);
+    List<Map.Entry<Suspect, History>> due = new ArrayList<>();
+    for (Map.Entry<Suspect, History> entry : histories.entrySet()) {
+      History history = entry.getValue();
+      // A node reports its own disk only while that is late, and a hung one stalls every step.
+      int doublingCount =
+          entry.getKey().part() == Part.DISK
+              ? 0
+              : Math.min(history.checkCount - 1, MAX_DOUBLING_COUNT);
+      if (history.checking) {
+        runningCounts.merge(entry.getKey().part(), 1, Integer::sum);
+      } else if (history.reportCount > 0
+          && (history.checkCount == 0
+              || nowNanos - history.checkedAtNanos > intervalNanos << doublingCount)) {
+        due.add(entry);
+      }
+    }
+    due.sort(Comparator.comparingInt(entry -> -entry.getValue().reportCount));
+    due.removeIf(
+        entry ->
+            runningCounts.merge(entry.getKey().part(), 1, Integer::sum)
+                > MAX_RUNNING_CHECKS_PER_PART);
+    due.forEach(entry -> entry.getValue().checking = true);
+    return due.stream().map(Map.Entry::getKey).toList();
+  }
+
+  synchronized void finishCheck(Suspect suspect, long nowNanos) {
+    History history = Objects.requireNonNull(histories.get(suspect));
+    history.checking = false;
+    history.reportCount = 0;
+    history.checkCount++;
+    history.checkedAtNanos = nowNanos;
+  }
+
+  /**
+   * Records a late response, which either end's link may have caused, or else a node's own disk.
+   */
+  void recordLatePeer(String reporterAddress, String peerAddress, long nowNanos) {
+    if (peerAddress.equals(reporterAddress)) {
+      recordSuspect(Part.DISK, peerAddress, peerAddress, nowNanos);
+    } else {
+      recordSuspect(Part.LINK, peerAddress, peerAddress, nowNanos);
+      recordSuspect(Part.LINK, reporterAddress, reporterAddress, nowNanos);
+      recordSuspect(Part.CONNECTION, peerAddress, reporterAddress, nowNanos);
+    }
+  }
+}

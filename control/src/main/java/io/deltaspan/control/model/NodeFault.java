@@ -1,0 +1,43 @@
+package io.deltaspan.control.model;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why steps leave out the machine of a node that answers.
+ *
+ * @param address the node whose check failed
+ * @param peerAddress the other end of a broken link
+ * @param detail the measurement, for operators
+ * @param repeatCount how often the exclusion's duration has doubled
+ */
+public record NodeFault(
+    Kind kind, String address, @Nullable String peerAddress, String detail, int repeatCount) {
+  /** The API shows these names in lower case. */
+  public enum Kind {
+    SLOW_DISK,
+    HUNG_DISK,
+    FAILING_DISK,
+    FULL_DISK,
+    SLOW_NODE,
+    SLOW_LINK,
+    PACKET_LOSS,
+    BROKEN_LINK;
+
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public NodeFault(Kind kind, String address, String detail) {
+    this(kind, address, null, detail, 0);
+  }
+
+  public static NodeFault createBrokenLink(String address, String peerAddress, String detail) {
+    return new NodeFault(Kind.BROKEN_LINK, address, peerAddress, detail, 0);
+  }
+
+  public NodeFault replaceRepeatCount(int count) {
+    return new NodeFault(kind, address, peerAddress, detail, count);
+  }
+}

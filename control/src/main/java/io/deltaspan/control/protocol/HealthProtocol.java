@@ -1,0 +1,45 @@
+package io.deltaspan.control.protocol;
+
+import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The measurements with which the leader checks a node that is suspected of a fault. */
+public final class HealthProtocol {
+  /**
+   * What a node has noticed since its previous heartbeat.
+   *
+   * @param diskDelayed whether one of its own writes was late or failed
+   * @param suspectAddresses the peers whose responses or transfers were late
+   */
+  public record Suspicions(boolean diskDelayed, List<String> suspectAddresses) {}
+
+  /**
+   * The outcome of test writes or test transfers.
+   *
+   * @param fault what is wrong, if the node is slow by absolute limits
+   * @param nanos the duration of the fastest write or the largest transfer; infinite if the node
+   *     was too busy to tell
+   */
+  public record Measurement(@Nullable NodeFault fault, long nanos) {}
+
+  public static final RpcMethod<Boolean, Measurement> MEASURE_DISK =
+      RpcMethod.forJson("health.measure_disk", Boolean.class, Measurement.class);
+
+  /** Measures the link to the given address. */
+  public static final RpcMethod<String, Measurement> MEASURE_LINK =
+      RpcMethod.forJson("health.measure_link", String.class, Measurement.class);
+
+  /** Returns those of the given addresses that answer promptly on no connection, old or new. */
+  public static final RpcMethod<String[], String[]> FIND_UNREACHABLE =
+      RpcMethod.forJson("health.find_unreachable", String[].class, String[].class);
+
+  public static final RpcMethod<byte[], byte[]> ECHO = RpcMethod.forBytes("health.echo");
+
+  /** Gives the leader's successor the current faults. */
+  public static final RpcMethod<NodeFault[], Boolean> UPDATE_FAULTS =
+      RpcMethod.forJson("health.update_faults", NodeFault[].class, Boolean.class);
+
+  private HealthProtocol() {}
+}

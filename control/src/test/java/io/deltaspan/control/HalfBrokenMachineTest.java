@@ -1,0 +1,152 @@
+package io.deltaspan.control;
+
+import static io.deltaspan.control.TestCluster.getAddress;
+import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.TestRequests.createQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HalfBrokenMachineTest {
+  private static final int NODE_COUNT = 7;
+
+  @TempDir Path directory;
+  private final CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+  private TestCluster cluster;
+  private SnapshotRecord snapshot;
+  private int leader;
+
+  @BeforeEach
+  void startCluster() {
+    ControlTimings usual = TestCluster.TIMINGS;
+    ControlTimings timings =
+        new ControlTimings(
+            usual.probeInterval(),
+            usual.probeTimeout(),
+            Duration.ofSeconds(10),
+            usual.callTimeout(),
+            usual.blockedTimeout(),
+            usual.stallTimeout(),
+            usual.maxRetryDelay(),
+            Duration.ofSeconds(2),
+            usual.inventoryInterval());
+    cluster = TestCluster.start(directory, NODE_COUNT, 2, timings);
+    snapshot = cluster.loadSnapshot("roads");
+    leader = cluster.getLeaderIndex();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    recovery.complete(true);
+    cluster.close();
+  }
+
+  @Test
+  void handsOverFromALeaderThatReachesOnlyTwoVoters() {
+    List<String> voters = cluster.getControlPlane().getClusterView().voterAddresses();
+    List<String> reached =
+        voters.stream().filter(address -> !address.equals(getAddress(leader))).limit(2).toList();
+    IntStream.range(0, NODE_COUNT)
+        .filter(index -> !reached.contains(getAddress(index)))
+        .forEach(this::cutFromLeader);
+
+    runQuery();
+
+    ClusterView view = awaitFault(leader, NodeFault.Kind.BROKEN_LINK);
+    assertThat(view.leaderAddress()).isIn(reached);
+    assertThat(view.nodes()).allMatch(node -> node.state() == NodeRecord.State.UP);
+  }
+
+  @Test
+  void servesANodeThatCannotReachTheLeader() {
+    int other = (leader + 1) % NODE_COUNT;
+    cutFromLeader(other);
+
+    assertThat(cluster.getNode(other).control().getControlPlane().getSnapshot("roads").name())
+        .isEqualTo("roads");
+    assertThat(awaitFault(other, NodeFault.Kind.BROKEN_LINK).leaderAddress())
+        .isNotEqualTo(getAddress(leader));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writesAroundAHungDiskAndReturnsTheCopiesOnceItRecovers(boolean isLeader) {
+    int index = isLeader ? leader : (leader + 1) % NODE_COUNT;
+    cluster.getNode(index).store().getDiskMonitor().setWriteHook(recovery::join);
+
+    JobRecord job = runQuery();
+
+    awaitFault(index, NodeFault.Kind.HUNG_DISK);
+    waitUntil("another node leads", () -> cluster.getLeaderIndex() != index);
+    recovery.complete(true);
+    waitUntil(
+        "the node is readmitted",
+        () -> cluster.getControlPlane().getClusterView().faults().isEmpty());
+    List<Long> artifactIds = TestCluster.listArtifactIds(snapshot, job);
+    waitUntil(
+        "no exception is left",
+        () ->
+            cluster.getControlPlane().getArtifacts(artifactIds).stream()
+                .allMatch(artifact -> artifact.exceptions().isEmpty()));
+    cluster.waitUntilDisksMatch(artifactIds);
+  }
+
+  @Test
+  void excludesNoNodeWhenAllDisksAreSlow() {
+    for (int index = 0; index < NODE_COUNT; index++) {
+      cluster
+          .getNode(index)
+          .store()
+          .getDiskMonitor()
+          .setWriteHook(() -> LockSupport.parkNanos(Duration.ofMillis(400).toNanos()));
+    }
+
+    for (int count = 0; count < 3; count++) {
+      runQuery();
+      assertThat(cluster.getControlPlane().getClusterView().faults()).isEmpty();
+    }
+  }
+
+  private void cutFromLeader(int index) {
+    cluster.network.cutLink(getAddress(leader), getAddress(index));
+    cluster.network.cutLink(getAddress(index), getAddress(leader));
+  }
+
+  private JobRecord runQuery() {
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
+    assertThat(job.state()).isEqualTo(JobState.COMPLETE);
+    return job;
+  }
+
+  /** Waits for the fault of one node, and checks that no other has any. */
+  private ClusterView awaitFault(int index, NodeFault.Kind kind) {
+    int nodeId = cluster.getNode(index).control().getNodeId();
+    waitUntil(
+        "node " + nodeId + " has the fault " + kind,
+        () -> {
+          NodeFault fault = cluster.getControlPlane().getClusterView().faults().get(nodeId);
+          return fault != null && fault.kind() == kind;
+        });
+    ClusterView view = cluster.getControlPlane().getClusterView();
+    assertThat(view.faults()).containsOnlyKeys(nodeId);
+    assertThat(view.excludedNodeIds()).containsExactly(nodeId);
+    return view;
+  }
+}
