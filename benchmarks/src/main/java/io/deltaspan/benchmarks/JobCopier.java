@@ -5,6 +5,7 @@ import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
@@ -16,6 +17,7 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
+import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
@@ -64,6 +66,8 @@ final class JobCopier implements AutoCloseable {
   JobCopier(LocalCluster cluster, long memoryBytes, int faultTolerance) {
     ClusterCredentials credentials = ClusterCredentials.read(cluster.getCredentialsFile());
     List<String> addresses = cluster.getNodes().stream().map(LocalNode::getAddress).toList();
+    TaskExecutor executor = new TaskExecutor(1, new MemoryPool(memoryBytes, "tasks"));
+    shutdownActions.push(executor::close);
     for (LocalNode node : cluster.getNodes()) {
       NettyEndpoint endpoint =
           NettyEndpoint.start(node.getAddress(), node.getAddress(), credentials, false, 2, 4);
@@ -88,6 +92,7 @@ final class JobCopier implements AutoCloseable {
               store,
               blobs,
               new CopyingDriver(node.getAddress(), blobs),
+              executor,
               _ -> {}));
       shutdownActions.push(nodes.getLast()::close);
       blobClients.add(blobs);

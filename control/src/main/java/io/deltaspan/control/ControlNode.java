@@ -14,6 +14,10 @@ import io.deltaspan.control.leader.LeaderService;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.control.tasks.NodeServices;
+import io.deltaspan.control.tasks.TaskHost;
+import io.deltaspan.runtime.TaskExecutor;
+import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -63,6 +67,7 @@ public final class ControlNode implements AutoCloseable {
       BlobStore store,
       BlobClient blobClient,
       StepDriver driver,
+      TaskExecutor executor,
       LongConsumer spaceProvider,
       ControlTimings timings) {
     NodeIdentity identity = new NodeIdentity(settings.dataDirectory().resolve(IDENTITY_FILE));
@@ -84,7 +89,19 @@ public final class ControlNode implements AutoCloseable {
         new LeaderClient(endpoint, identity, settings.joinAddresses(), timings, tasks);
     controlPlane = new RemoteControlPlane(leader, blobClient);
     AssignmentCodec assignments = new AssignmentCodec(endpoint, timings.callTimeout());
-    steps = new StepHost(driver, assignments::decodeAssignment);
+    TaskHost taskHost =
+        new TaskHost(
+            new NodeServices(
+                endpoint,
+                store,
+                blobClient,
+                executor,
+                ArtifactWriter.computeWindowBytes(settings.memoryBytes())),
+            registration.incarnation(),
+            driver,
+            assignments::decodeAssignment);
+    steps = new StepHost(driver, assignments::decodeAssignment, taskHost);
+    taskHost.registerHandlers(steps::updateFence);
     ReplicaHost blobs = new ReplicaHost(store, blobClient, registration.incarnation());
     HealthAgent health = new HealthAgent(endpoint, store.getDiskMonitor());
     agent =
@@ -132,9 +149,17 @@ public final class ControlNode implements AutoCloseable {
       BlobStore store,
       BlobClient blobClient,
       StepDriver driver,
+      TaskExecutor executor,
       LongConsumer spaceProvider) {
     return new ControlNode(
-        settings, endpoint, store, blobClient, driver, spaceProvider, ControlTimings.DEFAULT);
+        settings,
+        endpoint,
+        store,
+        blobClient,
+        driver,
+        executor,
+        spaceProvider,
+        ControlTimings.DEFAULT);
   }
 
   public ControlPlane getControlPlane() {

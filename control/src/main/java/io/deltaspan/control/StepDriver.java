@@ -1,11 +1,12 @@
 package io.deltaspan.control;
 
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
 import java.util.concurrent.CompletableFuture;
 
-/** Runs this node's share of a step. */
+/** Gives jobs their meaning: it plans their stages, and runs this node's share of each. */
 public interface StepDriver {
   /** A step in progress on this node. */
   interface RunningStep {
@@ -15,14 +16,40 @@ public interface StepDriver {
      */
     CompletableFuture<StepResult> getResult();
 
+    /**
+     * Gives a step whose result {@link StepResult#continues} the stage that follows, which {@link
+     * #getResult} describes from then on. Does not block.
+     */
+    default void continueStep(StepAssignment next) {
+      throw new UnsupportedOperationException("the step has a single stage");
+    }
+
     JobRecord.Progress getProgress();
 
     /** Makes the step fail soon with {@code UNAVAILABLE}. Does not block. */
     void abort();
   }
 
-  /** Does not block. */
+  /** Returns false if {@link #planStage} would return a collective stage. Does not block. */
+  default boolean mayPlanTasks(JobRecord job) {
+    return false;
+  }
+
+  /**
+   * Plans the next stage of a job, on the leader. It may read the inputs of {@code draft}, whose
+   * own plan is a collective step on the snapshot, its index, the input job and the checkpoints.
+   */
+  default StagePlan planStage(StepAssignment draft) {
+    return draft.plan();
+  }
+
+  /** Starts a collective stage. Does not block. */
   RunningStep startStep(StepAssignment assignment);
+
+  /** Returns the program of a task stage that {@link #planStage} has planned. It may block. */
+  default TaskProgram openTasks(StepAssignment assignment) {
+    throw new UnsupportedOperationException("the driver plans no task stages");
+  }
 
   /** Returns the few bytes that a list of jobs needs of {@code job}'s details. */
   default byte[] summarizeJob(JobRecord job) {

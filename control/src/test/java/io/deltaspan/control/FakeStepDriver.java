@@ -6,6 +6,7 @@ import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.storage.ArtifactWriter;
@@ -34,8 +35,14 @@ final class FakeStepDriver implements StepDriver {
   private final String address;
   private final BlobClient blobClient;
   private final Supplier<Hook> hook;
+  private final Supplier<FakeTasks.Hook> taskHook;
 
-  FakeStepDriver(String address, BlobClient blobClient, Supplier<Hook> hook) {
+  FakeStepDriver(
+      String address,
+      BlobClient blobClient,
+      Supplier<Hook> hook,
+      Supplier<FakeTasks.Hook> taskHook) {
+    this.taskHook = taskHook;
     this.address = address;
     this.blobClient = blobClient;
     this.hook = hook;
@@ -43,6 +50,25 @@ final class FakeStepDriver implements StepDriver {
 
   static byte[] createContent(BlobId id) {
     return id.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public boolean mayPlanTasks(JobRecord job) {
+    return job.request().user().startsWith(FakeTasks.USER);
+  }
+
+  @Override
+  public StagePlan planStage(StepAssignment draft) {
+    StagePlan step = draft.plan();
+    return draft.job().request().user().equals(FakeTasks.USER)
+        ? new StagePlan(
+            StagePlan.Execution.TASKS, step.output(), step.inputIds(), step.parameters())
+        : step;
+  }
+
+  @Override
+  public TaskProgram openTasks(StepAssignment assignment) {
+    return new FakeTasks(assignment, address, taskHook);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.CommittedStep;
@@ -12,6 +13,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
@@ -38,7 +40,7 @@ import java.util.stream.Stream;
 /** Nodes in one JVM, each on its own machine, with real disks and a real log. */
 final class TestCluster implements AutoCloseable {
   /** A running node. */
-  record Node(ControlNode control, RpcEndpoint endpoint, BlobStore store) {}
+  record Node(ControlNode control, RpcEndpoint endpoint, BlobStore store, TaskExecutor executor) {}
 
   static final long NODE_MEMORY_BYTES = 1000;
   static final Duration TIMEOUT = Duration.ofSeconds(90);
@@ -61,6 +63,7 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<Integer, String> zones = new ConcurrentHashMap<>();
   private volatile int port = 1;
+  private volatile FakeTasks.Hook taskHook = (_, _, _, _) -> {};
   private volatile FakeStepDriver.Hook hook = (_, _, _) -> {};
 
   TestCluster(Path directory, int faultTolerance, ControlTimings timings) {
@@ -99,6 +102,14 @@ final class TestCluster implements AutoCloseable {
 
   void setHook(FakeStepDriver.Hook newHook) {
     hook = newHook;
+  }
+
+  void setTaskHook(FakeTasks.Hook newHook) {
+    taskHook = newHook;
+  }
+
+  List<Node> listNodes() {
+    return List.copyOf(nodes.values());
   }
 
   /** Sets the zone with which the node starts next. */
@@ -143,19 +154,24 @@ final class TestCluster implements AutoCloseable {
             1,
             NODE_MEMORY_BYTES,
             faultTolerance);
-    StepDriver driver = new FakeStepDriver(endpoint.getAddress(), blobClient, () -> hook);
+    StepDriver driver =
+        new FakeStepDriver(endpoint.getAddress(), blobClient, () -> hook, () -> taskHook);
+    TaskExecutor executor = new TaskExecutor(1, new MemoryPool(NODE_MEMORY_BYTES, "tasks"));
     nodes.put(
         index,
         new Node(
-            new ControlNode(settings, endpoint, store, blobClient, driver, _ -> {}, timings),
+            new ControlNode(
+                settings, endpoint, store, blobClient, driver, executor, _ -> {}, timings),
             endpoint,
-            store));
+            store,
+            executor));
   }
 
   void killNode(int index) {
     Node node = nodes.remove(index);
     node.endpoint().close();
     node.control().close();
+    node.executor().close();
   }
 
   /** Replaces the directory of a stopped node with an empty one. */

@@ -18,6 +18,14 @@ public interface Worker {
   /** Reports how much of the job's remaining work the current step does; 1 unless reported. */
   default void reportStepShare(double share) {}
 
+  /**
+   * Collective: ends the current stage, a checkpoint that {@code detail} describes. The worker goes
+   * on while the checkpoint is committed, and its later parts belong to the job's next stage.
+   */
+  default void finishCheckpoint(Object detail) {
+    throw new UnsupportedOperationException("this worker has a single stage");
+  }
+
   /** Writes one part of the step's output. The step completes only when its parts are durable. */
   void writePart(int partIndex, byte[] content);
 }

@@ -3,10 +3,12 @@ package io.deltaspan.server;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.artifact.CatalogLocator;
 import io.deltaspan.server.artifact.PartCache;
@@ -102,6 +104,8 @@ public final class NodeServer implements AutoCloseable {
     closeOnShutdown(new Scrubber(store, SCRUB_INTERVAL));
     NodeMetrics metrics = new NodeMetrics(store);
     BlobClient blobs = new BlobClient(endpoint, store);
+    MemoryPool memory = new MemoryPool(config.memoryBytes(), "tasks and reads");
+    TaskExecutor executor = closeOnShutdown(new TaskExecutor(config.threadCount(), memory));
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
     LoadInputs inputs =
         new LoadInputs(
@@ -128,7 +132,13 @@ public final class NodeServer implements AutoCloseable {
     ControlNode node =
         closeOnShutdown(
             ControlNode.start(
-                settings, endpoint, store, blobs, stepDriver.join(), dataDirectory::provideSpace));
+                settings,
+                endpoint,
+                store,
+                blobs,
+                stepDriver.join(),
+                executor,
+                dataDirectory::provideSpace));
     controlPlane.complete(node.getControlPlane());
 
     CatalogLocator locator = new CatalogLocator(node.getControlPlane(), node::getKnownNodes);

@@ -16,6 +16,9 @@ import java.util.function.IntFunction;
  * Replicates the parts that one node writes for an artifact, while its workers go on. Thread-safe.
  */
 public final class ArtifactWriter {
+  private static final int MIN_WINDOW_BYTES = 1 << 20;
+  private static final int MAX_WINDOW_BYTES = 256 << 20;
+
   private final BlobClient client;
   private final long artifactId;
   private final IntFunction<List<StorageNode>> replicasOfPart;
@@ -46,6 +49,11 @@ public final class ArtifactWriter {
     this.window = new Semaphore(windowBytes, true);
   }
 
+  /** Returns the window of one stage on a node with a budget of {@code memoryBytes}. */
+  public static int computeWindowBytes(long memoryBytes) {
+    return Math.clamp(memoryBytes / 32, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  }
+
   /** Starts to write a part; blocks while the window is full. */
   public void writePart(int partIndex, byte[] content) {
     var _ = startWrite(partIndex, content);
@@ -61,7 +69,7 @@ public final class ArtifactWriter {
         client.writeReplicas(
             new BlobId(artifactId, partIndex), content, nodes, spareNodes, BlobClient.TIMEOUT);
     pendingWrites.put(partIndex, write);
-    return write.whenComplete(
+    return write.handle(
         (placement, failure) -> {
           pendingWrites.remove(partIndex);
           if (failure == null) {
@@ -70,6 +78,11 @@ public final class ArtifactWriter {
             abort(DeltaspanException.from(failure));
           }
           window.release(charge);
+          if (failure != null) {
+            // The other writes were only cancelled because of it.
+            throw firstFailure.join();
+          }
+          return placement;
         });
   }
 

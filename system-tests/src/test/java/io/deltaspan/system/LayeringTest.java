@@ -37,7 +37,7 @@ class LayeringTest {
     "engine,    common format runtime",
     "storage,   common transport",
     "consensus, common transport",
-    "control,   common transport storage consensus",
+    "control,   common runtime transport storage consensus",
     "server,    common format tables runtime transport api ingest engine storage consensus control",
     "client,    common tables api",
     "cli,       common tables transport api server client",

@@ -125,19 +125,29 @@ public final class NettyEndpoint implements RpcEndpoint {
 
   @Override
   public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler) {
-    registerHandler(method, handler, MAX_THREADS_PER_METHOD);
+    registerHandler(
+        method, handler.andThen(CompletableFuture::completedFuture), MAX_THREADS_PER_METHOD);
   }
 
   @Override
   public <Q, R> void registerDiskHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
-    registerHandler(method, handler, diskThreadCount);
+    registerHandler(method, handler.andThen(CompletableFuture::completedFuture), diskThreadCount);
+  }
+
+  @Override
+  public <Q, R> void registerAsync(
+      RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    registerHandler(method, handler, MAX_THREADS_PER_METHOD);
   }
 
   private <Q, R> void registerHandler(
-      RpcMethod<Q, R> method, Function<Q, R> handler, int maxThreadCount) {
+      RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler, int maxThreadCount) {
     server.registerHandler(
         method.name(),
-        method.requestCodec().decoder().andThen(handler).andThen(method.responseCodec().encoder()),
+        request ->
+            handler
+                .apply(method.requestCodec().decoder().apply(request))
+                .thenApply(method.responseCodec().encoder()),
         maxThreadCount);
   }
 

@@ -6,11 +6,13 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StepResult;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.Epoch;
 import io.deltaspan.control.protocol.NodeProtocol.Fence;
 import io.deltaspan.control.protocol.NodeProtocol.StepOutcome;
 import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.control.tasks.TaskHost;
 import io.deltaspan.transport.PeerUnreachableException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,11 +32,20 @@ public final class StepHost {
 
   private final StepDriver driver;
   private final Function<NodeProtocol.StepRequest, StepAssignment> decoder;
+  private final TaskHost tasks;
   private final Map<Long, StepDriver.RunningStep> runningSteps = new ConcurrentHashMap<>();
+
+  /** The steps that wait for their next stage, by the id of the previous one. */
+  private final Map<Long, StepDriver.RunningStep> continuingSteps = new HashMap<>();
+
   private final Signal stepEnds = new Signal();
   private volatile Fence fence = new Fence(Epoch.ZERO, List.of());
 
-  public StepHost(StepDriver driver, Function<NodeProtocol.StepRequest, StepAssignment> decoder) {
+  public StepHost(
+      StepDriver driver,
+      Function<NodeProtocol.StepRequest, StepAssignment> decoder,
+      TaskHost tasks) {
+    this.tasks = tasks;
     this.decoder = decoder;
     this.driver = driver;
   }
@@ -44,9 +55,12 @@ public final class StepHost {
     long artifactId = request.assignment().artifactId();
     updateFence(request.fence());
     stepEnds.waitUntil(() -> fence.artifactIds().containsAll(runningSteps.keySet()), ABORT_TIMEOUT);
+    boolean continues = false;
     try {
-      StepDriver.RunningStep step = startStep(decoder.apply(request));
-      return new StepOutcome(Futures.awaitResult(step.getResult()), null, null);
+      StepDriver.RunningStep step = startStep(decoder.apply(request), request.continuedId());
+      StepResult result = Futures.awaitResult(step.getResult());
+      continues = result.continues();
+      return new StepOutcome(result, null, null);
     } catch (RuntimeException failure) {
       DeltaspanException cause = DeltaspanException.from(failure);
       if (cause.getCode() == ErrorCode.INTERNAL) {
@@ -58,14 +72,34 @@ public final class StepHost {
               : null;
       return new StepOutcome(null, JobRecord.Failure.fromThrowable(cause), peerAddress);
     } finally {
-      runningSteps.remove(artifactId);
-      stepEnds.notifyChange();
+      endStep(artifactId, continues);
     }
   }
 
-  synchronized void updateFence(Fence received) {
+  private synchronized void endStep(long artifactId, boolean continues) {
+    StepDriver.RunningStep step = runningSteps.remove(artifactId);
+    if (continues && step != null) {
+      continuingSteps.put(artifactId, step);
+      abortContinuingSteps(fence.artifactIds());
+    }
+    stepEnds.notifyChange();
+  }
+
+  private void abortContinuingSteps(List<Long> keptIds) {
+    continuingSteps.forEach(
+        (artifactId, step) -> {
+          if (!keptIds.contains(artifactId)) {
+            step.abort();
+          }
+        });
+    continuingSteps.keySet().retainAll(keptIds);
+  }
+
+  public synchronized void updateFence(Fence received) {
     if (fence.epoch().isBefore(received.epoch())) {
       fence = received;
+      tasks.updateFence(received);
+      abortContinuingSteps(received.artifactIds());
       runningSteps.forEach(
           (artifactId, step) -> {
             if (!received.artifactIds().contains(artifactId)) {
@@ -77,6 +111,8 @@ public final class StepHost {
 
   public synchronized void abortSteps() {
     runningSteps.values().forEach(StepDriver.RunningStep::abort);
+    abortContinuingSteps(List.of());
+    tasks.abortStages();
   }
 
   Map<Long, JobRecord.Progress> getProgress() {
@@ -85,12 +121,19 @@ public final class StepHost {
     return progress;
   }
 
-  private synchronized StepDriver.RunningStep startStep(StepAssignment assignment) {
+  private synchronized StepDriver.RunningStep startStep(
+      StepAssignment assignment, long continuedId) {
     long artifactId = assignment.artifactId();
-    if (!fence.artifactIds().contains(artifactId)) {
+    if (!fence.artifactIds().contains(artifactId)
+        || (continuedId != 0 && !continuingSteps.containsKey(continuedId))) {
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, "attempt " + artifactId + " was aborted");
     }
-    StepDriver.RunningStep step = driver.startStep(assignment);
+    StepDriver.RunningStep step = continuingSteps.remove(continuedId);
+    if (step == null) {
+      step = driver.startStep(assignment);
+    } else {
+      step.continueStep(assignment);
+    }
     runningSteps.put(artifactId, step);
     return step;
   }

@@ -61,6 +61,10 @@ public record JobEntry(
     return stage == null ? 0 : stage.artifactId();
   }
 
+  public boolean hasOpenTasks() {
+    return stage != null && stage.plan().execution() == StagePlan.Execution.TASKS;
+  }
+
   JobEntry openStage(Stage newStage, long nowMillis) {
     boolean queued = status.state() == JobState.QUEUED;
     JobStatus running =

@@ -5,7 +5,6 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Futures;
 import io.deltaspan.control.catalog.ArtifactCommit;
 import io.deltaspan.control.catalog.Command;
-import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
@@ -55,7 +54,7 @@ record ArtifactPublisher(
    * Writes the manifest of a step's {@code parts}, and commits the command that {@code
    * commandFactory} returns for all blobs.
    *
-   * @param participants the step's nodes as they were before its first write
+   * @param participants the step's nodes as they were before they wrote or confirmed their copies
    */
   void publishStep(
       StepAssignment assignment,
@@ -65,13 +64,15 @@ record ArtifactPublisher(
     long artifactId = assignment.artifactId();
     List<PartPlacement> written = new ArrayList<>(parts);
     if (!parts.isEmpty()) {
+      List<StorageNode> nodes =
+          participants.stream().map(member -> member.entry().toStorageNode()).toList();
       int[] preferredIds =
-          listIds(assignment.selectHolders(parts.size(), participants.getFirst().getId()));
+          listIds(assignment.selectHolders(nodes, parts.size(), participants.getFirst().getId()));
       written.add(
           writeBlob(
               new BlobId(artifactId, parts.size()),
               Manifest.describeParts(artifactId, parts).encode(),
-              assignment.participants().stream().map(NodeRecord::node).toList(),
+              nodes,
               preferredIds,
               artifactId));
     }

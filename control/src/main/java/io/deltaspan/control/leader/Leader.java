@@ -43,7 +43,7 @@ final class Leader implements AutoCloseable {
   Leader(LeaderContext context, LeaderService.NodeServices node) {
     this.context = context;
     catalog = context.catalog();
-    AttemptFences fences = new AttemptFences(context.term());
+    AttemptFences fences = new AttemptFences(context.term(), catalog.listUnfinishedJobs());
     inheritedFaults = node.health().getFaults();
     membership = new Membership(context, fences);
     health = new HealthMonitor(context, membership, fences);
@@ -62,7 +62,8 @@ final class Leader implements AutoCloseable {
                 fences,
                 health,
                 planner,
-                node.control()));
+                node.control(),
+                node.driver()));
     jobReader = new JobReader(catalog, membership, scheduler, node.driver());
     detailMover = new DetailMover(context, membership, inventories, publisher, node.driver());
   }

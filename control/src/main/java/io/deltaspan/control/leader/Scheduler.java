@@ -35,6 +35,10 @@ final class Scheduler {
     RetryPolicy retryPolicy;
     @Nullable StepAttempt attempt;
     boolean overlapped;
+
+    /** Whether the next stage is known to be collective, although the job may have task stages. */
+    boolean needsCollective;
+
     JobRecord.@Nullable Failure failure;
 
     Task(long turn, RetryPolicy retryPolicy) {
@@ -47,6 +51,10 @@ final class Scheduler {
   private static final Duration TICK = Duration.ofMillis(50);
 
   private static final int MAX_MESSAGE_LENGTH = 2000;
+
+  /** Each open task stage holds intermediate values on every node, and costs the leader polls. */
+  private static final int MAX_TASK_STAGES_PER_PRIORITY = 4;
+
   private static final int MAX_INTERACTIVE_STEPS = 8;
   private static final int MAX_INTERACTIVE_STEPS_PER_USER = 4;
 
@@ -104,13 +112,15 @@ final class Scheduler {
   private synchronized Map<String, JobRecord.Failure> startAttempts() {
     List<JobEntry> entries = context.catalog().listUnfinishedJobs();
     updateTasks(entries);
+    services.fences().dropClosedStages(entries);
     for (JobEntry entry : sortByTurn(entries)) {
       Task task = getTask(entry);
       if (isRunnable(entry.job(), task)) {
         task.failure = task.retryPolicy.checkAttemptCount(entry.stepAttemptCount()).orElse(null);
         StepPlanner.Plan plan = task.failure == null ? planStep(entry.job(), task) : null;
         if (plan != null) {
-          if (!fitsBesideRunningStep(entry.job().request(), task, plan)) {
+          if (!expectsTasks(entry.job(), task)
+              && !fitsBesideRunningStep(entry.job().request(), task, plan)) {
             // Nothing may overtake it, or a stream of smaller steps could starve it.
             break;
           }
@@ -162,12 +172,20 @@ final class Scheduler {
         && task.failure == null
         && task.retryPolicy.isDue()
         && !waitsForIndex
-        && hasFreeSlot(request);
+        && hasFreeSlot(request, expectsTasks(job, task));
   }
 
-  private boolean hasFreeSlot(JobRequest request) {
+  /** A step that ran out of memory beside others waits for its turn like a collective one. */
+  private boolean expectsTasks(JobRecord job, Task task) {
+    return !task.needsCollective
+        && !task.retryPolicy.isExclusive()
+        && services.driver().mayPlanTasks(job);
+  }
+
+  private boolean hasFreeSlot(JobRequest request, boolean expectsTasks) {
     List<JobRequest> sameClassRequests =
         listAttempts().stream()
+            .filter(attempt -> request.interactive() || attempt.expectsTasks() == expectsTasks)
             .map(StepAttempt::getRequest)
             .filter(
                 other ->
@@ -175,7 +193,12 @@ final class Scheduler {
                         && other.kind().isBuild() == request.kind().isBuild())
             .toList();
     if (!request.interactive()) {
-      return sameClassRequests.isEmpty();
+      return expectsTasks
+          ? sameClassRequests.stream()
+                  .filter(other -> other.priority() == request.priority())
+                  .count()
+              < MAX_TASK_STAGES_PER_PRIORITY
+          : sameClassRequests.isEmpty();
     }
     return sameClassRequests.size() < MAX_INTERACTIVE_STEPS
         && sameClassRequests.stream().filter(other -> other.user().equals(request.user())).count()
@@ -204,7 +227,8 @@ final class Scheduler {
         .allMatch(
             other ->
                 other.attempt == null
-                    || (other.attempt.getRequest().memoryBytes() <= freeBytes
+                    || ((other.attempt.expectsTasks()
+                            || other.attempt.getRequest().memoryBytes() <= freeBytes)
                         && !other.retryPolicy.isExclusive()
                         && !task.retryPolicy.isExclusive()));
   }
@@ -214,7 +238,7 @@ final class Scheduler {
     tasks.values().stream()
         .filter(other -> other.attempt != null)
         .forEach(other -> other.overlapped = true);
-    StepAttempt attempt = new StepAttempt(services, job, plan);
+    StepAttempt attempt = new StepAttempt(services, job, plan, expectsTasks(job, task));
     context
         .tasks()
         .startTask(
@@ -238,6 +262,11 @@ final class Scheduler {
     // Jobs that arrived during the step go before this one's next step.
     updateTasks(context.catalog().listUnfinishedJobs());
     task.attempt = null;
+    task.needsCollective = attempt.needsCollective();
+    context.changes().notifyChange();
+    if (task.needsCollective) {
+      return;
+    }
     task.turn = ++lastTurn;
     userTurns.put(job.request().user(), ++lastTurn);
     if (failure == null) {
@@ -247,7 +276,6 @@ final class Scheduler {
           "an attempt of {} ended with {}: {}", job.jobId(), failure.code(), failure.message());
       task.failure = task.retryPolicy.recordFailure(failure, attempt, task.overlapped).orElse(null);
     }
-    context.changes().notifyChange();
   }
 
   private List<StepAttempt> listAttempts() {

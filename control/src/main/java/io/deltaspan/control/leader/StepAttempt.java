@@ -3,7 +3,10 @@ package io.deltaspan.control.leader;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.TaskProgram;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
@@ -13,21 +16,19 @@ import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.control.protocol.NodeProtocol;
-import io.deltaspan.control.protocol.NodeProtocol.StepOutcome;
-import io.deltaspan.storage.PartPlacement;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One attempt at a step: its stage, the calls to its participants, and its commit or abort. */
+/** One attempt at a job's next stage: it plans and opens or adopts it, runs it, and commits it. */
 final class StepAttempt {
   /** The leader's components that an attempt uses. */
   record Services(
@@ -38,38 +39,60 @@ final class StepAttempt {
       AttemptFences fences,
       HealthMonitor health,
       StepPlanner planner,
-      ControlPlane control) {}
+      ControlPlane control,
+      StepDriver driver) {
+    /** Takes a stage out of the fence, and tells {@code nodes} without waiting for their probes. */
+    void endStage(long artifactId, List<Member> nodes) {
+      fences.removeAttempt(artifactId);
+      NodeProtocol.Fence fence = fences.getFence();
+      for (Member member : nodes) {
+        // Every probe repeats the fence, so a failure here needs no retry.
+        var _ =
+            context
+                .endpoint()
+                .call(
+                    member.entry().getAddress(),
+                    NodeProtocol.UPDATE_FENCE,
+                    fence,
+                    context.timings().probeTimeout());
+      }
+    }
+  }
 
-  /** The call lasts as long as the step; the stall timeout and the probes bound it instead. */
-  private static final Duration CALL_TIMEOUT = Duration.ofDays(1);
+  /** The root cause of an attempt's failure, as a node reported it. */
+  static final class NodeFailure extends DeltaspanException {
+    NodeFailure(JobRecord.Failure failure) {
+      super(failure.code(), failure.message());
+    }
+  }
 
-  /** How long an aborted attempt waits for the participant that knows the root cause. */
-  private static final Duration ROOT_CAUSE_TIMEOUT = Duration.ofSeconds(2);
-
-  /** The probe timeouts within which a request or a response must be delivered. */
-  private static final int LOST_CALL_FACTOR = 5;
+  private static final Logger LOG = LoggerFactory.getLogger(StepAttempt.class);
 
   private final Services services;
   private final LeaderContext context;
   private final String jobId;
   private final JobRequest request;
-  private final StepPlanner.Plan plan;
+  private final boolean expectsTasks;
+  private final long startNanos = System.nanoTime();
+  private volatile StepPlanner.Plan plan;
+  private volatile Supplier<Optional<JobRecord.Progress>> progressSource = Optional::empty;
+  private BooleanSupplier hasStalled = () -> false;
+  private volatile JobRecord.@Nullable Progress latestProgress;
+  private long artifactId;
 
-  /** Outcomes by index in the plan's participants. */
-  private final Map<Integer, StepOutcome> outcomes = new ConcurrentSkipListMap<>();
+  /** The committed stage whose workers run the open one, or 0. */
+  private long continuedId;
 
-  private final AtomicInteger outcomeCount = new AtomicInteger();
-  private final AtomicReference<JobRecord.@Nullable Failure> firstFailure = new AtomicReference<>();
-  private volatile long artifactId;
-  private boolean stalled;
-  private long accountedAtNanos;
+  private boolean needsCollective;
 
-  StepAttempt(Services services, JobRecord job, StepPlanner.Plan plan) {
+  /** If {@code expectsTasks}, the attempt has no slot for a collective stage and opens none. */
+  StepAttempt(Services services, JobRecord job, StepPlanner.Plan plan, boolean expectsTasks) {
     this.services = services;
     this.context = services.context();
     this.jobId = job.jobId();
     this.request = job.request();
     this.plan = plan;
+    this.expectsTasks = expectsTasks;
   }
 
   StepPlanner.Plan getPlan() {
@@ -80,35 +103,35 @@ final class StepAttempt {
     return request;
   }
 
+  boolean expectsTasks() {
+    return expectsTasks;
+  }
+
+  /** Returns whether the attempt has ended because the next stage is a collective one. */
+  boolean needsCollective() {
+    return needsCollective;
+  }
+
   boolean hasStalled() {
-    return stalled;
+    return hasStalled.getAsBoolean();
   }
 
   Optional<JobRecord.Progress> findProgress() {
-    return services.membership().findProgress(plan.participants().getFirst().getId(), artifactId);
+    progressSource.get().ifPresent(progress -> latestProgress = progress);
+    return Optional.ofNullable(latestProgress);
   }
 
-  /** Returns the root cause of the attempt's failure, or nothing once the step is committed. */
+  /** Returns the root cause of the attempt's failure, if it fails. */
   Optional<JobRecord.Failure> run() {
     try {
-      JobRecord inputJob =
-          request.inputJobId() == null ? null : services.control().getJob(request.inputJobId());
-      StepPlanner.Inputs inputs = services.planner().getInputs(request);
-      StagePlan stage =
-          StagePlan.createStep(
-              inputs.artifacts().stream().map(ArtifactRecord::artifactId).toList());
-      artifactId = context.commitCommand(new Command.OpenStage(jobId, stage)).asLong();
-      long startNanos = System.nanoTime();
-      services.fences().addAttempt(artifactId);
-      StepAssignment assignment = dispatchStep(inputs.snapshot(), stage, inputJob);
-      accountedAtNanos = System.nanoTime();
-      JobRecord.Failure failure = awaitOutcomes();
-      if (failure != null) {
-        abortParticipants();
-        return Optional.of(findRootCause(failure));
+      if (!resumeTasks()) {
+        while (runNewStage()) {
+          continuedId = artifactId;
+        }
       }
-      commitStep(assignment, Duration.ofNanos(System.nanoTime() - startNanos));
       return Optional.empty();
+    } catch (NodeFailure failure) {
+      return Optional.of(JobRecord.Failure.fromThrowable(failure));
     } catch (RuntimeException failure) {
       // Most failures here mean that the job was cancelled, or the log or a holder is unavailable.
       DeltaspanException cause = DeltaspanException.from(failure);
@@ -117,224 +140,152 @@ final class StepAttempt {
       ErrorCode code = permanent ? cause.getCode() : ErrorCode.UNAVAILABLE;
       return Optional.of(new JobRecord.Failure(code, cause.getMessage()));
     } finally {
+      services.fences().removeAttempt(continuedId);
       services.fences().removeAttempt(artifactId);
     }
   }
 
-  private StepAssignment dispatchStep(
-      @Nullable SnapshotRecord snapshot, StagePlan stage, @Nullable JobRecord inputJob) {
-    // The attempt is in the fence by now, so the holders that these placements name keep their
-    // copies.
-    List<ArtifactRecord> inputs = context.catalog().getArtifacts(stage.inputIds());
+  /** Finishes the task stage that an earlier leader opened; false if no node runs one. */
+  private boolean resumeTasks() {
+    JobEntry.Stage stage = context.catalog().getEntry(jobId).stage();
+    if (stage == null || !services.fences().takeInherited(stage.artifactId())) {
+      return false;
+    }
+    artifactId = stage.artifactId();
+    TaskCoordinator coordinator = createCoordinator(stage.plan());
+    if (!coordinator.adoptStage()) {
+      services.fences().removeAttempt(artifactId);
+      return false;
+    }
+    LOG.info("adopted stage {} of {}", artifactId, jobId);
+    finishTasks(coordinator, createAssignment(artifactId, stage.plan()));
+    return true;
+  }
+
+  /** Returns whether the workers have gone on with the next stage. */
+  private boolean runNewStage() {
+    List<Long> inputIds =
+        Stream.concat(
+                services.planner().getInputs(request).artifacts().stream()
+                    .map(ArtifactRecord::artifactId),
+                context.catalog().getEntry(jobId).job().details().checkpoints().stream()
+                    .map(CommittedStep::artifactId))
+            .toList();
+    StepAssignment draft = createAssignment(0, StagePlan.createStep(inputIds));
+    StagePlan stage = callDriver(() -> services.driver().planStage(draft));
+    needsCollective = expectsTasks && stage.execution() == StagePlan.Execution.COLLECTIVE;
+    if (needsCollective) {
+      return false;
+    }
+    artifactId = context.commitCommand(new Command.OpenStage(jobId, stage)).asLong();
+    // From here on, the holders that the assignment names keep their copies.
+    services.fences().addAttempt(artifactId);
     StepAssignment assignment =
-        new StepAssignment(
-            artifactId,
-            context.catalog().getEntry(jobId).job(),
-            snapshot,
-            inputJob,
-            inputs,
-            inputs.isEmpty()
-                ? Map.of()
-                : services.reconciler().getMovingGroups(inputs.getFirst().table().id()),
-            plan.participants().stream().map(member -> member.entry().toRecord(true)).toList(),
-            plan.readableNodes().stream().map(member -> member.entry().toStorageNode()).toList(),
-            context.catalog().getSettings().countReplicas());
-    List<NodeProtocol.StepRequest> requests =
-        context.assignments().createRequests(services.fences().getFence(), assignment);
-    for (int index = 0; index < plan.participants().size(); index++) {
-      int participantIndex = index;
-      String address = plan.participants().get(index).entry().getAddress();
-      var _ =
-          context
-              .endpoint()
-              .call(address, NodeProtocol.RUN_STEP, requests.get(index), CALL_TIMEOUT)
-              .exceptionally(failure -> describeCallFailure(address, failure))
-              .thenAccept(outcome -> recordOutcome(participantIndex, outcome));
+        createAssignment(artifactId, stage, draft.snapshot(), draft.inputJob());
+    if (stage.execution() == StagePlan.Execution.TASKS) {
+      TaskCoordinator coordinator = createCoordinator(stage);
+      coordinator.startGeneration(assignment, new BitSet());
+      finishTasks(coordinator, assignment);
+      return false;
     }
-    return assignment;
+    CollectiveRun run = new CollectiveRun(services, assignment, plan, this::isOpen);
+    progressSource = run::findProgress;
+    hasStalled = run::hasStalled;
+    StepResult result = run.runStep(continuedId);
+    if (result.continues() && stage.output() != StagePlan.Output.CHECKPOINT) {
+      throw new IllegalStateException("the workers wrote a checkpoint; expected the job's result");
+    }
+    services.fences().removeAttempt(continuedId);
+    commitStage(assignment, plan.participants(), result);
+    return result.continues();
   }
 
-  /** A failed call counts against the node alone. */
-  private static StepOutcome describeCallFailure(String address, Throwable failure) {
-    return new StepOutcome(null, JobRecord.Failure.fromThrowable(failure), address);
+  private TaskCoordinator createCoordinator(StagePlan stage) {
+    return new TaskCoordinator(
+        services,
+        artifactId,
+        this::isOpen,
+        () -> {
+          plan = services.planner().planStep(request);
+          return createAssignment(artifactId, stage);
+        });
   }
 
-  private void recordOutcome(int participantIndex, StepOutcome outcome) {
-    String peerAddress = outcome.unreachableAddress();
-    if (peerAddress != null) {
-      Member reporter = plan.participants().get(participantIndex);
-      plan.readableNodes().stream()
-          .filter(member -> member.entry().getAddress().equals(peerAddress))
-          .forEach(peer -> services.health().recordLinkFailure(reporter, peer));
-      services.membership().requestProbe(peerAddress);
-    }
-    outcomes.put(participantIndex, outcome);
-    boolean failedFirst =
-        outcome.failure() != null && firstFailure.compareAndSet(null, outcome.failure());
-    if (outcomeCount.incrementAndGet() == plan.participants().size() || failedFirst) {
-      context.changes().notifyChange();
-    }
-  }
-
-  /** Returns null once every participant has a result, or else why the attempt must be aborted. */
-  private JobRecord.@Nullable Failure awaitOutcomes() {
-    List<?> lastProgress = List.of();
-    long progressedAtNanos = System.nanoTime();
-    while (true) {
-      long seenVersion = context.changes().getVersion();
-      boolean complete = hasAllOutcomes();
-      if (firstFailure.get() != null || complete) {
-        return firstFailure.get();
+  private void finishTasks(TaskCoordinator coordinator, StepAssignment assignment) {
+    try {
+      TaskProgram program = callDriver(() -> services.driver().openTasks(assignment));
+      progressSource = () -> Optional.of(program.describeProgress(coordinator.getFraction()));
+      hasStalled = coordinator::hasStalled;
+      ConfirmedParts confirmed = coordinator.awaitParts();
+      TaskProgram.Outcome outcome = callDriver(() -> program.finishStage(confirmed.summary()));
+      commitStage(
+          assignment,
+          confirmed.nodes(),
+          new StepResult(confirmed.parts(), outcome.output(), outcome.lastStep()));
+    } finally {
+      // The nodes continue for the next leader.
+      if (!context.tasks().isClosed()) {
+        services.endStage(artifactId, plan.participants());
       }
-      List<?> progress =
-          plan.participants().stream()
-              .map(member -> services.membership().findProgress(member.getId(), artifactId))
-              .toList();
-      if (!progress.equals(lastProgress)) {
-        lastProgress = progress;
-        progressedAtNanos = System.nanoTime();
-      }
-      stalled = System.nanoTime() - progressedAtNanos > context.timings().stallTimeout().toNanos();
-      Optional<String> reason = findAbortReason();
-      if (reason.isPresent()) {
-        firstFailure.compareAndSet(
-            null, new JobRecord.Failure(ErrorCode.UNAVAILABLE, reason.get()));
-        return firstFailure.get();
-      }
-      context.changes().awaitChange(seenVersion, context.timings().probeInterval());
     }
   }
 
-  private Optional<String> findAbortReason() {
-    if (context.tasks().isClosed() || !isIntentOpen()) {
-      return Optional.of("the job was cancelled or the leader changed");
-    }
-    if (stalled) {
-      return Optional.of(
-          "no node reported progress for " + context.timings().stallTimeout().toSeconds() + " s");
-    }
-    if (hasLostCall()) {
-      return Optional.of(
-          "a node has neither reported the step as running nor returned its outcome");
-    }
-    Map<Integer, Member> members = services.membership().getMembers();
-    return findLostNode()
-        .map(lost -> "node %d at %s is down".formatted(lost.getId(), lost.entry().getAddress()))
-        .or(
-            () ->
-                plan.participants().stream()
-                    .filter(member -> members.getOrDefault(member.getId(), member).isFaulty())
-                    .filter(member -> services.planner().isAvoidable(request, member))
-                    .findFirst()
-                    .map(
-                        slow ->
-                            "node %d at %s is excluded"
-                                .formatted(slow.getId(), slow.entry().getAddress())));
-  }
-
-  /** Detects a lost request or response, which the call's own timeout is too long to bound. */
-  private boolean hasLostCall() {
-    if (IntStream.range(0, plan.participants().size())
-        .allMatch(
-            index ->
-                outcomes.containsKey(index)
-                    || services
-                        .membership()
-                        .findProgress(plan.participants().get(index).getId(), artifactId)
-                        .isPresent())) {
-      accountedAtNanos = System.nanoTime();
-    }
-    return System.nanoTime() - accountedAtNanos
-        > LOST_CALL_FACTOR * context.timings().probeTimeout().toNanos();
-  }
-
-  private Optional<Member> findLostNode() {
-    Map<Integer, Member> members = services.membership().getMembers();
-    return plan.participants().stream()
-        .filter(
-            participant -> {
-              Member current = members.get(participant.getId());
-              return current == null
-                  || !current.live()
-                  || current.liveSinceNanos() != participant.liveSinceNanos();
-            })
-        .findFirst();
-  }
-
-  private void abortParticipants() {
-    services.fences().removeAttempt(artifactId);
-    NodeProtocol.Fence fence = services.fences().getFence();
-    for (Member member : plan.participants()) {
-      // Every probe repeats the fence, so a failure here needs no retry.
-      var _ =
-          context
-              .endpoint()
-              .call(
-                  member.entry().getAddress(),
-                  NodeProtocol.UPDATE_FENCE,
-                  fence,
-                  context.timings().probeTimeout());
+  /** The driver's failures are those of the job, like a node's. */
+  private static <T> T callDriver(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (DeltaspanException failure) {
+      throw new NodeFailure(JobRecord.Failure.fromThrowable(failure));
     }
   }
 
-  private JobRecord.Failure findRootCause(JobRecord.Failure first) {
-    // After a lost node the retry does not wait: a root cause that it misses will occur again.
-    context
-        .changes()
-        .waitUntil(() -> hasAllOutcomes() || findLostNode().isPresent(), ROOT_CAUSE_TIMEOUT);
-    return outcomes.values().stream()
-        .map(StepOutcome::failure)
-        .filter(failure -> failure != null && failure.code() != ErrorCode.UNAVAILABLE)
-        .findFirst()
-        .orElse(first);
+  private StepAssignment createAssignment(long outputId, StagePlan stage) {
+    return createAssignment(
+        outputId,
+        stage,
+        services.planner().getInputs(request).snapshot(),
+        request.inputJobId() == null ? null : services.control().getJob(request.inputJobId()));
   }
 
-  private void commitStep(StepAssignment assignment, Duration duration) {
-    List<StepResult> results =
-        outcomes.values().stream()
-            .map(outcome -> Objects.requireNonNull(outcome.result()))
-            .toList();
-    List<PartPlacement> parts =
-        results.stream()
-            .flatMap(result -> result.writtenParts().stream())
-            .sorted(Comparator.comparingInt(PartPlacement::partIndex))
-            .toList();
-    checkParts(parts);
-    CommittedStep step =
-        new CommittedStep(artifactId, duration.toMillis(), results.getFirst().output());
+  private StepAssignment createAssignment(
+      long outputId,
+      StagePlan stage,
+      @Nullable SnapshotRecord snapshot,
+      @Nullable JobRecord inputJob) {
+    List<ArtifactRecord> inputs = context.catalog().getArtifacts(stage.inputIds());
+    return new StepAssignment(
+        outputId,
+        context.catalog().getEntry(jobId).job(),
+        stage,
+        snapshot,
+        inputJob,
+        inputs,
+        inputs.isEmpty()
+            ? Map.of()
+            : services.reconciler().getMovingGroups(inputs.getFirst().table().id()),
+        plan.participants().stream().map(member -> member.entry().toRecord(true)).toList(),
+        plan.readableNodes().stream().map(member -> member.entry().toStorageNode()).toList(),
+        context.catalog().getSettings().countReplicas());
+  }
+
+  private void commitStage(StepAssignment assignment, List<Member> holders, StepResult result) {
+    long durationMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    CommittedStep step = new CommittedStep(artifactId, durationMillis, result.output());
     services
         .publisher()
         .publishStep(
             assignment,
-            plan.participants(),
-            parts,
-            artifact ->
-                new Command.CommitStage(jobId, step, results.getFirst().lastStep(), artifact));
+            holders,
+            result.writtenParts(),
+            artifact -> new Command.CommitStage(jobId, step, result.lastStep(), artifact));
   }
 
-  private void checkParts(List<PartPlacement> parts) {
-    int replicaCount = context.catalog().getSettings().countReplicas();
-    for (int index = 0; index < parts.size(); index++) {
-      PartPlacement part = parts.get(index);
-      if (part.partIndex() != index
-          || (!part.sharesBlob() && part.nodeIds().length != replicaCount)) {
-        throw new DeltaspanException(
-            ErrorCode.INTERNAL,
-            "the step wrote part %d with %d copies; expected part %d with %d"
-                .formatted(part.partIndex(), part.nodeIds().length, index, replicaCount));
-      }
-    }
-  }
-
-  private boolean hasAllOutcomes() {
-    return outcomeCount.get() == plan.participants().size();
-  }
-
-  private boolean isIntentOpen() {
-    return context
-        .catalog()
-        .findJob(jobId)
-        .filter(entry -> entry.intentId() == artifactId)
-        .isPresent();
+  private boolean isOpen() {
+    return !context.tasks().isClosed()
+        && context
+            .catalog()
+            .findJob(jobId)
+            .filter(entry -> entry.intentId() == artifactId)
+            .isPresent();
   }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.control.model;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
@@ -10,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt at a job's next step, identical on all participants.
  *
- * @param artifactId the artifact to write. Unique to the attempt and increasing, so also its epoch
+ * @param artifactId the artifact to write, which is unique to the stage; 0 while it is planned
  * @param snapshot null for a load
- * @param artifacts the snapshot's, its index's and those of {@code inputJob}
+ * @param artifacts the plan's inputs, the snapshot's first
  * @param movingGroups the new holders of those groups of the snapshot's table that are moving
  * @param participants the nodes that compute and that may receive replicas, in rank order
  * @param readableNodes every node that may serve reads, participants included
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record StepAssignment(
     long artifactId,
     JobRecord job,
+    StagePlan plan,
     @Nullable SnapshotRecord snapshot,
     @Nullable JobRecord inputJob,
     List<ArtifactRecord> artifacts,
@@ -28,9 +31,20 @@ public record StepAssignment(
     List<StorageNode> readableNodes,
     int replicaCount) {
 
+  /** Fails with {@code UNAVAILABLE} if the node at {@code address} takes no part. */
+  public NodeRecord getParticipant(String address) {
+    return participants.stream()
+        .filter(record -> record.node().address().equals(address))
+        .findFirst()
+        .orElseThrow(
+            () -> new DeltaspanException(ErrorCode.UNAVAILABLE, address + " is not a participant"));
+  }
+
   /** Returns the placement table of the step's output: the snapshot's, or a new one for a load. */
   public PlacementTable findOutputTable() {
-    return artifacts.isEmpty() || artifacts.getFirst().table().id() == PlacementTable.NO_ID
+    return snapshot == null
+            || artifacts.isEmpty()
+            || artifacts.getFirst().table().id() == PlacementTable.NO_ID
         ? PlacementTable.createEmpty(artifactId)
         : artifacts.getFirst().table();
   }
@@ -40,7 +54,11 @@ public record StepAssignment(
    * participants stand in for holders that take no part in the step.
    */
   public List<StorageNode> selectHolders(int partIndex, int writerId) {
-    List<StorageNode> nodes = participants.stream().map(NodeRecord::node).toList();
+    return selectHolders(participants.stream().map(NodeRecord::node).toList(), partIndex, writerId);
+  }
+
+  /** Like {@link #selectHolders(int, int)}, but among {@code nodes}. */
+  public List<StorageNode> selectHolders(List<StorageNode> nodes, int partIndex, int writerId) {
     PlacementTable table = findOutputTable();
     int group = table.findGroup(partIndex);
     int[] preferredIds =

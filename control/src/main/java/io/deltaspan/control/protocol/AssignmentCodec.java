@@ -5,6 +5,7 @@ import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
@@ -36,6 +37,8 @@ public final class AssignmentCodec {
   public record Encoded(
       long artifactId, SharedContent.Reference job, SharedContent.Reference inputs) {}
 
+  record Stage(JobRecord job, StagePlan plan) {}
+
   /** Everything but the job; each placement table is sent once, apart from its artifacts. */
   record Inputs(
       @Nullable SnapshotRecord snapshot,
@@ -58,7 +61,7 @@ public final class AssignmentCodec {
 
   /** Returns the request of each participant, in rank order. */
   public List<NodeProtocol.StepRequest> createRequests(
-      NodeProtocol.Fence fence, StepAssignment assignment) {
+      NodeProtocol.Fence fence, StepAssignment assignment, long continuedId) {
     Map<Long, PlacementTable> tables = new TreeMap<>();
     assignment.artifacts().forEach(artifact -> tables.put(artifact.table().id(), artifact.table()));
     Inputs inputs =
@@ -78,12 +81,14 @@ public final class AssignmentCodec {
     Encoded encoded =
         new Encoded(
             assignment.artifactId(),
-            content.publishContent(compressJson(assignment.job()), addresses.size()),
+            content.publishContent(
+                compressJson(new Stage(assignment.job(), assignment.plan())), addresses.size()),
             content.publishContent(compressJson(inputs), addresses.size()));
     return IntStream.range(0, addresses.size())
         .mapToObj(
             index ->
-                new NodeProtocol.StepRequest(fence, encoded, content.listSources(addresses, index)))
+                new NodeProtocol.StepRequest(
+                    fence, encoded, content.listSources(addresses, index), continuedId))
         .toList();
   }
 
@@ -96,10 +101,12 @@ public final class AssignmentCodec {
       latest = decoded;
     }
     Inputs inputs = decoded.inputs();
+    Stage stage =
+        decompressJson(content.getContent(encoded.job(), request.sourceAddresses()), Stage.class);
     return new StepAssignment(
         encoded.artifactId(),
-        decompressJson(
-            content.getContent(encoded.job(), request.sourceAddresses()), JobRecord.class),
+        stage.job(),
+        stage.plan(),
         inputs.snapshot(),
         inputs.inputJob(),
         decoded.artifacts(),

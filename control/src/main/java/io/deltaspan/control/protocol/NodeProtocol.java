@@ -79,9 +79,13 @@ public final class NodeProtocol {
    * Starts a step. The call returns when the step ends on that node.
    *
    * @param sourceAddresses where the node fetches the assignment's content
+   * @param continuedId the stage whose workers have gone on with this one, or 0
    */
   public record StepRequest(
-      Fence fence, AssignmentCodec.Encoded assignment, List<String> sourceAddresses) {}
+      Fence fence,
+      AssignmentCodec.Encoded assignment,
+      List<String> sourceAddresses,
+      long continuedId) {}
 
   /**
    * A result or a failure.

@@ -11,6 +11,7 @@ import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.Epoch;
 import io.deltaspan.control.protocol.NodeProtocol.Fence;
 import io.deltaspan.control.protocol.NodeProtocol.RepairFence;
+import io.deltaspan.control.tasks.TaskHost;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
@@ -64,14 +65,16 @@ class FencingTest {
             },
             _ ->
                 new StepAssignment(
-                    7, null, null, null, List.of(), Map.of(), List.of(), List.of(), 3));
+                    7, null, null, null, null, List.of(), Map.of(), List.of(), List.of(), 3),
+            new TaskHost(null, "process", null, null));
     host.updateFence(new Fence(new Epoch(2, 0), List.of()));
     NodeProtocol.StepOutcome outcome =
         host.runStep(
             new NodeProtocol.StepRequest(
                 new Fence(new Epoch(1, 5), List.of(7L)),
                 new AssignmentCodec.Encoded(7, null, null),
-                List.of()));
+                List.of(),
+                0));
     assertThat(outcome.failure())
         .isEqualTo(new JobRecord.Failure(ErrorCode.UNAVAILABLE, "attempt 7 was aborted"));
   }

@@ -1,20 +1,13 @@
 package io.deltaspan.server.step;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import io.deltaspan.control.tasks.NodeAssigner;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
-/**
- * Assigns cells to workers, balanced by size. A cell goes to a node that stores it where the
- * balance allows, and otherwise to one that must fetch it. All participants compute the same
- * assignment, and the same in every step, which keeps the caches warm.
- */
+/** Assigns cells to nodes with {@link NodeAssigner}, and then to each node's workers. */
 final class CellAssigner {
-  /** How far above its share a node may be loaded before a cell goes elsewhere. */
-  private static final double TOLERANCE = 1.06;
-
   /** Consecutive cells are neighbors, and a load writes them first on the same node. */
   enum Order {
     /** Prefers each cell's first holder, so a node has one region and few edges leave it. */
@@ -34,11 +27,13 @@ final class CellAssigner {
    */
   static int[] assignCells(
       long[] cellSizes, IntFunction<int[]> holdersOfCell, int[] threadCounts, Order cellOrder) {
-    int[] order = IntStream.range(0, cellSizes.length).toArray();
-    if (cellOrder == Order.CONTIGUOUS) {
-      IntArrays.mergeSort(order, (left, right) -> Long.compare(cellSizes[right], cellSizes[left]));
-    }
-    int[] nodeOfCell = assignNodes(order, cellSizes, holdersOfCell, threadCounts, cellOrder);
+    boolean isContiguous = cellOrder == Order.CONTIGUOUS;
+    int[] order =
+        isContiguous
+            ? NodeAssigner.sortBySize(cellSizes)
+            : IntStream.range(0, cellSizes.length).toArray();
+    int[] nodeOfCell =
+        NodeAssigner.assignNodes(order, cellSizes, holdersOfCell, threadCounts, isContiguous);
     int[] endRanks = threadCounts.clone();
     Arrays.parallelPrefix(endRanks, Integer::sum);
     long[] workerLoads = new long[endRanks[endRanks.length - 1]];
@@ -50,39 +45,6 @@ final class CellAssigner {
       workerLoads[rankOfCell[cell]] += cellSizes[cell];
     }
     return rankOfCell;
-  }
-
-  private static int[] assignNodes(
-      int[] order,
-      long[] cellSizes,
-      IntFunction<int[]> holdersOfCell,
-      int[] threadCounts,
-      Order cellOrder) {
-    double share = (double) Arrays.stream(cellSizes).sum() / Arrays.stream(threadCounts).sum();
-    double limit = TOLERANCE * Math.max(share, (double) Arrays.stream(cellSizes).max().orElse(0));
-    double[] loadsPerThread = new double[threadCounts.length];
-    int[] nodeOfCell = new int[cellSizes.length];
-    Arrays.fill(nodeOfCell, -1);
-    // The passes try the first holder, the least loaded holder, and the least loaded node.
-    for (int pass = cellOrder == Order.CONTIGUOUS ? 0 : 1; pass < 3; pass++) {
-      for (int cell : order) {
-        if (nodeOfCell[cell] >= 0) {
-          continue;
-        }
-        IntStream candidates =
-            pass == 2
-                ? IntStream.range(0, threadCounts.length)
-                : Arrays.stream(holdersOfCell.apply(cell)).limit(pass == 0 ? 1 : Long.MAX_VALUE);
-        IntToDoubleFunction loadWithCell =
-            node -> loadsPerThread[node] + (double) cellSizes[cell] / threadCounts[node];
-        int node = findMinimum(candidates, loadWithCell);
-        if (node >= 0 && (pass == 2 || loadWithCell.applyAsDouble(node) <= limit)) {
-          nodeOfCell[cell] = node;
-          loadsPerThread[node] = loadWithCell.applyAsDouble(node);
-        }
-      }
-    }
-    return nodeOfCell;
   }
 
   private static int findMinimum(IntStream indexes, IntToDoubleFunction cost) {

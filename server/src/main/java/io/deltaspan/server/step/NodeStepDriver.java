@@ -1,7 +1,5 @@
 package io.deltaspan.server.step;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
@@ -26,8 +24,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Starts the steps that the scheduler assigns to this node. */
 public final class NodeStepDriver implements StepDriver {
-  private static final int MAX_WRITE_WINDOW_BYTES = 256 << 20;
-
   private final NodeConfig config;
   private final NettyEndpoint endpoint;
   private final String address;
@@ -66,27 +62,15 @@ public final class NodeStepDriver implements StepDriver {
 
   @Override
   public RunningStep startStep(StepAssignment assignment) {
-    NodeRecord self =
-        assignment.participants().stream()
-            .filter(record -> record.node().address().equals(address))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new DeltaspanException(
-                        ErrorCode.UNAVAILABLE, address + " is not a participant"));
+    NodeRecord self = assignment.getParticipant(address);
     retireStaleConnections(assignment.participants());
     StepContext context = new StepContext(assignment, blobs, cache);
     List<GroupMember> members =
         assignment.participants().stream()
             .map(record -> new GroupMember(record.node().address(), record.threadCount()))
             .toList();
-    ArtifactWriter writer =
-        new ArtifactWriter(
-            blobs,
-            assignment.artifactId(),
-            part -> assignment.selectHolders(part, self.node().id()),
-            assignment.participants().stream().map(NodeRecord::node).toList(),
-            (int) Math.min(MAX_WRITE_WINDOW_BYTES, config.memoryBytes() / 32));
+    StageSequence stages = new StageSequence(stage -> createWriter(stage, self.node().id()));
+    stages.openStage(assignment);
     StepExecution execution =
         new StepExecution(
             exchanges.openGroup(
@@ -96,15 +80,24 @@ public final class NodeStepDriver implements StepDriver {
                     .mapToLong(record -> record.memoryBytes() / record.threadCount())
                     .min()
                     .orElseThrow()),
-            writer,
+            stages,
             metrics,
             assignment.job().steps().size(),
             self.threadCount(),
             computeStepBudget(assignment.job().request().kind()));
     running.put(execution, assignment.job());
-    var _ = execution.getResult().whenComplete((_, _) -> running.remove(execution));
+    var _ = execution.getEnd().whenComplete((_, _) -> running.remove(execution));
     threads.execute(() -> execution.runProgram(() -> createProgram(context), threads));
     return execution;
+  }
+
+  private ArtifactWriter createWriter(StepAssignment assignment, int selfId) {
+    return new ArtifactWriter(
+        blobs,
+        assignment.artifactId(),
+        part -> assignment.selectHolders(part, selfId),
+        assignment.participants().stream().map(NodeRecord::node).toList(),
+        ArtifactWriter.computeWindowBytes(config.memoryBytes()));
   }
 
   @Override
@@ -117,7 +110,7 @@ public final class NodeStepDriver implements StepDriver {
     running.forEach(
         (execution, job) -> {
           if (job.jobId().equals(jobId)) {
-            execution.getResult().handle((_, _) -> true).join();
+            execution.getEnd().handle((_, _) -> true).join();
           }
         });
   }

@@ -5,14 +5,16 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.server.trace.StepTrace;
 import io.deltaspan.server.trace.TracingExchange;
-import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.transport.exchange.ExchangeGroup;
 import java.util.List;
 import java.util.Objects;
@@ -31,24 +33,25 @@ final class StepExecution implements StepDriver.RunningStep {
   private static final Logger LOG = LoggerFactory.getLogger(StepExecution.class);
 
   private final ExchangeGroup group;
-  private final ArtifactWriter writer;
+  private final StageSequence stages;
   private final NodeMetrics metrics;
   private final int stepIndex;
   private final int threadCount;
   private final long workerBudgetBytes;
   private final CompletableFuture<StepResult> result = new CompletableFuture<>();
   private final AtomicReference<@Nullable DeltaspanException> rootCause = new AtomicReference<>();
+  private volatile int lastStageIndex;
   private volatile JobRecord.Progress progress = new JobRecord.Progress("starting", 0);
 
   StepExecution(
       ExchangeGroup group,
-      ArtifactWriter writer,
+      StageSequence stages,
       NodeMetrics metrics,
       int stepIndex,
       int threadCount,
       long memoryBytes) {
     this.group = group;
-    this.writer = writer;
+    this.stages = stages;
     this.metrics = metrics;
     this.stepIndex = stepIndex;
     this.threadCount = threadCount;
@@ -76,7 +79,9 @@ final class StepExecution implements StepDriver.RunningStep {
       StepResult first = workers.getFirst().join();
       result.complete(
           new StepResult(
-              Stream.concat(writer.awaitDurable().stream(), program.listSharedParts().stream())
+              Stream.concat(
+                      stages.awaitWriter(lastStageIndex).awaitDurable().stream(),
+                      program.listSharedParts().stream())
                   .toList(),
               first.output(),
               first.lastStep()));
@@ -93,6 +98,7 @@ final class StepExecution implements StepDriver.RunningStep {
           new NodeWorker(
               new TracingExchange(group.getExchange(threadIndex), stepIndex), threadIndex == 0);
       StepProgram.Outcome outcome = program.runWorker(worker);
+      lastStageIndex = worker.stageIndex;
       long[] sizeBytes =
           worker.exchange.allReduce(new long[] {worker.writtenBytes}, Exchange.Reducer.SUM);
       StepTrace trace = worker.exchange.collectTrace();
@@ -114,14 +120,25 @@ final class StepExecution implements StepDriver.RunningStep {
     if (rootCause.compareAndSet(null, coded)) {
       LOG.warn("step failed: {}", coded.getMessage(), coded.getCause());
       group.abort(coded);
-      writer.abort(coded);
+      stages.abort(coded);
     }
     return Objects.requireNonNull(rootCause.get());
   }
 
+  /** Completes after all workers have stopped. */
+  CompletableFuture<StepResult> getEnd() {
+    return result;
+  }
+
+  /** The last stage ends only after it was opened, so no earlier one returns its result. */
   @Override
   public CompletableFuture<StepResult> getResult() {
-    return result;
+    return stages.getCheckpointResult().applyToEither(result, first -> first);
+  }
+
+  @Override
+  public void continueStep(StepAssignment next) {
+    stages.openStage(next);
   }
 
   @Override
@@ -139,6 +156,7 @@ final class StepExecution implements StepDriver.RunningStep {
   private final class NodeWorker implements Worker {
     private final TracingExchange exchange;
     private final boolean reportsProgress;
+    private int stageIndex;
     private long writtenBytes;
     private double stepShare = 1;
 
@@ -175,8 +193,27 @@ final class StepExecution implements StepDriver.RunningStep {
     }
 
     @Override
+    public void finishCheckpoint(Object detail) {
+      long sizeBytes = Reductions.sumValue(exchange, writtenBytes);
+      writtenBytes = 0;
+      PackedJson output =
+          exchange.getRank() == 0
+              ? StepOutput.encode(sizeBytes, WorkCounters.ZERO, new byte[0], detail)
+              : null;
+      var _ =
+          stages
+              .finishCheckpoint(stageIndex++, threadCount, output)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      var _ = recordFailure(failure);
+                    }
+                  });
+    }
+
+    @Override
     public void writePart(int partIndex, byte[] content) {
-      writer.writePart(partIndex, content);
+      stages.awaitWriter(stageIndex).writePart(partIndex, content);
       writtenBytes += content.length;
     }
   }

@@ -3,6 +3,7 @@ package io.deltaspan.server.trace;
 import io.deltaspan.api.JobTrace;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.control.TaskProgram;
 import io.deltaspan.runtime.Exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +27,31 @@ public record StepTrace(int workerCount, List<long[]> rows, long[] groupMaxima) 
 
   static int findGroup(int rank, int workerCount) {
     return (int) ((long) rank * countGroups(workerCount) / workerCount);
+  }
+
+  /** Describes a task stage as one row without supersteps, and each node as equal workers. */
+  public static StepTrace describeTasks(List<TaskProgram.NodeCounters> nodes) {
+    int workerCount = nodes.stream().mapToInt(TaskProgram.NodeCounters::threadCount).sum();
+    long[] row = new long[TraceField.ALL.size()];
+    long[] groupMaxima = new long[2 * countGroups(workerCount)];
+    int rank = 0;
+    for (TaskProgram.NodeCounters node : nodes) {
+      long work = node.work() / node.threadCount();
+      long busyMicros = node.busyNanos() / 1000 / node.threadCount();
+      TraceField.WORK.addValue(row, node.work());
+      TraceField.BUSIEST_WORK.addValue(row, work);
+      TraceField.BUSY_MICROS.addValue(row, node.busyNanos() / 1000);
+      TraceField.BUSIEST_MICROS.addValue(row, busyMicros);
+      TraceField.BYTES_SENT.addValue(row, node.bytesSent());
+      TraceField.FRAME_COUNT.addValue(row, node.messageCount());
+      TraceField.BUSIEST_BYTES_RECEIVED.addValue(row, node.bytesSent() / node.threadCount());
+      for (int thread = 0; thread < node.threadCount(); thread++) {
+        int index = 2 * findGroup(rank++, workerCount);
+        groupMaxima[index] = Math.max(groupMaxima[index], work);
+        groupMaxima[index + 1] = Math.max(groupMaxima[index + 1], busyMicros);
+      }
+    }
+    return new StepTrace(workerCount, List.of(row), groupMaxima);
   }
 
   public byte[] encode() {

@@ -24,6 +24,11 @@ enum TraceField {
     this.isMaximum = isMaximum;
   }
 
+  /** Reduces one worker's {@code value} into this column of {@code row}. */
+  void addValue(long[] row, long value) {
+    row[getColumn()] = isMaximum ? Math.max(row[getColumn()], value) : row[getColumn()] + value;
+  }
+
   @SuppressWarnings("EnumOrdinal") // A row is an array in the order of this enum.
   int getColumn() {
     return ordinal();

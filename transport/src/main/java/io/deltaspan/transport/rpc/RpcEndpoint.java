@@ -1,5 +1,6 @@
 package io.deltaspan.transport.rpc;
 
+import io.deltaspan.common.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -33,6 +34,12 @@ public interface RpcEndpoint extends AutoCloseable {
    */
   default <Q, R> void registerDiskHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
     register(method, handler);
+  }
+
+  /** Like {@link #register}, for a handler that does not block and may answer much later. */
+  default <Q, R> void registerAsync(
+      RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    register(method, request -> Futures.awaitResult(handler.apply(request)));
   }
 
   /**

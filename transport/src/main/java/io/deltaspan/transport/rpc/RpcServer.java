@@ -8,6 +8,7 @@ import io.deltaspan.transport.connection.Connection;
 import io.deltaspan.transport.connection.Message;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -29,7 +30,7 @@ public final class RpcServer {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
 
   /** A handler with its own threads, so that a slow method never delays another. */
-  private record Service(Function<byte[], byte[]> handler, TaskQueue tasks) {}
+  private record Service(Function<byte[], CompletableFuture<byte[]>> handler, TaskQueue tasks) {}
 
   private record CallKey(String callerAddress, long callId) {}
 
@@ -43,8 +44,9 @@ public final class RpcServer {
     this.executor = executor;
   }
 
+  /** A handler that returns an incomplete future holds no thread until its response. */
   public void registerHandler(
-      String methodName, Function<byte[], byte[]> handler, int maxThreadCount) {
+      String methodName, Function<byte[], CompletableFuture<byte[]>> handler, int maxThreadCount) {
     services.put(methodName, new Service(handler, new TaskQueue(executor, maxThreadCount)));
   }
 
@@ -65,19 +67,26 @@ public final class RpcServer {
         .tasks()
         .execute(
             () -> {
-              Message response;
-              try {
-                byte[] payload = checkPayloadSize(methodName, service.handler().apply(request));
-                response = new Message(Message.Type.RESPONSE, callId, payload);
-              } catch (RuntimeException | Error error) {
-                DeltaspanException failure = DeltaspanException.from(error);
-                if (failure.getCode() == ErrorCode.INTERNAL) {
-                  LOGGER.warn("the handler of {} failed", methodName, error);
-                }
-                response = new Message(Message.Type.FAILURE, callId, FailureCodec.encode(failure));
-              }
-              responder.accept(response);
+              var _ =
+                  CompletableFuture.completedFuture(request)
+                      .thenCompose(service.handler())
+                      .thenApply(
+                          payload ->
+                              new Message(
+                                  Message.Type.RESPONSE,
+                                  callId,
+                                  checkPayloadSize(methodName, payload)))
+                      .exceptionally(error -> describeFailure(callId, methodName, error))
+                      .thenAccept(responder);
             });
+  }
+
+  private static Message describeFailure(long callId, String methodName, Throwable error) {
+    DeltaspanException failure = DeltaspanException.from(error);
+    if (failure.getCode() == ErrorCode.INTERNAL) {
+      LOGGER.warn("the handler of {} failed", methodName, error);
+    }
+    return new Message(Message.Type.FAILURE, callId, FailureCodec.encode(failure));
   }
 
   public void handleRequest(Connection connection, Message request) {

@@ -1,0 +1,38 @@
+package io.deltaspan.control;
+
+import io.deltaspan.common.PackedJson;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskSet;
+import java.util.List;
+
+/** The meaning of one task stage's plan, on a node or on the leader. */
+public interface TaskProgram {
+  /**
+   * What one node did in the stage, repeated tasks included.
+   *
+   * @param busyNanos the time of all its threads in tasks and in their shared work
+   */
+  record NodeCounters(
+      int threadCount, long work, long busyNanos, long bytesSent, long messageCount) {}
+
+  /**
+   * A stage whose parts are all durable.
+   *
+   * @param totals results of {@link TaskSet#addTotals}, which together count each part once
+   * @param sizeBytes of one copy of all parts
+   */
+  record Summary(List<byte[]> totals, long sizeBytes, List<NodeCounters> nodes) {}
+
+  /** What the job keeps of the stage, and whether the job is complete with it. */
+  record Outcome(PackedJson output, boolean lastStep) {}
+
+  /** Called on each participant. It may block. */
+  TaskSet createTasks(StageNode node);
+
+  /** Called on the leader. {@code fraction} of the stage's parts are written. Does not block. */
+  JobRecord.Progress describeProgress(double fraction);
+
+  /** Called on the leader. */
+  Outcome finishStage(Summary summary);
+}

@@ -1,0 +1,252 @@
+package io.deltaspan.control.leader;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StepResult;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.NodeProtocol.StepOutcome;
+import io.deltaspan.storage.PartPlacement;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The calls to the participants of a collective stage, which any fault aborts. */
+final class CollectiveRun {
+  /** The call lasts as long as the step; the stall timeout and the probes bound it instead. */
+  private static final Duration CALL_TIMEOUT = Duration.ofDays(1);
+
+  /** How long an aborted attempt waits for the participant that knows the root cause. */
+  private static final Duration ROOT_CAUSE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The probe timeouts within which a request or a response must be delivered. */
+  private static final int LOST_CALL_FACTOR = 5;
+
+  private final StepAttempt.Services services;
+  private final LeaderContext context;
+  private final StepAssignment assignment;
+  private final JobRequest request;
+  private final StepPlanner.Plan plan;
+  private final long artifactId;
+  private final BooleanSupplier isOpen;
+
+  /** Outcomes by index in the plan's participants. */
+  private final Map<Integer, StepOutcome> outcomes = new ConcurrentSkipListMap<>();
+
+  private final AtomicInteger outcomeCount = new AtomicInteger();
+  private final AtomicReference<JobRecord.@Nullable Failure> firstFailure = new AtomicReference<>();
+  private boolean stalled;
+  private long accountedAtNanos;
+
+  CollectiveRun(
+      StepAttempt.Services services,
+      StepAssignment assignment,
+      StepPlanner.Plan plan,
+      BooleanSupplier isOpen) {
+    this.services = services;
+    this.context = services.context();
+    this.assignment = assignment;
+    this.request = assignment.job().request();
+    this.plan = plan;
+    this.artifactId = assignment.artifactId();
+    this.isOpen = isOpen;
+  }
+
+  boolean hasStalled() {
+    return stalled;
+  }
+
+  Optional<JobRecord.Progress> findProgress() {
+    return services.membership().findProgress(plan.participants().getFirst().getId(), artifactId);
+  }
+
+  /**
+   * Returns the parts of all participants in order, with the first one's output.
+   *
+   * @param continuedId the stage whose workers have gone on with this one, or 0
+   */
+  StepResult runStep(long continuedId) {
+    dispatchStep(continuedId);
+    accountedAtNanos = System.nanoTime();
+    JobRecord.Failure failure = awaitOutcomes();
+    if (failure != null) {
+      services.endStage(artifactId, plan.participants());
+      throw new StepAttempt.NodeFailure(findRootCause(failure));
+    }
+    List<StepResult> results =
+        outcomes.values().stream()
+            .map(outcome -> Objects.requireNonNull(outcome.result()))
+            .toList();
+    List<PartPlacement> parts =
+        results.stream()
+            .flatMap(result -> result.writtenParts().stream())
+            .sorted(Comparator.comparingInt(PartPlacement::partIndex))
+            .toList();
+    checkParts(parts);
+    StepResult first = results.getFirst();
+    return new StepResult(parts, first.output(), first.lastStep(), first.continues());
+  }
+
+  private void dispatchStep(long continuedId) {
+    List<NodeProtocol.StepRequest> requests =
+        context.assignments().createRequests(services.fences().getFence(), assignment, continuedId);
+    for (int index = 0; index < plan.participants().size(); index++) {
+      int participantIndex = index;
+      String address = plan.participants().get(index).entry().getAddress();
+      var _ =
+          context
+              .endpoint()
+              .call(address, NodeProtocol.RUN_STEP, requests.get(index), CALL_TIMEOUT)
+              .exceptionally(failure -> describeCallFailure(address, failure))
+              .thenAccept(outcome -> recordOutcome(participantIndex, outcome));
+    }
+  }
+
+  /** A failed call counts against the node alone. */
+  private static StepOutcome describeCallFailure(String address, Throwable failure) {
+    return new StepOutcome(null, JobRecord.Failure.fromThrowable(failure), address);
+  }
+
+  private void recordOutcome(int participantIndex, StepOutcome outcome) {
+    String peerAddress = outcome.unreachableAddress();
+    if (peerAddress != null) {
+      Member reporter = plan.participants().get(participantIndex);
+      plan.readableNodes().stream()
+          .filter(member -> member.entry().getAddress().equals(peerAddress))
+          .forEach(peer -> services.health().recordLinkFailure(reporter, peer));
+      services.membership().requestProbe(peerAddress);
+    }
+    outcomes.put(participantIndex, outcome);
+    boolean failedFirst =
+        outcome.failure() != null && firstFailure.compareAndSet(null, outcome.failure());
+    if (outcomeCount.incrementAndGet() == plan.participants().size() || failedFirst) {
+      context.changes().notifyChange();
+    }
+  }
+
+  /** Returns null once every participant has a result, or else why the attempt must be aborted. */
+  private JobRecord.@Nullable Failure awaitOutcomes() {
+    List<?> lastProgress = List.of();
+    long progressedAtNanos = System.nanoTime();
+    while (true) {
+      long seenVersion = context.changes().getVersion();
+      boolean complete = hasAllOutcomes();
+      if (firstFailure.get() != null || complete) {
+        return firstFailure.get();
+      }
+      List<?> progress =
+          plan.participants().stream()
+              .map(member -> services.membership().findProgress(member.getId(), artifactId))
+              .toList();
+      if (!progress.equals(lastProgress)) {
+        lastProgress = progress;
+        progressedAtNanos = System.nanoTime();
+      }
+      stalled = System.nanoTime() - progressedAtNanos > context.timings().stallTimeout().toNanos();
+      Optional<String> reason = findAbortReason();
+      if (reason.isPresent()) {
+        firstFailure.compareAndSet(
+            null, new JobRecord.Failure(ErrorCode.UNAVAILABLE, reason.get()));
+        return firstFailure.get();
+      }
+      context.changes().awaitChange(seenVersion, context.timings().probeInterval());
+    }
+  }
+
+  private Optional<String> findAbortReason() {
+    if (!isOpen.getAsBoolean()) {
+      return Optional.of("the job was cancelled or the leader changed");
+    }
+    if (stalled) {
+      return Optional.of(
+          "no node reported progress for " + context.timings().stallTimeout().toSeconds() + " s");
+    }
+    if (hasLostCall()) {
+      return Optional.of(
+          "a node has neither reported the step as running nor returned its outcome");
+    }
+    Map<Integer, Member> members = services.membership().getMembers();
+    return findLostNode()
+        .map(lost -> "node %d at %s is down".formatted(lost.getId(), lost.entry().getAddress()))
+        .or(
+            () ->
+                plan.participants().stream()
+                    .filter(member -> members.getOrDefault(member.getId(), member).isFaulty())
+                    .filter(member -> services.planner().isAvoidable(request, member))
+                    .findFirst()
+                    .map(
+                        slow ->
+                            "node %d at %s is excluded"
+                                .formatted(slow.getId(), slow.entry().getAddress())));
+  }
+
+  /** Detects a lost request or response, which the call's own timeout is too long to bound. */
+  private boolean hasLostCall() {
+    if (IntStream.range(0, plan.participants().size())
+        .allMatch(
+            index ->
+                outcomes.containsKey(index)
+                    || services
+                        .membership()
+                        .findProgress(plan.participants().get(index).getId(), artifactId)
+                        .isPresent())) {
+      accountedAtNanos = System.nanoTime();
+    }
+    return System.nanoTime() - accountedAtNanos
+        > LOST_CALL_FACTOR * context.timings().probeTimeout().toNanos();
+  }
+
+  private Optional<Member> findLostNode() {
+    Map<Integer, Member> members = services.membership().getMembers();
+    return plan.participants().stream()
+        .filter(
+            participant -> {
+              Member current = members.get(participant.getId());
+              return current == null
+                  || !current.live()
+                  || current.liveSinceNanos() != participant.liveSinceNanos();
+            })
+        .findFirst();
+  }
+
+  private JobRecord.Failure findRootCause(JobRecord.Failure first) {
+    // After a lost node the retry does not wait: a root cause that it misses will occur again.
+    context
+        .changes()
+        .waitUntil(() -> hasAllOutcomes() || findLostNode().isPresent(), ROOT_CAUSE_TIMEOUT);
+    return outcomes.values().stream()
+        .map(StepOutcome::failure)
+        .filter(failure -> failure != null && failure.code() != ErrorCode.UNAVAILABLE)
+        .findFirst()
+        .orElse(first);
+  }
+
+  private void checkParts(List<PartPlacement> parts) {
+    int replicaCount = context.catalog().getSettings().countReplicas();
+    for (int index = 0; index < parts.size(); index++) {
+      PartPlacement part = parts.get(index);
+      if (part.partIndex() != index
+          || (!part.sharesBlob() && part.nodeIds().length != replicaCount)) {
+        throw new DeltaspanException(
+            ErrorCode.INTERNAL,
+            "the step wrote part %d with %d copies; expected part %d with %d"
+                .formatted(part.partIndex(), part.nodeIds().length, index, replicaCount));
+      }
+    }
+  }
+
+  private boolean hasAllOutcomes() {
+    return outcomeCount.get() == plan.participants().size();
+  }
+}

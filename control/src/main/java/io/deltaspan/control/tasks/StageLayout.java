@@ -1,0 +1,85 @@
+package io.deltaspan.control.tasks;
+
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.runtime.TaskSet;
+import io.deltaspan.storage.PlacementTable;
+import io.deltaspan.storage.StorageNode;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** Where the tasks of one generation run. Every participant derives the same. Thread-safe. */
+final class StageLayout {
+  private final StepAssignment assignment;
+  private final PlacementTable table;
+  private final Int2IntMap indexesById = new Int2IntOpenHashMap();
+  private final Map<Integer, int[]> holderIdsByPart = new ConcurrentHashMap<>();
+
+  StageLayout(StepAssignment assignment) {
+    this.assignment = assignment;
+    table = assignment.findOutputTable();
+    assignment
+        .participants()
+        .forEach(each -> indexesById.put(each.node().id(), indexesById.size()));
+  }
+
+  int[] listNodeIds() {
+    return assignment.participants().stream().mapToInt(each -> each.node().id()).toArray();
+  }
+
+  boolean isParticipant(int nodeId) {
+    return indexesById.containsKey(nodeId);
+  }
+
+  String getAddress(int nodeId) {
+    return assignment.participants().get(indexesById.getOrDefault(nodeId, -1)).node().address();
+  }
+
+  /** Returns the holders of a part's group, with stand-ins for those that take no part. */
+  int[] listHolderIds(int partIndex) {
+    int[] holderIds = table.findHolderIds(partIndex);
+    boolean isComplete = holderIds.length > 0;
+    for (int holderId : holderIds) {
+      isComplete &= isParticipant(holderId);
+    }
+    return isComplete
+        ? holderIds
+        : holderIdsByPart.computeIfAbsent(
+            partIndex,
+            _ ->
+                assignment.selectHolders(partIndex, 0).stream()
+                    .mapToInt(StorageNode::id)
+                    .toArray());
+  }
+
+  /** Returns the node that runs each of {@code tasks} first. */
+  int[] assignOwners(List<TaskSet.Task> tasks) {
+    List<NodeRecord> nodes = assignment.participants();
+    long[] costs = tasks.stream().mapToLong(TaskSet.Task::cost).toArray();
+    int[] indexes =
+        NodeAssigner.assignNodes(
+            NodeAssigner.sortBySize(costs),
+            costs,
+            task -> Arrays.stream(listHomeIds(tasks.get(task))).map(indexesById::get).toArray(),
+            nodes.stream().mapToInt(NodeRecord::threadCount).toArray(),
+            true);
+    return Arrays.stream(indexes).map(index -> nodes.get(index).node().id()).toArray();
+  }
+
+  /** Returns the nodes that may run a task, in the order in which they take it over. */
+  int[] listCandidateIds(TaskSet.Task task, int ownerId) {
+    return IntStream.concat(IntStream.of(ownerId), Arrays.stream(listHomeIds(task)))
+        .distinct()
+        .toArray();
+  }
+
+  int[] listHomeIds(TaskSet.Task task) {
+    return listHolderIds(
+        task.homePart() == TaskSet.Task.NO_HOME ? task.outputParts()[0] : task.homePart());
+  }
+}

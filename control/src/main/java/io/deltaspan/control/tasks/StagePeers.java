@@ -1,0 +1,116 @@
+package io.deltaspan.control.tasks;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.control.TaskProgram;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskExecutor;
+import io.deltaspan.runtime.TaskSet;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/** A stage's access to its node's executor and to the other nodes, with the counters of both. */
+final class StagePeers implements StageNode {
+  /** A request to the {@link TaskSet} of a stage. */
+  record Request(long artifactId, byte[] content) {
+    byte[] encode() {
+      ByteWriter output = new ByteWriter(Long.BYTES + content.length).putLong(artifactId);
+      return output.putBytes(content, 0, content.length).getArray();
+    }
+
+    static Request decode(byte[] bytes) {
+      ByteReader input = new ByteReader(bytes);
+      return new Request(input.getLong(), input.getBytes(input.getRemaining()));
+    }
+  }
+
+  static final RpcMethod<Request, byte[]> CALL =
+      new RpcMethod<>(
+          "tasks.call",
+          new RpcMethod.Codec<>(Request::encode, Request::decode),
+          RpcMethod.Codec.BYTES);
+
+  private final NodeServices services;
+  private final long artifactId;
+  private final int selfId;
+  private final StageLayout layout;
+  private final TaskExecutor.Queue queue;
+  private final LongAdder busyNanos = new LongAdder();
+  private final LongAdder bytesSent = new LongAdder();
+  private final LongAdder messageCount = new LongAdder();
+
+  StagePeers(
+      NodeServices services,
+      long artifactId,
+      int selfId,
+      StageLayout layout,
+      TaskExecutor.Queue queue) {
+    this.services = services;
+    this.artifactId = artifactId;
+    this.selfId = selfId;
+    this.layout = layout;
+    this.queue = queue;
+  }
+
+  @Override
+  public int getNodeId() {
+    return selfId;
+  }
+
+  @Override
+  public int[] listNodeIds() {
+    return layout.listNodeIds();
+  }
+
+  @Override
+  public int[] listHolderIds(int snapshotPart) {
+    return layout.listHolderIds(snapshotPart).clone();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout) {
+    CompletableFuture<byte[]> response =
+        services
+            .endpoint()
+            .call(layout.getAddress(nodeId), CALL, new Request(artifactId, request), timeout);
+    if (nodeId != selfId) {
+      var _ =
+          response.thenAccept(
+              content -> {
+                bytesSent.add((long) request.length + content.length);
+                messageCount.increment();
+              });
+    }
+    return response;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> submitWork(long memoryBytes, Supplier<T> function) {
+    return queue.submitUrgentTask(memoryBytes, () -> callTimed(function));
+  }
+
+  <T> CompletableFuture<T> submitTask(long memoryBytes, Supplier<T> function) {
+    return queue.submitTask(memoryBytes, () -> callTimed(function));
+  }
+
+  int countThreads() {
+    return services.executor().countThreads();
+  }
+
+  TaskProgram.NodeCounters getCounters(long work) {
+    return new TaskProgram.NodeCounters(
+        countThreads(), work, busyNanos.sum(), bytesSent.sum(), messageCount.sum());
+  }
+
+  private <T> T callTimed(Supplier<T> function) {
+    long startNanos = System.nanoTime();
+    try {
+      return function.get();
+    } finally {
+      busyNanos.add(System.nanoTime() - startNanos);
+    }
+  }
+}

@@ -1,0 +1,262 @@
+package io.deltaspan.control.tasks;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.runtime.TaskContext;
+import io.deltaspan.runtime.TaskSet;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the tasks that one node has taken in a stage. A task is queued, prepared, computed and
+ * written. Only the node's event thread calls this.
+ */
+final class TaskRunner {
+  /** Tasks are prepared ahead, so that no thread waits for an input or for the event thread. */
+  private static final long PREPARED_TASKS_PER_THREAD = 2;
+
+  /** How many times its expected duration a run may take before another node duplicates it. */
+  private static final int OVERDUE_FACTOR = 3;
+
+  private final TaskSet taskSet;
+  private final List<TaskSet.Task> tasks;
+  private final StagePeers node;
+  private final StageOutput output;
+  private final Executor events;
+  private final IntConsumer finishListener;
+  private final SequencedSet<Integer> queue = new LinkedHashSet<>();
+  private final Map<Integer, Run> runs = new LinkedHashMap<>();
+  private long finishedNanos;
+  private long finishedCost;
+
+  /**
+   * Creates a runner without tasks.
+   *
+   * @param events runs a function on the event thread, and fails the stage if it throws
+   * @param finishListener receives each task whose parts exist, from whichever node
+   */
+  TaskRunner(
+      TaskSet taskSet,
+      List<TaskSet.Task> tasks,
+      StagePeers node,
+      StageOutput output,
+      Executor events,
+      IntConsumer finishListener) {
+    this.taskSet = taskSet;
+    this.tasks = tasks;
+    this.node = node;
+    this.output = output;
+    this.events = events;
+    this.finishListener = finishListener;
+  }
+
+  void addTask(int taskIndex) {
+    if (!runs.containsKey(taskIndex)) {
+      queue.add(taskIndex);
+    }
+  }
+
+  /** Starts queued tasks while there is room. */
+  void startTasks() {
+    while (!queue.isEmpty()
+        && countUncomputedRuns() < PREPARED_TASKS_PER_THREAD * node.countThreads()) {
+      int taskIndex = queue.removeFirst();
+      if (output.holdsParts(tasks.get(taskIndex))) {
+        finishListener.accept(taskIndex);
+      } else {
+        Run run = new Run(taskIndex);
+        runs.put(taskIndex, run);
+        run.start();
+      }
+    }
+  }
+
+  /** Cancels the computations whose parts another node has written here. */
+  void cancelDuplicates() {
+    for (Run run : List.copyOf(runs.values())) {
+      if (!run.hasWritten && output.holdsParts(tasks.get(run.taskIndex))) {
+        run.cancel();
+        finishListener.accept(run.taskIndex);
+      }
+    }
+  }
+
+  void cancelTasks() {
+    queue.clear();
+    List.copyOf(runs.values()).forEach(Run::cancel);
+  }
+
+  boolean hasQueuedTask() {
+    return !queue.isEmpty();
+  }
+
+  boolean hasFreeThread() {
+    return countUncomputedTasks() < node.countThreads();
+  }
+
+  boolean hasTask(IntPredicate filter) {
+    return Stream.concat(runs.keySet().stream(), queue.stream()).anyMatch(filter::test);
+  }
+
+  /** Returns the time from a task's start to its durable parts per unit of cost, or 0. */
+  double getNanosPerCost() {
+    return finishedCost == 0 ? 0 : (double) finishedNanos / finishedCost;
+  }
+
+  /**
+   * Gives up the last task of {@code offered} that has not started, or returns null. Unless {@code
+   * isOverdue}, it keeps a task for each thread beyond the running ones: those finish sooner here,
+   * where their inputs are cached.
+   */
+  @Nullable Integer withdrawTask(IntPredicate offered, boolean isOverdue) {
+    for (Integer taskIndex : queue.reversed()) {
+      if (offered.test(taskIndex)) {
+        queue.remove(taskIndex);
+        return taskIndex;
+      }
+    }
+    for (Run run : isOverdue ? List.copyOf(runs.values()).reversed() : List.<Run>of()) {
+      if (offered.test(run.taskIndex) && run.startNanos == 0) {
+        run.cancel();
+        return run.taskIndex;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns a task of {@code offered} that has run for longer than {@code minNanos} and much longer
+   * than expected, or null. It is returned again only after twice that time.
+   */
+  @Nullable Integer selectOverdueTask(IntPredicate offered, double nanosPerCost, long minNanos) {
+    for (Run run : runs.values()) {
+      long elapsedNanos = run.startNanos == 0 ? 0 : System.nanoTime() - run.startNanos;
+      double expectedNanos = nanosPerCost * tasks.get(run.taskIndex).cost();
+      if (offered.test(run.taskIndex)
+          && elapsedNanos > Math.max(minNanos, 2 * run.duplicatedAfterNanos)
+          && elapsedNanos > OVERDUE_FACTOR * expectedNanos) {
+        run.duplicatedAfterNanos = elapsedNanos;
+        return run.taskIndex;
+      }
+    }
+    return null;
+  }
+
+  private long countUncomputedTasks() {
+    return queue.size() + countUncomputedRuns();
+  }
+
+  private long countUncomputedRuns() {
+    return runs.values().stream().filter(run -> !run.isComputed).count();
+  }
+
+  /** One run of a task on this node. */
+  private final class Run implements TaskContext {
+    final int taskIndex;
+
+    /** Taken by the computation, or by the cancellation if that comes first. */
+    private final AtomicBoolean claimed = new AtomicBoolean();
+
+    private final Map<Integer, CompletableFuture<?>> writes = new LinkedHashMap<>();
+    private volatile boolean cancelled;
+    volatile long startNanos;
+    volatile boolean hasWritten;
+    boolean isComputed;
+    long duplicatedAfterNanos;
+
+    Run(int taskIndex) {
+      this.taskIndex = taskIndex;
+    }
+
+    void start() {
+      continueAfter(
+          taskSet.prepareTask(taskIndex),
+          () ->
+              continueAfter(
+                  node.submitTask(taskSet.estimateMemoryBytes(taskIndex), this::compute),
+                  this::awaitWrites));
+    }
+
+    void cancel() {
+      cancelled = true;
+      runs.remove(taskIndex);
+      if (claimed.compareAndSet(false, true)) {
+        taskSet.releaseTask(taskIndex);
+      }
+    }
+
+    private boolean compute() {
+      if (!claimed.compareAndSet(false, true)) {
+        return false;
+      }
+      startNanos = System.nanoTime();
+      try {
+        taskSet.runTask(taskIndex, this);
+      } finally {
+        taskSet.releaseTask(taskIndex);
+      }
+      return true;
+    }
+
+    private void awaitWrites() {
+      List<Integer> expected = Arrays.stream(tasks.get(taskIndex).outputParts()).boxed().toList();
+      if (writes.size() != expected.size() || !writes.keySet().containsAll(expected)) {
+        throw new IllegalStateException(
+            "task %d wrote parts %s; expected %s".formatted(taskIndex, writes.keySet(), expected));
+      }
+      isComputed = true;
+      continueAfter(
+          CompletableFuture.allOf(writes.values().toArray(CompletableFuture<?>[]::new)),
+          () -> {
+            runs.remove(taskIndex);
+            finishedNanos += System.nanoTime() - startNanos;
+            finishedCost += tasks.get(taskIndex).cost();
+            finishListener.accept(taskIndex);
+          });
+    }
+
+    /** A cancelled run ignores its failures, except a duplicate with other content. */
+    private void continueAfter(CompletableFuture<?> future, Runnable continuation) {
+      var _ =
+          future.whenComplete(
+              (_, failure) ->
+                  events.execute(
+                      () -> {
+                        if (failure != null) {
+                          DeltaspanException cause = DeltaspanException.from(failure);
+                          if (!cancelled || cause.getCode() == ErrorCode.CONFLICT) {
+                            throw cause;
+                          }
+                        } else if (!cancelled) {
+                          continuation.run();
+                        }
+                      }));
+    }
+
+    @Override
+    public void writePart(int partIndex, byte[] content) {
+      // From the first part on, the run is not a duplicate of whatever this node holds.
+      checkCancelled();
+      hasWritten = true;
+      writes.put(partIndex, output.writePart(partIndex, content));
+    }
+
+    @Override
+    public void checkCancelled() {
+      if (cancelled) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "task " + taskIndex + " was cancelled");
+      }
+    }
+  }
+}

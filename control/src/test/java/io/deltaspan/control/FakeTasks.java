@@ -1,0 +1,80 @@
+package io.deltaspan.control;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.PackedJson;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskContext;
+import io.deltaspan.runtime.TaskSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The stage of a job of {@link #USER}: each task writes the part of its index, whose content and
+ * total is one number. The stage's output is their sum.
+ */
+record FakeTasks(StepAssignment assignment, String address, Supplier<Hook> hook)
+    implements TaskProgram {
+  /** Runs in each task. It may throw, or block until the task is cancelled. */
+  interface Hook {
+    void interceptTask(StepAssignment assignment, int nodeIndex, int task, TaskContext context);
+  }
+
+  static final String USER = "tasks";
+  static final int TASK_COUNT = 40;
+
+  /** No other combination of the parts' totals has this sum. */
+  static final long TOTAL = (1L << TASK_COUNT) - 1;
+
+  static byte[] encodeNumber(long value) {
+    return new ByteWriter().putLong(value).toByteArray();
+  }
+
+  private static long addNumbers(List<byte[]> operands) {
+    return operands.stream().mapToLong(operand -> new ByteReader(operand).getLong()).sum();
+  }
+
+  @Override
+  public TaskSet createTasks(StageNode node) {
+    return new TaskSet() {
+      @Override
+      public List<Task> listTasks() {
+        return IntStream.range(0, TASK_COUNT).mapToObj(part -> Task.forPart(part, 1)).toList();
+      }
+
+      @Override
+      public long estimateMemoryBytes(int taskIndex) {
+        return 0;
+      }
+
+      @Override
+      public void runTask(int taskIndex, TaskContext context) {
+        hook.get().interceptTask(assignment, TestCluster.getIndex(address), taskIndex, context);
+        context.writePart(taskIndex, encodeNumber(1L << taskIndex));
+      }
+
+      @Override
+      public byte[] readTotals(int partIndex, byte[] content) {
+        return content;
+      }
+
+      @Override
+      public byte[] addTotals(List<byte[]> operands) {
+        return encodeNumber(addNumbers(operands));
+      }
+    };
+  }
+
+  @Override
+  public JobRecord.Progress describeProgress(double fraction) {
+    return new JobRecord.Progress("tasks", fraction);
+  }
+
+  @Override
+  public Outcome finishStage(Summary summary) {
+    return new Outcome(PackedJson.pack(addNumbers(summary.totals())), true);
+  }
+}

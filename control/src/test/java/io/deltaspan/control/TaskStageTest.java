@@ -1,0 +1,301 @@
+package io.deltaspan.control;
+
+import static io.deltaspan.control.FakeTasks.TASK_COUNT;
+import static io.deltaspan.control.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.runtime.TaskContext;
+import io.deltaspan.storage.BlobId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TaskStageTest {
+  private record Run(int nodeIndex, int task) {}
+
+  private static final int NODE_COUNT = 6;
+
+  /** No node is declared down for its silence, so a stage that waited for that would time out. */
+  private static final ControlTimings TIMINGS =
+      new ControlTimings(
+          Duration.ofMillis(50),
+          Duration.ofMinutes(10),
+          Duration.ofMinutes(10),
+          Duration.ofSeconds(60),
+          Duration.ofSeconds(60),
+          Duration.ofMinutes(10),
+          Duration.ofMillis(20),
+          Duration.ofSeconds(60),
+          Duration.ofSeconds(2));
+
+  private final List<Run> runs = new CopyOnWriteArrayList<>();
+  private final Set<Long> stageIds = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean released = new AtomicBoolean();
+  private TestCluster cluster;
+  private SnapshotRecord snapshot;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster = TestCluster.start(directory, NODE_COUNT, 2, TIMINGS);
+    snapshot = cluster.loadSnapshot("roads");
+    setHook((_, _, _, _) -> {});
+  }
+
+  @AfterEach
+  void stopCluster() {
+    released.set(true);
+    cluster.close();
+  }
+
+  @Test
+  void runsConcurrentStagesOnAllNodes() {
+    List<JobRecord> jobs = IntStream.range(0, 6).mapToObj(_ -> submitJob()).toList();
+    jobs.forEach(job -> assertCompleteInOneStage(job, Set.of()));
+    assertThat(runs.stream().map(Run::nodeIndex).distinct()).hasSize(NODE_COUNT);
+  }
+
+  @Test
+  void duplicatesTheTaskOfAHungThreadAndIgnoresItsLateResult() {
+    int hung = selectFollower();
+    AtomicBoolean hasEnded = new AtomicBoolean();
+    setHook(
+        (_, node, _, _) -> {
+          if (node == hung) {
+            waitUntil("the task is released", released::get);
+            hasEnded.set(true);
+          }
+        });
+    JobRecord job = submitJob();
+    assertCompleteInOneStage(job, Set.of());
+    released.set(true);
+    waitUntil("the late task ends", hasEnded::get);
+    assertCompleteInOneStage(job, Set.of());
+  }
+
+  @Test
+  void replacesTheTasksAndTheCopiesOfASilentNode() {
+    int silent = selectFollower();
+    JobRecord job = submitHeldJob();
+    cluster.isolateNode(silent);
+    released.set(true);
+    assertCompleteInOneStage(job, Set.of(silent));
+    assertFirstTasksRanOnce();
+  }
+
+  @Test
+  void keepsTheFinishedTasksOfALostLeader() {
+    JobRecord job = submitHeldJob();
+    int leader = cluster.getLeaderIndex();
+    cluster.killNode(leader);
+    released.set(true);
+    assertCompleteInOneStage(job, Set.of(leader));
+    assertFirstTasksRanOnce();
+  }
+
+  @Test
+  void finishesItsTasksWithoutALeader() {
+    JobRecord job = submitHeldJob();
+    cluster.network.setSendHook(
+        (_, method) -> {
+          if (method.equals("tasks.poll")) {
+            waitUntil("all tasks have run", () -> countWrittenParts() == TASK_COUNT);
+          }
+        });
+    released.set(true);
+    assertCompleteInOneStage(job, Set.of());
+  }
+
+  @Test
+  void startsAnotherGenerationForTasksThatAllCandidatesFailed() {
+    AtomicInteger failureCount = new AtomicInteger();
+    setHook(
+        (_, _, task, _) -> {
+          if (task == TASK_COUNT - 1 && failureCount.incrementAndGet() <= 4) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "an input is unreachable");
+          }
+        });
+    assertCompleteInOneStage(submitJob(), Set.of());
+    assertThat(failureCount).hasValueGreaterThan(4);
+  }
+
+  @Test
+  void failsTheJobWithATasksError() {
+    setHook(
+        (_, _, task, _) -> {
+          if (task == 7) {
+            throw new DeltaspanException(ErrorCode.DISTANCE_OVERFLOW, "too far");
+          }
+        });
+    assertThat(cluster.awaitJob(submitJob()).failure())
+        .isEqualTo(new JobRecord.Failure(ErrorCode.DISTANCE_OVERFLOW, "too far"));
+    waitUntil("the parts are deleted", () -> countWrittenParts() == 0);
+  }
+
+  @Test
+  void failsTheJobIfADuplicateDiffers() {
+    setHook(
+        (assignment, nodeIndex, task, _) -> {
+          // Another run of the task has left other content on all other nodes.
+          for (int index = 0; task == 0 && index < NODE_COUNT; index++) {
+            if (index != nodeIndex) {
+              BlobId id = new BlobId(assignment.artifactId(), 0);
+              cluster.getNode(index).store().writeBlob(id, FakeTasks.encodeNumber(0));
+            }
+          }
+        });
+    JobRecord failed = cluster.awaitJob(submitJob());
+    assertThat(failed.state()).isEqualTo(JobState.FAILED);
+    assertThat(failed.failure().code()).isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void cancelsRunningTasks() {
+    JobRecord job = submitHeldJob();
+    waitUntil(
+        "the job shows its progress",
+        () -> {
+          JobRecord.Progress progress =
+              cluster.getControlPlane().getJob(job.jobId()).status().progress();
+          return progress != null && progress.fraction() > 0;
+        });
+    cluster.getControlPlane().cancelJob(job.jobId());
+    waitUntil("the parts are deleted", () -> countWrittenParts() == 0);
+    setHook((_, _, _, _) -> {});
+    assertCompleteInOneStage(submitJob(), Set.of());
+  }
+
+  @Test
+  void completesStagesWhileNodesRestart() {
+    Random random = new Random(1);
+    setHook(
+        (_, _, _, _) -> {
+          LockSupport.parkNanos(20_000_000);
+        });
+    for (int round = 0; round < 4; round++) {
+      int runCount = runs.size() + 1 + random.nextInt(TASK_COUNT);
+      JobRecord job = submitJob();
+      waitUntil("some tasks have run", () -> runs.size() >= runCount);
+      int[] victims = random.ints(0, NODE_COUNT).distinct().limit(2).toArray();
+      Arrays.stream(victims).forEach(cluster::killNode);
+      Arrays.stream(victims).forEach(cluster::startNode);
+      JobRecord complete = cluster.awaitJob(job);
+      cluster.waitUntilHealthy();
+      assertComplete(complete, Set.of());
+    }
+  }
+
+  private void setHook(FakeTasks.Hook hook) {
+    cluster.setTaskHook(
+        (assignment, node, task, context) -> {
+          stageIds.add(assignment.artifactId());
+          runs.add(new Run(node, task));
+          hook.interceptTask(assignment, node, task, context);
+        });
+  }
+
+  private int selectFollower() {
+    return cluster.getLeaderIndex() == 0 ? 1 : 0;
+  }
+
+  private JobRecord submitJob() {
+    return cluster
+        .getControlPlane()
+        .submitJob(TestRequests.createQuery(FakeTasks.USER, snapshot, 1));
+  }
+
+  /** Returns once each node has written its first task, and waits in its second. */
+  private JobRecord submitHeldJob() {
+    Set<Integer> startedNodes = ConcurrentHashMap.newKeySet();
+    setHook(
+        (_, node, _, context) -> {
+          if (!startedNodes.add(node)) {
+            awaitCondition(context, released::get);
+          }
+        });
+    JobRecord job = submitJob();
+    waitUntil(
+        "the first tasks are durable",
+        () -> countCopies().values().stream().filter(count -> count >= 3).count() == NODE_COUNT);
+    return job;
+  }
+
+  private static void awaitCondition(TaskContext context, BooleanSupplier condition) {
+    waitUntil(
+        "the task is released",
+        () -> {
+          context.checkCancelled();
+          return condition.getAsBoolean();
+        });
+  }
+
+  private void assertFirstTasksRanOnce() {
+    Map<Integer, Integer> firstTasksByNode = new HashMap<>();
+    runs.forEach(run -> firstTasksByNode.putIfAbsent(run.nodeIndex(), run.task()));
+    assertThat(runs.stream().filter(run -> firstTasksByNode.containsValue(run.task())))
+        .hasSize(NODE_COUNT);
+  }
+
+  private int countWrittenParts() {
+    return countCopies().size();
+  }
+
+  private Map<BlobId, Integer> countCopies() {
+    Map<BlobId, Integer> counts = new HashMap<>();
+    for (TestCluster.Node node : cluster.listNodes()) {
+      node.store().listBlobs().stream()
+          .filter(id -> stageIds.contains(id.artifactId()) && id.partIndex() < TASK_COUNT)
+          .forEach(id -> counts.merge(id, 1, Integer::sum));
+    }
+    return counts;
+  }
+
+  private void assertCompleteInOneStage(JobRecord job, Set<Integer> lostIndexes) {
+    JobRecord complete = cluster.awaitJob(job);
+    assertComplete(complete, lostIndexes);
+    assertThat(complete.attemptCount()).isEqualTo(1);
+  }
+
+  /** Checks the total, and that three nodes outside {@code lostIndexes} hold each part. */
+  private void assertComplete(JobRecord job, Set<Integer> lostIndexes) {
+    assertThat(job.state()).as(String.valueOf(job.failure())).isEqualTo(JobState.COMPLETE);
+    assertThat(job.steps().getFirst().output().unpack(Long.class)).isEqualTo(FakeTasks.TOTAL);
+    long artifactId = job.steps().getFirst().artifactId();
+    ArtifactRecord artifact =
+        cluster.getControlPlane().getArtifacts(List.of(artifactId)).getFirst();
+    Map<Integer, TestCluster.Node> nodesById = new HashMap<>();
+    IntStream.range(0, NODE_COUNT)
+        .filter(index -> !lostIndexes.contains(index))
+        .mapToObj(cluster::getNode)
+        .forEach(node -> nodesById.put(node.control().getNodeId(), node));
+    for (int part = 0; part < TASK_COUNT; part++) {
+      assertThat(artifact.findHolderIds(part)).hasSize(3).doesNotHaveDuplicates();
+      for (int holderId : artifact.findHolderIds(part)) {
+        assertThat(nodesById).containsKey(holderId);
+        assertThat(nodesById.get(holderId).store().readRange(new BlobId(artifactId, part), 0, 9))
+            .isEqualTo(FakeTasks.encodeNumber(1L << part));
+      }
+    }
+  }
+}
