@@ -16,7 +16,7 @@ from deltaspan.config import ClientConfig
 from deltaspan.connector import Request
 from deltaspan.errors import ConflictError, InvalidInputError, NotFoundError
 from deltaspan.inputs import Input, list_inputs
-from deltaspan.loading import Load, add_graph_options, format_columns
+from deltaspan.loading import Load, add_graph_options, format_columns, format_direction_values, list_removals
 from deltaspan.messages import translate_options
 from deltaspan.models import ClusterStatus, Job, JobState, Priority, PrunePlan, Snapshot
 from deltaspan.results import MstResult, SsspResult
@@ -135,8 +135,7 @@ class Client(TokenMethods):
             "decimal_separator": decimal_separator,
             "default_weight": format_weight(default_weight),
             "skip_missing_weights": skip_missing_weights or None,
-            "direction_values": [f"{key}={to}" for key, to in (direction_values or {}).items()]
-            or None,
+            "direction_values": format_direction_values(direction_values),
             "normalize_ids": normalize_ids or None,
             "ignore_first_thru_node": ignore_first_thru_node or None,
             "expected_edge_count": expected_edge_count,
@@ -147,8 +146,89 @@ class Client(TokenMethods):
         }
         items = list_inputs(data)
         body = add_graph_options(items, body)
+        return self._run_load(
+            {None: items}, body, server_side, if_absent, allow_missing_fingerprint, wait_for_index
+        )
+
+    def derive_snapshot(
+        self,
+        base: Snapshot | str,
+        name: str,
+        *,
+        update_weights: Input | Iterable[Input] | None = None,
+        remove_edges: Input | Iterable[Input] | Iterable[int] | None = None,
+        add_edges: Input | Iterable[Input] | None = None,
+        columns: Mapping[str, str | None] | Sequence[str] | None = None,
+        update_columns: Mapping[str, str | None] | Sequence[str] | None = None,
+        remove_columns: Mapping[str, str | None] | Sequence[str] | None = None,
+        id_type: Literal["auto", "integer", "text"] = "auto",
+        weight_decimals: int | None = None,
+        decimal_separator: Literal[".", ","] | None = None,
+        default_weight: Weight | str | None = None,
+        skip_missing_weights: bool = False,
+        direction_values: Mapping[Any, str] | None = None,
+        normalize_ids: bool = False,
+        allow_missing_newline: bool = False,
+        allow_uncommitted_files: bool = False,
+        all_partitions: bool = False,
+        server_side: bool = False,
+        if_absent: bool = False,
+        wait_for_index: bool = False,
+        priority: Priority | None = None,
+    ) -> Snapshot:
+        """Store ``base`` with changed edges as the snapshot ``name``, sharing all else with it.
+
+        Each change takes the inputs of ``load_snapshot``, whose other arguments mean the same here.
+
+        Args:
+            update_weights: A table with ``edge_id`` and any of the base's weight columns.
+            remove_edges: A table with ``edge_id``, or the ids themselves.
+            add_edges: An edge list. Rows without ids continue from the largest id ever used.
+            columns: The columns of ``add_edges`` or, without it, of the one other table.
+            update_columns: The columns of ``update_weights``.
+            remove_columns: The columns of ``remove_edges``.
+        """
+        items_by_change: dict[str | None, Sequence[Any]] = {}
+        if update_weights is not None:
+            items_by_change["update_weights"] = list_inputs(update_weights)
+        if remove_edges is not None:
+            items_by_change["remove_edges"] = list_removals(remove_edges)
+        if add_edges is not None:
+            items_by_change["add_edges"] = list_inputs(add_edges)
+        if not items_by_change:
+            raise InvalidInputError("pass update_weights, remove_edges or add_edges")
+        body = {
+            "name": name,
+            "base": _get_name(base),
+            "columns": format_columns(columns),
+            "update_columns": format_columns(update_columns),
+            "remove_columns": format_columns(remove_columns),
+            "id_type": id_type,
+            "weight_decimals": weight_decimals,
+            "decimal_separator": decimal_separator,
+            "default_weight": format_weight(default_weight),
+            "skip_missing_weights": skip_missing_weights or None,
+            "direction_values": format_direction_values(direction_values),
+            "normalize_ids": normalize_ids or None,
+            "allow_missing_newline": allow_missing_newline or None,
+            "allow_uncommitted_files": allow_uncommitted_files or None,
+            "all_partitions": all_partitions or None,
+            "priority": priority,
+        }
+        return self._run_load(items_by_change, body, server_side, if_absent, False, wait_for_index)
+
+    def _run_load(
+        self,
+        items_by_change: Mapping[str | None, Sequence[Any]],
+        body: Mapping[str, Any],
+        server_side: bool,
+        if_absent: bool,
+        allow_missing_fingerprint: bool,
+        wait_for_index: bool,
+    ) -> Snapshot:
+        name = body["name"]
         with tempfile.TemporaryDirectory(prefix="deltaspan-") as directory:
-            load = Load(self, self._session, items, body, server_side, Path(directory))
+            load = Load(self, self._session, items_by_change, body, server_side, Path(directory))
             if if_absent:
                 load.create_if_absent(allow_missing_fingerprint)
             else:

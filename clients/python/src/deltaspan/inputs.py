@@ -52,6 +52,7 @@ class InputFile:
     status: os.stat_result
     is_piped: bool = False
     causes_by_unusable_column: Mapping[str, str] = field(default_factory=dict)
+    change: str | None = None
 
     def read_range(self, start: int, size: int) -> bytes:
         with self.path.open("rb") as file:
@@ -69,7 +70,7 @@ def list_inputs(data: Input | Iterable[Input]) -> list[Any]:
 
 
 def prepare_files(
-    items: Sequence[Any], parts: PartFiles, temporary_directory: Path
+    items: Sequence[Any], parts: PartFiles, temporary_directory: Path, label: str | None = None
 ) -> list[InputFile]:
     """Expand directories, and write tables, streams and pipes into ``temporary_directory``."""
     paths = [parse_path(item) for item in items if isinstance(item, str | os.PathLike)]
@@ -79,8 +80,8 @@ def prepare_files(
         if isinstance(item, str | os.PathLike):
             files += _prepare_path(parse_path(item), parts, temporary_directory)
         elif is_table(item):
-            name = type(item).__name__ + (f" {index}" if len(items) > 1 else "")
-            path = temporary_directory / f"{index}.parquet"
+            name = (label or type(item).__name__) + (f" {index}" if len(items) > 1 else "")
+            path = temporary_directory / f"{label}-{index}.parquet"
             causes = write_parquet(name, item, path)
             files.append(InputFile(name, path, path.stat(), causes_by_unusable_column=causes))
         elif hasattr(item, "read"):

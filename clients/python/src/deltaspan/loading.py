@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
+import io
+import numbers
 import os
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from deltaspan.errors import ConflictError, InputLostError, InvalidInputError
-from deltaspan.inputs import InputFile, compute_digest, prepare_files
+from deltaspan.inputs import InputFile, compute_digest, list_inputs, prepare_files
 from deltaspan.parts import PartFiles
 from deltaspan.session import Session
 from deltaspan.tables import is_graph
@@ -32,6 +34,22 @@ def format_columns(columns: Mapping[str, str | None] | Sequence[str] | None) -> 
     return columns.split(",") if isinstance(columns, str) else list(columns)
 
 
+def format_direction_values(values: Mapping[Any, str] | None) -> list[str] | None:
+    return [f"{key}={meaning}" for key, meaning in (values or {}).items()] or None
+
+
+def list_removals(data: Any) -> list[Any]:
+    """Return the inputs of ``remove_edges``, which may also be the edge ids themselves."""
+    is_column = hasattr(data, "tolist") or hasattr(data, "to_list") or hasattr(data, "to_pylist")
+    is_column = is_column and not hasattr(data, "columns")
+    items = list(data) if is_column else list_inputs(data)
+    if not is_column and not all(isinstance(item, numbers.Number) for item in items):
+        return items
+    lines = io.BytesIO("".join(f"{item}\n" for item in ["edge_id", *items]).encode())
+    lines.name = "remove_edges"
+    return [lines]
+
+
 def add_graph_options(items: Sequence[Any], body: Mapping[str, Any]) -> dict[str, Any]:
     """A graph's structure gives its endpoints and its direction, whatever its attributes say."""
     directions = {graph.is_directed() for graph in filter(is_graph, items)}
@@ -49,11 +67,11 @@ def add_graph_options(items: Sequence[Any], body: Mapping[str, Any]) -> dict[str
 
 @dataclass
 class Load:
-    """``body`` is the ``LoadRequest`` without its files."""
+    """``body`` is the ``LoadRequest`` without its files. The items of a load have no change."""
 
     client: Client
     session: Session
-    items: Sequence[Any]
+    items_by_change: Mapping[str | None, Sequence[Any]]
     body: Mapping[str, Any]
     server_side: bool
     temporary_directory: Path
@@ -64,6 +82,8 @@ class Load:
         elif self._has_snapshot():
             raise ConflictError(f"snapshot '{self.body['name']}' already exists")
         else:
+            if self.body.get("base") is not None:
+                self.client.get_snapshot(self.body["base"])
             self._upload_and_run()
 
     def create_if_absent(self, allow_missing_fingerprint: bool) -> None:
@@ -88,10 +108,18 @@ class Load:
     @cached_property
     def _files(self) -> list[InputFile]:
         parts = PartFiles(self.body["allow_uncommitted_files"], self.body["all_partitions"])
-        return prepare_files(self.items, parts, self.temporary_directory)
+        return [
+            replace(file, change=change)
+            for change, items in self.items_by_change.items()
+            for file in prepare_files(items, parts, self.temporary_directory, change)
+        ]
 
     def _list_imports(self) -> list[dict[str, Any]]:
-        return [{"name": os.fspath(path)} for path in self.items]
+        return [
+            {"name": os.fspath(path), "change": change}
+            for change, items in self.items_by_change.items()
+            for path in items
+        ]
 
     def _has_snapshot(self) -> bool:
         first = self.client.list_snapshots(prefix=self.body["name"], limit=1)

@@ -43,7 +43,8 @@ def upload_files(
         return file_index, json.loads(body)
 
     entries: list[dict[str, Any]] = [
-        {"name": file.name, "chunks": [], "piped": file.is_piped} for file in files
+        {"name": file.name, "chunks": [], "piped": file.is_piped, "change": file.change}
+        for file in files
     ]
     uploads = map_in_order(upload_chunk, range(len(ranges)), _CONNECTION_COUNT, _WINDOW_SIZE)
     with session.create_bar("upload", total_bytes, unit="B", unit_scale=True) as bar:

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * @param allowMissingNewline whether piped text may lack its final newline
  * @param allowUncommittedFiles whether to import parts that their writer has not marked as whole
  * @param allPartitions whether to import the union of a directory's dated partitions
+ * @param base the snapshot to derive from. Each file then has a {@code change}, and the direction
+ *     and the types of ids and weights are those of the base
+ * @param updateColumns {@code columns} of the new weights, if edges are added too
+ * @param removeColumns {@code columns} of the removed edges, if there is another change too
  */
 public record LoadRequest(
     String name,
@@ -47,12 +51,36 @@ public record LoadRequest(
     @Nullable Boolean allowMissingNewline,
     @Nullable Boolean allowUncommittedFiles,
     @Nullable Boolean allPartitions,
+    @Nullable String base,
+    @Nullable List<String> updateColumns,
+    @Nullable List<String> removeColumns,
     @Nullable Priority priority)
     implements JobSubmission {
 
   /** Returns a request without files, whose other options have their defaults. */
   public static LoadRequest create(String name) {
     return Json.fromTree(Json.toTree(Map.of("name", name, "files", List.of())), LoadRequest.class);
+  }
+
+  /**
+   * Returns the request for the files of one change. {@code columns} belongs to the added edges or,
+   * without any, to the new weights, or else to the removed edges.
+   */
+  public LoadRequest selectChange(Change change) {
+    List<String> ownColumns =
+        switch (change) {
+          case UPDATE_WEIGHTS -> updateColumns;
+          case REMOVE_EDGES -> removeColumns;
+          case ADD_EDGES -> null;
+        };
+    boolean takesColumns =
+        files.stream()
+            .noneMatch(
+                file ->
+                    file.change() != change
+                        && (change == Change.REMOVE_EDGES || file.change() == Change.ADD_EDGES));
+    return withField("files", files.stream().filter(file -> file.change() == change).toList())
+        .withField("columns", ownColumns == null && takesColumns ? columns : ownColumns);
   }
 
   /** Returns a copy in which the JSON field {@code fieldName} has {@code value}. */
@@ -75,9 +103,21 @@ public record LoadRequest(
    * @param name the name for error messages or, without {@code chunks}, the path to import
    * @param chunks the file's uploaded pieces in order, cut at any offsets
    * @param piped whether the chunks came from a pipe, whose text must end with a newline
+   * @param change present exactly if the request has a base
    */
   public record InputFile(
-      String name, @Nullable List<UploadedChunk> chunks, @Nullable Boolean piped) {
+      String name,
+      @Nullable List<UploadedChunk> chunks,
+      @Nullable Boolean piped,
+      @Nullable Change change) {
+    public InputFile(String name, @Nullable List<UploadedChunk> chunks, @Nullable Boolean piped) {
+      this(name, chunks, piped, null);
+    }
+
+    public InputFile withChange(@Nullable Change newChange) {
+      return new InputFile(name, chunks, piped, newChange);
+    }
+
     public InputFile(String name, @Nullable List<UploadedChunk> chunks) {
       this(name, chunks, null);
     }

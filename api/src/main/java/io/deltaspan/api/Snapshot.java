@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param weightType integer, decimal or float64
  * @param exactSums true if float64 weights are added exactly and rounded once; else absent
  * @param indexState none, building, ready, failed, or unused if a plain search is as fast
- * @param sizeBytes size of one replica, without the index
+ * @param sizeBytes size of one replica, without the index and without the parts that it shares with
+ *     its base
+ * @param base the snapshot from which it was derived, which may have been deleted since
  * @param user who loaded it
  * @param notes what the user should know about how the input was read
  */
@@ -30,6 +32,7 @@ public record Snapshot(
     String indexState,
     @Nullable String indexJobId,
     long indexSizeBytes,
+    @Nullable String base,
     String user,
     String createdAt,
     List<String> notes) {}

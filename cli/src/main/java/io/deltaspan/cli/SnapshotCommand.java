@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "List, show, reindex and delete snapshots.",
+    description = "List, show, derive, reindex and delete snapshots.",
+    subcommands = DeriveCommand.class,
     synopsisSubcommandLabel = "COMMAND",
     footer = {"%nExample:", "  deltaspan snapshot show roads --json"})
 final class SnapshotCommand extends BaseCommand {

@@ -76,6 +76,18 @@ public record EdgeBatch(
     return new EdgeBatch(newSources, newTargets, weights, edgeIds, arcCodes);
   }
 
+  /**
+   * Returns a new column with the weight of each row's forward or reverse arc, or {@link #NO_ARC}.
+   */
+  public long[] listWeights(boolean reverse) {
+    long[] arcWeights = new long[weights.length];
+    for (int row = 0; row < weights.length; row++) {
+      arcWeights[row] =
+          ArcCodes.decodeWeight(weights[row], arcCodes == null ? 0 : arcCodes[row], reverse);
+    }
+    return arcWeights;
+  }
+
   public int getEdgeCount() {
     return sources.length;
   }

@@ -309,6 +309,13 @@ class ReleasedClusterTest {
     OracleAssertions.assertForest(cluster, cluster.runJob("mst", "roads"), readGraph("roads"));
   }
 
+  @Test
+  @Order(8)
+  void derivesFromAnOldSnapshot() throws IOException {
+    DerivedSnapshotTest.ChangedGraph changed = new DerivedSnapshotTest.ChangedGraph(readGraph("roads"), 1);
+    changed.assertResults(cluster, changed.deriveSnapshot(cluster, "roads", 2));
+  }
+
   private void runDepots(String name, int depotCount) throws IOException {
     TestGraph graph = readGraph(name);
     List<String> depots =

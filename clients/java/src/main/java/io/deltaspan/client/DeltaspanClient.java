@@ -1,6 +1,7 @@
 package io.deltaspan.client;
 
 import io.deltaspan.api.CatalogRebuild;
+import io.deltaspan.api.Change;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.DashboardToken;
 import io.deltaspan.api.DashboardTokenRequest;
@@ -35,7 +36,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -127,7 +130,42 @@ public final class DeltaspanClient {
   /** If {@code isServerSide}, the nodes read {@code paths} from their import directories. */
   public SnapshotLoad prepareLoad(
       List<Path> paths, boolean isServerSide, LoadOptions options, ProgressListener listener) {
-    return new SnapshotLoad(this, transport, paths, isServerSide, options, listener);
+    return new SnapshotLoad(
+        this,
+        transport,
+        List.of(new SnapshotLoad.InputPaths(null, paths)),
+        isServerSide,
+        options,
+        listener);
+  }
+
+  /**
+   * Uploads local files of changes, and waits until the snapshot derived from {@code base} is
+   * durable.
+   */
+  public Job deriveSnapshot(
+      String base,
+      Map<Change, List<Path>> changes,
+      LoadOptions options,
+      ProgressListener listener) {
+    try (SnapshotLoad load = prepareDerivation(base, changes, false, options, listener)) {
+      return load.createSnapshot();
+    }
+  }
+
+  /** Like {@link #prepareLoad}, for a snapshot that applies {@code changes} to {@code base}. */
+  public SnapshotLoad prepareDerivation(
+      String base,
+      Map<Change, List<Path>> changes,
+      boolean isServerSide,
+      LoadOptions options,
+      ProgressListener listener) {
+    List<SnapshotLoad.InputPaths> paths =
+        new TreeMap<>(changes)
+            .entrySet().stream()
+                .map(entry -> new SnapshotLoad.InputPaths(entry.getKey(), entry.getValue()))
+                .toList();
+    return new SnapshotLoad(this, transport, paths, isServerSide, options.withBase(base), listener);
   }
 
   public Job submitLoad(LoadRequest request) {

@@ -81,6 +81,18 @@ public record LoadOptions(LoadRequest request) {
     return withField("priority", priority);
   }
 
+  public LoadOptions withUpdateColumns(@Nullable List<String> columns) {
+    return withField("update_columns", columns);
+  }
+
+  public LoadOptions withRemoveColumns(@Nullable List<String> columns) {
+    return withField("remove_columns", columns);
+  }
+
+  LoadOptions withBase(String base) {
+    return withField("base", base);
+  }
+
   public LoadRequest createRequest(List<LoadRequest.InputFile> files) {
     return request.withField("files", files);
   }

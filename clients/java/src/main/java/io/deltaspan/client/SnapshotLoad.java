@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobQuery;
@@ -11,6 +12,8 @@ import io.deltaspan.tables.ContentDigest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One load of local or imported files. It keeps the copies of pipes until it is closed. */
 public final class SnapshotLoad implements AutoCloseable {
@@ -19,18 +22,24 @@ public final class SnapshotLoad implements AutoCloseable {
    */
   private static final int MAX_ATTEMPT_COUNT = 100;
 
+  /** The files of a load, or those of one change of a derivation. */
+  record InputPaths(@Nullable Change change, List<Path> paths) {}
+
   private final DeltaspanClient client;
   private final FailoverTransport transport;
-  private final List<Path> paths;
+  private final List<InputPaths> paths;
   private final boolean isServerSide;
   private final LoadOptions options;
   private final ProgressListener listener;
   private final List<InputSource> inputs = new ArrayList<>();
 
+  /** The change of each of {@link #inputs}. */
+  private final List<@Nullable Change> changes = new ArrayList<>();
+
   SnapshotLoad(
       DeltaspanClient client,
       FailoverTransport transport,
-      List<Path> paths,
+      List<InputPaths> paths,
       boolean isServerSide,
       LoadOptions options,
       ProgressListener listener) {
@@ -55,11 +64,18 @@ public final class SnapshotLoad implements AutoCloseable {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, "snapshot '" + options.name() + "' already exists");
     }
+    if (options.request().base() != null) {
+      var _ = client.getSnapshot(options.request().base());
+    }
     for (int attempt = 1; ; attempt++) {
       try {
-        return runJob(
+        List<LoadRequest.InputFile> files =
             new ChunkUploader(transport)
-                .uploadFiles(openInputs(), listServingAddresses(), attempt > 1, listener));
+                .uploadFiles(openInputs(), listServingAddresses(), attempt > 1, listener);
+        return runJob(
+            IntStream.range(0, files.size())
+                .mapToObj(index -> files.get(index).withChange(changes.get(index)))
+                .toList());
       } catch (DeltaspanException failure) {
         if (failure.getCode() != ErrorCode.INPUT_LOST || attempt == MAX_ATTEMPT_COUNT) {
           throw failure;
@@ -109,13 +125,24 @@ public final class SnapshotLoad implements AutoCloseable {
   }
 
   private List<LoadRequest.InputFile> listImports() {
-    return paths.stream().map(path -> new LoadRequest.InputFile(path.toString(), null)).toList();
+    return paths.stream()
+        .flatMap(
+            group ->
+                group.paths().stream()
+                    .map(
+                        path ->
+                            new LoadRequest.InputFile(path.toString(), null, null, group.change())))
+        .toList();
   }
 
   private List<InputSource> openInputs() {
     if (inputs.isEmpty()) {
-      InputSource.expandDirectories(paths, options.request())
-          .forEach(path -> inputs.add(InputSource.open(path)));
+      for (InputPaths group : paths) {
+        for (Path path : InputSource.expandDirectories(group.paths(), options.request())) {
+          inputs.add(InputSource.open(path));
+          changes.add(group.change());
+        }
+      }
     }
     return inputs;
   }

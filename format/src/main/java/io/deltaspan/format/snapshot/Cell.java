@@ -88,6 +88,15 @@ public record Cell(
     return Arrays.copyOf(sections.vertexIds().getPackedLongs(), sections.layout().ownedCount());
   }
 
+  /** Decodes only the ids of the rows. */
+  public static long[] decodeEdgeIds(byte[] content) {
+    ByteReader edges = CellSections.open(content).edges();
+    for (int column = 0; column < 3; column++) {
+      var _ = edges.getPackedView();
+    }
+    return edges.getPackedLongs();
+  }
+
   private Cell expandRows(long[] codes) {
     // An arc is twice its row, plus 1 if it leads from the target to the source.
     IntArrayList arcs = new IntArrayList(2 * codes.length);

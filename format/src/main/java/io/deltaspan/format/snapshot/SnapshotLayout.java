@@ -10,6 +10,8 @@ import io.deltaspan.format.WeightFormat;
  * @param cutEdgeCount edges that are stored in two cells
  * @param cellVertexCounts owned vertices of each cell
  * @param cellEdgeCounts stored edges of each cell
+ * @param directoryOverlayPart 0, or the part of a derived snapshot whose {@link DirectoryShard}
+ *     takes precedence over the shards
  */
 public record SnapshotLayout(
     boolean directed,
@@ -21,7 +23,34 @@ public record SnapshotLayout(
     long cutEdgeCount,
     int directoryShardCount,
     int[] cellVertexCounts,
-    int[] cellEdgeCounts) {
+    int[] cellEdgeCounts,
+    int directoryOverlayPart) {
+
+  /** Creates the layout of a snapshot without an overlay. */
+  public SnapshotLayout(
+      boolean directed,
+      WeightFormat weightFormat,
+      long vertexCount,
+      long edgeCount,
+      int hubCount,
+      long boundaryVertexCount,
+      long cutEdgeCount,
+      int directoryShardCount,
+      int[] cellVertexCounts,
+      int[] cellEdgeCounts) {
+    this(
+        directed,
+        weightFormat,
+        vertexCount,
+        edgeCount,
+        hubCount,
+        boundaryVertexCount,
+        cutEdgeCount,
+        directoryShardCount,
+        cellVertexCounts,
+        cellEdgeCounts,
+        0);
+  }
 
   public int countCells() {
     return cellVertexCounts.length;

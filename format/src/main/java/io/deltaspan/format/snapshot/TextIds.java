@@ -1,7 +1,10 @@
 package io.deltaspan.format.snapshot;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.LittleEndian;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -24,6 +27,17 @@ public record TextIds(int seed, int firstPart) {
       tail = tail << Byte.SIZE | (bytes[index] & 0xff);
     }
     return Hashing.mixBits(state ^ tail) >>> 1;
+  }
+
+  /** Adds a name of a derived snapshot, which cannot change the seed and so refuses a collision. */
+  public static void putName(Long2ObjectMap<String> nameOfKey, long key, String name) {
+    String other = nameOfKey.put(key, name);
+    if (other != null && !other.equals(name)) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "the hashes of the text ids '%s' and '%s' collide; rename one, or load the changed edge list"
+              .formatted(other, name));
+    }
   }
 
   public long computeKey(String name) {

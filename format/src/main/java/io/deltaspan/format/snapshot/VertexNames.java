@@ -4,6 +4,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -13,6 +14,16 @@ import java.util.stream.IntStream;
  */
 public record VertexNames(byte[] bytes, int[] offsets) {
   private static final int FORMAT_VERSION = 1;
+
+  public static VertexNames fromNames(List<String> names) {
+    ByteWriter output = new ByteWriter();
+    int[] offsets = new int[names.size() + 1];
+    for (int index = 0; index < names.size(); index++) {
+      byte[] name = names.get(index).getBytes(StandardCharsets.UTF_8);
+      offsets[index + 1] = output.putBytes(name, 0, name.length).getSize();
+    }
+    return new VertexNames(output.toByteArray(), offsets);
+  }
 
   public int getLength(int localIndex) {
     return offsets[localIndex + 1] - offsets[localIndex];

@@ -6,6 +6,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
@@ -14,6 +15,8 @@ import io.deltaspan.tables.edges.EndpointColumns.Name;
 import io.deltaspan.tables.edges.IdSpellings;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.ParsedChunk;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +64,52 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     names.findRespelledId().ifPresent(this::reportSpellings);
     names.assignKeys(chunks);
     return names;
+  }
+
+  /**
+   * Converts all ids to the type of a base snapshot. A collective call.
+   *
+   * @param textIds null if the base has integer ids
+   * @param nameOfKey receives the text ids of this worker's rows
+   */
+  void convertLikeBase(
+      @Nullable TextIds textIds,
+      boolean normalize,
+      SpillStore store,
+      Long2ObjectMap<String> nameOfKey) {
+    List<EndpointColumns> chunks =
+        input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList();
+    if (normalize) {
+      chunks.forEach(EndpointColumns::normalizeNames);
+    }
+    if (textIds == null) {
+      locateFirst(EndpointColumns::findText)
+          .filter(_ -> option != IdType.INTEGER)
+          .ifPresent(
+              id -> {
+                throw new DeltaspanException(
+                    ErrorCode.INVALID_INPUT,
+                    id.describe()
+                        + " is text, but the vertex ids of the base snapshot are integers");
+              });
+      refuseNonIntegers();
+      chunks.forEach(chunk -> chunk.convertToIntegers(option == IdType.INTEGER));
+      return;
+    }
+    refuseCommentedRows();
+    checkMissingValues();
+    NameDictionary.collectNames(worker, store, chunks)
+        .findRespelledId()
+        .ifPresent(this::reportSpellings);
+    for (EndpointColumns chunk : chunks) {
+      chunk.forEachName(
+          (bytes, start, end) ->
+              TextIds.putName(
+                  nameOfKey,
+                  TextIds.computeKey(textIds.seed(), bytes, start, end),
+                  new String(bytes, start, end - start, StandardCharsets.UTF_8)));
+      chunk.convertToKeys(textIds.seed());
+    }
   }
 
   private void refuseNonIntegers() {

@@ -61,10 +61,21 @@ final class InputColumns {
     return findPart(part -> part.layout().hasEdgeIds()).isPresent();
   }
 
+  /** Returns the header name of each role that has a column, or an empty string. */
+  Map<ColumnRole, String> listNames() {
+    Map<ColumnRole, String> names = new EnumMap<>(ColumnRole.class);
+    parts.forEach(
+        part ->
+            part.layout()
+                .roles()
+                .forEach(role -> names.putIfAbsent(role, part.layout().getColumnName(role))));
+    names.remove(ColumnRole.IGNORED);
+    return names;
+  }
+
   /** Throws unless the parts agree in their optional columns, their unit and their order. */
   void validateAgreement(ColumnResolver resolver) {
-    for (ColumnRole role :
-        List.of(ColumnRole.EDGE_ID, ColumnRole.REVERSE_WEIGHT, ColumnRole.DIRECTION)) {
+    for (ColumnRole role : resolver.listUniformRoles()) {
       Optional<Part> with = findPart(part -> part.layout().hasColumn(role));
       Optional<Part> without = findPart(part -> !part.layout().hasColumn(role));
       if (with.isPresent() && without.isPresent()) {

@@ -12,6 +12,7 @@ import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The first phase of a load whose edges come from a generator. */
 public final class InputGenerator {
@@ -50,6 +51,6 @@ public final class InputGenerator {
     if (format.float64()) {
       format = WeightFormatSelector.selectExactSums(exchange, span, notes);
     }
-    return new LoadedEdges(chunks, VertexRange.EMPTY, format, false, null, notes);
+    return new LoadedEdges(chunks, VertexRange.EMPTY, format, false, null, notes, Map.of());
   }
 }

@@ -24,7 +24,7 @@ import java.util.List;
  */
 public final class InputReader {
 
-  private static final int MAX_NOTED_FILE_COUNT = 5;
+  static final int MAX_NOTED_FILE_COUNT = 5;
 
   /** What a worker needs from its node, and the node of every worker of the step. */
   public record NodeContext(
@@ -45,6 +45,7 @@ public final class InputReader {
         new ColumnResolver(request.columns(), options.defaultWeight() != null);
     ParsedInput input = parseFiles(worker, request, resolver, options, context, memory);
     input.validateRows(request.expectedEdgeCount());
+    input.requireRows();
     InputColumns columns = input.getColumns();
     columns.validateAgreement(resolver);
     memory.reserveCapacity(0, input.getRowCount());
@@ -70,10 +71,11 @@ public final class InputReader {
     }
     EdgeBalancer.balanceEdges(exchange, chunks, memory.store());
     columns.describeColumns().ifPresent(notes::add);
-    return new LoadedEdges(chunks, declaredVertices, format, directed, names, List.copyOf(notes));
+    return new LoadedEdges(
+        chunks, declaredVertices, format, directed, names, List.copyOf(notes), columns.listNames());
   }
 
-  private static ParsedInput parseFiles(
+  static ParsedInput parseFiles(
       Worker worker,
       LoadRequest request,
       ColumnResolver resolver,

@@ -10,6 +10,7 @@ import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightOptions;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Checks a load request at its submission. */
 public final class LoadRequestValidator {
@@ -37,9 +38,27 @@ public final class LoadRequestValidator {
       }
     }
     requireInput(
-        request.columns() == null || request.columns().stream().allMatch(Objects::nonNull),
+        Stream.of(request.columns(), request.updateColumns(), request.removeColumns())
+            .filter(Objects::nonNull)
+            .flatMap(List::stream)
+            .allMatch(Objects::nonNull),
         "columns must not contain null");
-    var _ = new ColumnResolver(request.columns(), request.defaultWeight() != null);
+    requireInput(
+        request.files().stream()
+            .allMatch(file -> (file.change() == null) == (request.base() == null)),
+        "each file needs a change if the request has a base, and else must have none");
+    if (request.base() == null) {
+      requireInput(
+          request.updateColumns() == null && request.removeColumns() == null,
+          "update_columns and remove_columns need a base");
+      var _ = new ColumnResolver(request.columns(), request.defaultWeight() != null);
+    } else {
+      requireInput(
+          request.directed() == null
+              && request.expectedEdgeCount() == null
+              && !parseValueOptions(request).weights().float64(),
+          "a derived snapshot has the direction and the arithmetic of its base, and takes no directed, weight_type or expected_edge_count");
+    }
     var _ = parseValueOptions(request);
     requireInput(
         request.expectedEdgeCount() == null || request.expectedEdgeCount() >= 0,

@@ -3,7 +3,9 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.partition.EdgeChunk;
+import io.deltaspan.tables.edges.ColumnRole;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param declaredVertices ids that are vertices even if no edge names them
  * @param names null if the vertex ids are integers; else the chunks hold the keys of names
  * @param notes what the user should know about how the input was interpreted
+ * @param columnNames the header name of each role that has a column, or an empty string
  */
 public record LoadedEdges(
     List<EdgeChunk> chunks,
@@ -21,4 +24,5 @@ public record LoadedEdges(
     WeightFormat weightFormat,
     boolean directed,
     @Nullable NameDictionary names,
-    List<String> notes) {}
+    List<String> notes,
+    Map<ColumnRole, String> columnNames) {}

@@ -108,7 +108,7 @@ final class ParsedInput {
         : InvalidRowException.describeLine(name, number);
   }
 
-  /** Throws, on all workers, for the first bad row or truncated file, or if there are no rows. */
+  /** Throws, on all workers, for the first bad row or truncated file. */
   void validateRows(@Nullable Long expectedRowCount) {
     ownChunks.forEach(
         (chunk, parsed) -> {
@@ -144,6 +144,9 @@ final class ParsedInput {
           "the input has %d data rows, but --expected-edge-count is %d"
               .formatted(getRowCount(), expectedRowCount));
     }
+  }
+
+  void requireRows() {
     if (getRowCount() == 0) {
       String name = plan.getFileCount() == 1 ? plan.getFile(0).getName() : "the input";
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, name + " contains no edges");

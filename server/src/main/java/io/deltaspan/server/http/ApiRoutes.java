@@ -77,6 +77,11 @@ public record ApiRoutes(
             declareSubmission("Load", "Loads files as a snapshot.")
                 .serveJson(
                     LoadRequest.class, BodyLimit.FILES, createHandler(submitter::submitLoad)),
+            declareSubmission(
+                    "Derive",
+                    "Derives a snapshot from a base and files of changes. The job has the kind load.")
+                .serveJson(
+                    LoadRequest.class, BodyLimit.FILES, createHandler(submitter::submitDerive)),
             declareSubmission("Generate", "Generates a snapshot.")
                 .serveJson(
                     GenerateRequest.class,

@@ -24,6 +24,10 @@ record Footprint(long memoryBytes, long diskBytes) {
     return new Footprint(INDEX_MEMORY_PER_EDGE * edgeCount, INDEX_BYTES_PER_EDGE * edgeCount);
   }
 
+  Footprint scaleDisk(double factor) {
+    return new Footprint(memoryBytes, (long) (factor * diskBytes));
+  }
+
   static Footprint estimateSssp(SnapshotLayout layout, int sourceCount, boolean indexed) {
     long storedCount =
         indexed ? layout.boundaryVertexCount() + layout.hubCount() : layout.vertexCount();

@@ -115,12 +115,20 @@ public record JobSubmitter(
         request,
         submission -> {
           long inputBytes = LoadRequestValidator.validateRequest(request, imports);
+          if (request.base() != null) {
+            return prepareDerivation(submission, request, inputBytes);
+          }
           return prepareLoad(
               submission,
               request.name(),
               inputBytes / ESTIMATED_ROW_BYTES,
               new LoadSpec(request, null));
         });
+  }
+
+  public JobRecord submitDerive(Caller caller, LoadRequest request) {
+    requireField("base", request.base());
+    return submitLoad(caller, request);
   }
 
   public JobRecord submitGenerate(Caller caller, GenerateRequest request) {
@@ -240,6 +248,41 @@ public record JobSubmitter(
 
   private static JobRequest prepareLoad(
       Submission submission, String name, long edgeCount, LoadSpec spec) {
+    return prepareBuild(
+        submission,
+        name,
+        0,
+        Footprint.estimateLoad(edgeCount),
+        Footprint.estimateIndex(edgeCount),
+        spec);
+  }
+
+  private JobRequest prepareDerivation(
+      Submission submission, LoadRequest request, long inputBytes) {
+    SnapshotRecord base = control.getSnapshot(requireField("base", request.base()));
+    SnapshotLayout layout = LoadDetail.decodeLayout(base);
+    // A change takes at least two bytes, and rewrites at most two cells.
+    double changedShare = Math.min(1, (double) inputBytes / layout.countCells());
+    return prepareBuild(
+        submission,
+        request.name(),
+        base.load().artifactId(),
+        Footprint.estimateLoad(layout.edgeCount() + inputBytes / ESTIMATED_ROW_BYTES)
+            .scaleDisk(changedShare),
+        Footprint.estimateIndex(layout.edgeCount()).scaleDisk(changedShare),
+        new LoadSpec(request, null));
+  }
+
+  /**
+   * Returns the load or, with a {@code baseId} other than 0, the derivation, with its index build.
+   */
+  private static JobRequest prepareBuild(
+      Submission submission,
+      String name,
+      long baseId,
+      Footprint footprint,
+      Footprint indexFootprint,
+      LoadSpec spec) {
     if (!SNAPSHOT_NAME.matcher(requireField("name", name)).matches()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
@@ -249,10 +292,8 @@ public record JobSubmitter(
     }
     JobRequest index =
         new Submission(submission.caller(), JobKind.INDEX, 0, submission.priority())
-            .createRequest(
-                name, 0, null, null, false, Footprint.estimateIndex(edgeCount), Map.of());
-    return submission.createRequest(
-        name, 0, null, index, false, Footprint.estimateLoad(edgeCount), spec);
+            .createRequest(name, 0, null, null, false, indexFootprint, Map.of());
+    return submission.createRequest(name, baseId, null, index, false, footprint, spec);
   }
 
   private JobRequest prepareReindex(Submission submission, String name) {

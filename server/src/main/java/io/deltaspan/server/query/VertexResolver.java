@@ -47,13 +47,14 @@ public final class VertexResolver {
 
     /** Returns the name of the vertex with {@code key}, which must exist. */
     public String findName(SnapshotLayout layout, long key) {
-      long address = parts.getDecoded(layout.getDirectoryPart(key), SHARD).findAddress(key);
+      long address = DirectoryShard.openLookup(parts, layout.getDirectoryPart(key), layout.directoryOverlayPart()).applyAsLong(key);
       return getNames(VertexAddress.getCellIndex(address))
           .getName(VertexAddress.getLocalIndex(address));
     }
   }
 
-  private record Lookup(BlobId part, long[] values) {}
+  /** {@code overlayPart} is that of the snapshot's directory. */
+private record Lookup(BlobId part, long[] values, int overlayPart) {}
 
   /**
    * Takes the answer for the caller's value at {@code index} from its {@code position} in a call.
@@ -66,8 +67,7 @@ public final class VertexResolver {
       RpcMethod.forJson("query.resolve", Lookup.class, long[].class);
   private static final RpcMethod<Lookup, String[]> READ_NAMES =
       RpcMethod.forJson("query.names", Lookup.class, String[].class);
-  private static final PartSource.Decoder<DirectoryShard.Packed> SHARD =
-      new PartSource.Decoder<>(DirectoryShard::open, DirectoryShard.Packed::memoryBytes);
+  
   private static final PartSource.Decoder<VertexNames> NAMES =
       new PartSource.Decoder<>(VertexNames::decode, VertexNames::getMemoryBytes);
   private static final int MAX_NAMED_IDS = 10;
@@ -89,8 +89,8 @@ public final class VertexResolver {
         .register(
             RESOLVE,
             lookup -> {
-              DirectoryShard.Packed shard = readPart(lookup.part(), SHARD);
-              return Arrays.stream(lookup.values()).map(shard::findAddress).toArray();
+              PartSource parts = artifacts.openArtifact(lookup.part().artifactId());
+return Arrays.stream(lookup.values()).map(limiter.runQuery(() -> DirectoryShard.openLookup(parts, lookup.part().partIndex(), lookup.overlayPart()))).toArray();
             });
     caller
         .getEndpoint()
@@ -200,7 +200,8 @@ public final class VertexResolver {
       }
       batch.add(index);
     }
-    Iterator<IntArrayList> answeredBatches = batches.iterator();
+    int overlayPart = LoadDetail.decodeLayout(snapshot).directoryOverlayPart();
+Iterator<IntArrayList> answeredBatches = batches.iterator();
     OrderedWindow.runCalls(
         batches.iterator(),
         MAX_PENDING_VALUE_COUNT / batches.stream().mapToInt(List::size).max().orElse(1),
@@ -208,7 +209,7 @@ public final class VertexResolver {
           long[] batchValues = batch.intStream().mapToLong(index -> values[index]).toArray();
           BlobId part =
               new BlobId(snapshot.load().artifactId(), partOfValue.applyAsInt(batchValues[0]));
-          return caller.callHolder(part, method, new Lookup(part, batchValues));
+          return caller.callHolder(part, method, new Lookup(part, batchValues, overlayPart));
         },
         response -> {
           IntArrayList batch = answeredBatches.next();

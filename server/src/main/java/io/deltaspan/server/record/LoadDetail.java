@@ -4,7 +4,9 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.ingest.input.LoadFingerprint;
+import io.deltaspan.tables.edges.ColumnRole;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +14,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param textIds null if the vertex ids are integers
  * @param fingerprint null if the graph was generated, or loaded before fingerprints were recorded
+ * @param columnNames the header name of each role that had a column; null in release 0.1.0
+ * @param derivation null unless the snapshot was derived
  */
 public record LoadDetail(
     SnapshotLayout layout,
     @Nullable TextIds textIds,
     List<String> notes,
-    @Nullable LoadFingerprint fingerprint) {
+    @Nullable LoadFingerprint fingerprint,
+    @Nullable Map<ColumnRole, String> columnNames,
+    @Nullable Derivation derivation) {
+
+  /**
+   * What a derived snapshot keeps of its history.
+   *
+   * @param base the name that its base had
+   * @param maxEdgeId the largest id of an edge that it or one of its bases has had
+   * @param normalizesIds whether the spellings of a vertex id are merged
+   */
+  public record Derivation(String base, long maxEdgeId, boolean normalizesIds) {}
+
+  public boolean normalizesIds() {
+    return (derivation != null && derivation.normalizesIds())
+        || (fingerprint != null && fingerprint.options().containsKey("normalize_ids"));
+  }
+
   public static LoadDetail decode(SnapshotRecord snapshot) {
     return StepOutput.decodeDetail(snapshot.load(), LoadDetail.class);
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Assigns a role to each column, from a file's header and the {@code --columns} option. A role that
  * the option leaves open goes to the one column whose name means it; two such columns are an error.
  */
-public final class ColumnResolver {
+public sealed class ColumnResolver permits ChangeColumnResolver {
   static final List<ColumnRole> DEFAULT_ROLES = List.of(SOURCE, TARGET, WEIGHT);
   static final List<ColumnRole> ENDPOINT_ROLES = List.of(SOURCE, TARGET);
   static final String UNIT_WEIGHT_HINT = "pass --default-weight 1 to give every edge the weight 1";
@@ -38,11 +38,16 @@ public final class ColumnResolver {
 
   /** Checks the syntax of {@code columns}, the entries of the option, if it was given. */
   public ColumnResolver(@Nullable List<String> columns, boolean weightOptional) {
-    this.weightOptional = weightOptional;
-    option =
+    this(
         new ColumnOption(
             Objects.requireNonNullElse(columns, List.of()),
-            weightOptional ? ENDPOINT_ROLES : DEFAULT_ROLES);
+            weightOptional ? ENDPOINT_ROLES : DEFAULT_ROLES),
+        weightOptional);
+  }
+
+  ColumnResolver(ColumnOption option, boolean weightOptional) {
+    this.option = option;
+    this.weightOptional = weightOptional;
   }
 
   ColumnOption getOption() {
@@ -51,6 +56,11 @@ public final class ColumnResolver {
 
   boolean isWeightOptional() {
     return weightOptional;
+  }
+
+  /** Returns the optional roles that all files of a table must have, or none. */
+  public List<ColumnRole> listUniformRoles() {
+    return List.of(EDGE_ID, REVERSE_WEIGHT, DIRECTION);
   }
 
   /** Returns whether two names are one weight: equal, both generic, or listed as in km|dist_km. */
@@ -79,6 +89,15 @@ public final class ColumnResolver {
 
   /** Returns the role of each column of {@code table}. */
   List<ColumnRole> resolveRoles(Table table) {
+    List<ColumnRole> roles = assignListedRoles(table);
+    if (!table.getHeader().isEmpty()) {
+      new Recognition(table, roles).completeRoles();
+    }
+    return roles;
+  }
+
+  /** Returns the roles that the option gives, or the default ones of a table without a header. */
+  final List<ColumnRole> assignListedRoles(Table table) {
     List<String> header = table.getHeader();
     if (header.isEmpty() && !option.getNamesByRole().isEmpty()) {
       throw new InvalidRowException(
@@ -95,9 +114,7 @@ public final class ColumnResolver {
     option
         .getNamesByRole()
         .forEach((role, name) -> ColumnOption.assignRole(roles, header, name, role));
-    if (!header.isEmpty()) {
-      new Recognition(table, roles).completeRoles();
-    }
+
     return roles;
   }
 
@@ -114,7 +131,7 @@ public final class ColumnResolver {
     return roles;
   }
 
-  private List<ColumnRole> getDefaultRoles(int columnCount) {
+  List<ColumnRole> getDefaultRoles(int columnCount) {
     if (columnCount > DEFAULT_ROLES.size()) {
       throw new InvalidRowException(
           "the file has "
@@ -260,15 +277,21 @@ public final class ColumnResolver {
     }
 
     private void selectColumn(ColumnRole role, List<Integer> candidates) {
-      if (candidates.size() > 1) {
-        throw new InvalidRowException(
-            "each of the columns %s could be the %s; choose one with --columns %2$s=NAME%s"
-                .formatted(
-                    ColumnNames.quoteNames(header, candidates),
-                    role.getName(),
-                    DEFAULT_ROLES.contains(role) ? "" : ", or none with " + role.getName() + "=-"));
-      }
-      candidates.forEach(index -> roles.set(index, role));
+      assignCandidate(header, roles, role, candidates);
     }
+  }
+
+  /** Gives {@code role} to the one candidate, if there is one. */
+  static void assignCandidate(
+      List<String> header, List<ColumnRole> roles, ColumnRole role, List<Integer> candidates) {
+    if (candidates.size() > 1) {
+      throw new InvalidRowException(
+          "each of the columns %s could be the %s; choose one with --columns %2$s=NAME%s"
+              .formatted(
+                  ColumnNames.quoteNames(header, candidates),
+                  role.getName(),
+                  DEFAULT_ROLES.contains(role) ? "" : ", or none with " + role.getName() + "=-"));
+    }
+    candidates.forEach(index -> roles.set(index, role));
   }
 }

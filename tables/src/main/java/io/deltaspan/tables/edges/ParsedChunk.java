@@ -173,6 +173,11 @@ public final class ParsedChunk {
 
   /** Completes the columns after the last row, and returns this chunk. */
   ParsedChunk finishRows() {
+    // The Parquet reader adds no endpoints for a table of changes.
+    if (sources.isEmpty() && targets.isEmpty()) {
+      sources.size(edgeIds.getValues().size());
+      targets.size(sources.size());
+    }
     if (!hasWeights) {
       weights.addDefaults(getRowCount());
     }

@@ -30,10 +30,14 @@ final class RecordParser {
       return true;
     }
     List<String> fields = layout.separator().splitLeniently(line);
-    return ColumnResolver.DEFAULT_ROLES.stream()
-        .map(layout.roles()::indexOf)
-        .filter(index -> index >= 0)
-        .anyMatch(index -> index >= fields.size() || !NumberParser.isNumeric(fields.get(index)));
+    return (layout.hasColumn(ColumnRole.SOURCE)
+            ? ColumnResolver.DEFAULT_ROLES
+            : List.of(ColumnRole.EDGE_ID))
+        .stream()
+            .map(layout.roles()::indexOf)
+            .filter(index -> index >= 0)
+            .anyMatch(
+                index -> index >= fields.size() || !NumberParser.isNumeric(fields.get(index)));
   }
 
   /** Returns whether {@code comment} would be a row if its first field were a text id. */
@@ -108,6 +112,10 @@ final class RecordParser {
 
   private long parseId(String record, List<String> fields, ColumnRole role) {
     int column = layout.roles().indexOf(role);
+    // A table of changes has no endpoints.
+    if (column < 0) {
+      return 0;
+    }
     String field = fields.get(column);
     return role == ColumnRole.EDGE_ID || layout.isGraphFormat()
         ? NumberParser.parseId(field, role)

@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param defaultWeight the weight of a row that has none
  * @param skipsMissingWeights whether a row without a weight is skipped
  * @param directionValues the meanings that the user gave to lower-case values of a direction column
+ * @param allowsAbsentArcs whether weights are read as if the file had a reverse_weight column
  */
 public record ValueOptions(
     WeightOptions weights,
     @Nullable Boolean decimalComma,
     @Nullable BigDecimal defaultWeight,
     boolean skipsMissingWeights,
-    Map<String, Direction> directionValues) {
+    Map<String, Direction> directionValues,
+    boolean allowsAbsentArcs) {
   private static final Pattern DIRECTION_ENTRY =
       Pattern.compile("(?i)(.*)=\\s*(forward|backward|both|none)\\s*");
 
@@ -52,7 +54,13 @@ public record ValueOptions(
         decimalSeparator == null ? null : decimalSeparator.equals(","),
         defaultWeight == null ? null : parseDefaultWeight(defaultWeight),
         skipMissingWeights,
-        directionValues == null ? Map.of() : parseDirectionValues(directionValues));
+        directionValues == null ? Map.of() : parseDirectionValues(directionValues),
+        false);
+  }
+
+  public ValueOptions allowAbsentArcs() {
+    return new ValueOptions(
+        weights, decimalComma, defaultWeight, skipsMissingWeights, directionValues, true);
   }
 
   private static Map<String, Direction> parseDirectionValues(List<String> entries) {

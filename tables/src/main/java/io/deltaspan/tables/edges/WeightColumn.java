@@ -203,7 +203,7 @@ public final class WeightColumn {
   }
 
   /** Returns the double nearest to a weight. */
-  static double convertToDouble(long mantissa, int decimalCount) {
+  public static double convertToDouble(long mantissa, int decimalCount) {
     if (decimalCount == INEXACT) {
       return Double.longBitsToDouble(mantissa);
     }

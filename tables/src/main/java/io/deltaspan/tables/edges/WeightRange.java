@@ -43,14 +43,23 @@ public record WeightRange(long[] maxMantissas) {
    */
   public boolean fitsFixedPoint(WeightOptions options, long edgeCount) {
     int decimalCount = getMaxDecimalCount();
-    long limit = WeightFormat.OVERFLOW - 1;
-    if (decimalCount > 0 && options.roundedDecimalCount() == null) {
-      limit = Math.min(MAX_SCALED_DECIMAL, limit / Math.clamp(edgeCount, 1, HEADROOM_EDGE_COUNT));
-    }
+    long limit =
+        findMaxMantissa(decimalCount > 0 && options.roundedDecimalCount() == null, edgeCount);
     return decimalCount != INEXACT
         && getMaxWeight(getDecimalCountOfLargestWeight())
                 .compareTo(BigDecimal.valueOf(limit, decimalCount))
             <= 0;
+  }
+
+  /**
+   * Returns the largest scaled weight that fixed point accepts in a graph of {@code edgeCount}
+   * edges.
+   */
+  public static long findMaxMantissa(boolean needsHeadroom, long edgeCount) {
+    long limit = WeightFormat.OVERFLOW - 1;
+    return needsHeadroom
+        ? Math.min(MAX_SCALED_DECIMAL, limit / Math.clamp(edgeCount, 1, HEADROOM_EDGE_COUNT))
+        : limit;
   }
 
   private IntStream findDecimalCounts() {

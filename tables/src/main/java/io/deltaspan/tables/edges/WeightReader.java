@@ -35,7 +35,7 @@ public final class WeightReader {
     this.role = role;
     this.options = options;
     decimalComma = Objects.requireNonNullElse(options.decimalComma(), layout.decimalComma());
-    hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
+    hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT) || options.allowsAbsentArcs();
     column = new WeightColumn(options.weights(), capacity);
   }
 
@@ -120,8 +120,12 @@ public final class WeightReader {
     }
   }
 
-  /** Gives the default weight to all rows of a chunk that has no weight column. */
+  /**
+   * Gives the default weight to all rows of a chunk that has no weight column. A table of changes
+   * needs none.
+   */
   void addDefaults(int rowCount) {
-    column.fillWeights(Objects.requireNonNull(options.defaultWeight()), rowCount);
+    column.fillWeights(
+        Objects.requireNonNullElse(options.defaultWeight(), BigDecimal.ZERO), rowCount);
   }
 }

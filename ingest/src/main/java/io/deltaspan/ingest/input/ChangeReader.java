@@ -1,0 +1,155 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.api.Change;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WeightSpan;
+import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.edges.ChangeColumnResolver;
+import io.deltaspan.tables.edges.ColumnResolver;
+import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.edges.ParsedRows;
+import io.deltaspan.tables.edges.ValueOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Reads the files of a derivation with the parsers and checks of a load.
+ *
+ * @param notes receives what the user should know about how the files were interpreted
+ */
+public record ChangeReader(
+    Worker worker,
+    InputReader.NodeContext context,
+    LoadMemory memory,
+    BaseSnapshot base,
+    List<String> notes) {
+  /** An added edge is an object with its endpoints, while it is routed and while it is stored. */
+  public static final int BYTES_PER_ADDED_EDGE = 400;
+
+  /** Returns a table for each change that has rows in the validated {@code request}. Collective. */
+  public List<ChangeTable> readTables(LoadRequest request) {
+    InputScanner.requireFinalNewlines(worker.getExchange(), request, context);
+    List<ChangeTable> tables = new ArrayList<>();
+    for (Change change : Change.values()) {
+      LoadRequest selected =
+          request.selectChange(change).withField("directed", base.layout().directed());
+      if (base.layout().weightFormat().float64() && request.weightDecimals() == null) {
+        selected = selected.withField("weight_type", "float64");
+      }
+      if (!selected.files().isEmpty()) {
+        readTable(change, selected).ifPresent(tables::add);
+      }
+    }
+    return tables;
+  }
+
+  private Optional<ChangeTable> readTable(Change change, LoadRequest request) {
+    Exchange exchange = worker.getExchange();
+    ValueOptions options = LoadRequestValidator.parseValueOptions(request);
+    if (change == Change.UPDATE_WEIGHTS
+        && base.columnNames().containsKey(ColumnRole.REVERSE_WEIGHT)) {
+      options = options.allowAbsentArcs();
+    }
+    ColumnResolver resolver =
+        change == Change.ADD_EDGES
+            ? new ColumnResolver(request.columns(), options.defaultWeight() != null)
+            : new ChangeColumnResolver(
+                request.columns(), change == Change.UPDATE_WEIGHTS, base.columnNames());
+    ParsedInput input = InputReader.parseFiles(worker, request, resolver, options, context, memory);
+    try { input.validateRows(null); } catch (DeltaspanException failure) {
+ // Only an edge list can do without its id column.
+ throw change == Change.ADD_EDGES ? failure : new DeltaspanException(failure.getCode(), String.valueOf(failure.getMessage()).replaceFirst("; to number the edges by row.*", ""), failure); }
+    notes.addAll(input.listLayoutNotes(InputReader.MAX_NOTED_FILE_COUNT));
+    if (input.getRowCount() == 0) {
+      return Optional.empty();
+    }
+    input.getColumns().validateAgreement(resolver);
+    new NotationValidator(exchange, input, options).validateNotations(notes);
+    WeightFormat format =
+        new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
+    ChangeTable table = new ChangeTable(change, format, exchange, input);
+    if (change == Change.ADD_EDGES) {
+      collectEdges(request, input, table);
+    } else {
+      collectRows(input, table);
+    }
+    input.getColumns().describeColumns().ifPresent(columns -> notes.add(change + " " + columns));
+    return Optional.of(table);
+  }
+
+  private void collectRows(ParsedInput input, ChangeTable table) {
+    if (table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT) && !base.layout().directed()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "the base snapshot is undirected, so its edges cannot have a reverse_weight");
+    }
+    SpillStore store = memory.store();
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) -> {
+              worker.getExchange().checkAborted();
+              ParsedRows rows = parsed.takeBatch(table.format, 0);
+              table.addRows(
+                  chunk,
+                  parsed,
+                  new ChangeTable.Rows(
+                      store.storeLongs(rows.edgeIds()),
+                      table.columnNames.containsKey(ColumnRole.WEIGHT)
+                          ? store.storeLongs(rows.weights())
+                          : null,
+                      rows.reverseWeights() == null
+                          ? null
+                          : store.storeLongs(rows.reverseWeights())));
+            });
+  }
+
+  private void collectEdges(LoadRequest request, ParsedInput input, ChangeTable table) {
+    requireCapacity(
+        "added edges",
+        table.rowCount,
+        memory.budgetBytes() * worker.getExchange().getWorkerCount());
+    boolean directed = input.resolveDirected(request.directed());
+    IdType idType = IdType.parse(request.idType());
+    new IdTypeSelector(worker, input, idType, notes)
+        .convertLikeBase(
+            base.textIds(),
+            Boolean.TRUE.equals(request.normalizeIds()),
+            memory.store(),
+            table.vertexNames);
+    if (input.getColumns().hasEdgeIds()) {
+      input
+          .getOwnChunks()
+          .forEach(
+              (chunk, parsed) ->
+                  table.addRows(
+                      chunk,
+                      parsed,
+                      new ChangeTable.Rows(
+                          memory.store().storeLongs(parsed.getEdgeIds().toLongArray()),
+                          null,
+                          null)));
+    }
+    new ArcCollector(worker.getExchange(), input, request, directed)
+        .collectEdges(table.format, memory.store(), new WeightSpan(), notes)
+        .forEach(chunk -> table.addedEdges.add(chunk.takeBatch()));
+  }
+
+  /** Throws {@code INSUFFICIENT_CAPACITY} if so many added edges exceed {@code budgetBytes}. */
+  public static void requireCapacity(String subject, long edgeCount, long budgetBytes) {
+    if (edgeCount > budgetBytes / BYTES_PER_ADDED_EDGE) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "the derivation has %d %s, and the memory allows %d; add them in several derivations, or load the changed edge list"
+              .formatted(edgeCount, subject, budgetBytes / BYTES_PER_ADDED_EDGE));
+    }
+  }
+}

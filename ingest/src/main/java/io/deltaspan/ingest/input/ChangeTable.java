@@ -1,0 +1,85 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.api.Change;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.runtime.Collectives;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.ParsedChunk;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's share of the updated, removed or added edges of a derivation. */
+public final class ChangeTable {
+  /**
+   * The edge ids of a chunk's rows, and their new weights.
+   *
+   * @param weights null without such a column, as {@code reverseWeights}
+   */
+  public record Rows(
+      SpillBuffer edgeIds, @Nullable SpillBuffer weights, @Nullable SpillBuffer reverseWeights) {}
+
+  private record Source(InputPlan.Chunk chunk, ParsedChunk parsed) {}
+
+  public final Change change;
+
+  /** The format of this table's weights, without the scale of exact sums. */
+  public final WeightFormat format;
+
+  /** The rows of all workers. */
+  public final long rowCount;
+
+  /** The header name of each role that has a column, or an empty string. */
+  public final Map<ColumnRole, String> columnNames;
+
+  /** Empty for added edges without ids. */
+  public final List<Rows> rows = new ArrayList<>();
+
+  /** The added edges. Without an id column, their ids are their row indexes. */
+  public final List<EdgeBatch> addedEdges = new ArrayList<>();
+
+  /** The text id of each endpoint of {@link #addedEdges}, by key. */
+  public final Long2ObjectMap<String> vertexNames = new Long2ObjectOpenHashMap<>();
+
+  private final Exchange exchange;
+  private final ParsedInput input;
+  private final List<Source> sources = new ArrayList<>();
+
+  ChangeTable(Change change, WeightFormat format, Exchange exchange, ParsedInput input) {
+    this.change = change;
+    this.format = format;
+    this.exchange = exchange;
+    this.input = input;
+    rowCount = input.getRowCount();
+    columnNames = input.getColumns().listNames();
+  }
+
+  void addRows(InputPlan.Chunk chunk, ParsedChunk parsed, Rows chunkRows) {
+    sources.add(new Source(chunk, parsed));
+    rows.add(chunkRows);
+  }
+
+  /** Collective: returns the file and line of the first two rows that have {@code edgeId}. */
+  public List<String> locateRows(long edgeId) {
+    List<Collectives.Proposal<String>> found = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      long[] ids = rows.get(index).edgeIds().readLongs();
+      Source source = sources.get(index);
+      for (int row = 0; row < ids.length && found.size() < 2; row++) {
+        if (ids[row] == edgeId) {
+          found.add(
+              new Collectives.Proposal<>(
+                  input.getFirstRowIndex(source.chunk()) + row,
+                  input.describeLine(source.chunk(), source.parsed().getLineIndex(row))));
+        }
+      }
+    }
+    return Collectives.gatherAll(exchange, found, String.class).stream().limit(2).toList();
+  }
+}

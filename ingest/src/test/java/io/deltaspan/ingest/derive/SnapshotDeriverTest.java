@@ -1,0 +1,314 @@
+package io.deltaspan.ingest.derive;
+
+import static io.deltaspan.api.Change.ADD_EDGES;
+import static io.deltaspan.api.Change.REMOVE_EDGES;
+import static io.deltaspan.api.Change.UPDATE_WEIGHTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.api.Change;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.ingest.derive.StoredSnapshot.Row;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotDeriverTest {
+  private static final long BUDGET_BYTES = 1 << 30;
+  private static final String PATH = "source,target,minutes\n1,2,10\n2,3,20\n3,4,30\n";
+
+  @TempDir Path directory;
+
+  /** A random edge list with a few hubs, and random changes of it. */
+  private static final class Model {
+    final SplittableRandom random;
+    final boolean hasReverseWeights;
+    final SortedMap<Long, Row> rows = new TreeMap<>();
+    final Set<String> vertices = new HashSet<>();
+    private final String idPrefix;
+    private int idLimit = 200;
+    private long nextEdgeId;
+    int decimalCount;
+
+    Model(long seed) {
+      random = new SplittableRandom(seed);
+      hasReverseWeights = seed % 3 == 0;
+      idPrefix = seed % 2 == 0 ? "" : "ü";
+    }
+
+    String drawWeight() {
+      return (decimalCount > 9
+              ? BigDecimal.valueOf(random.nextDouble(100))
+              : BigDecimal.valueOf(random.nextInt(20), decimalCount))
+          .stripTrailingZeros()
+          .toPlainString();
+    }
+
+    Row drawRow(String source, String target) {
+      int kind = hasReverseWeights ? random.nextInt(4) : 0;
+      return new Row(
+          source, target, kind == 1 ? "-1" : drawWeight(), kind == 0 ? "-1" : drawWeight());
+    }
+
+    String formatWeights(Row row) {
+      return row.weight() + (hasReverseWeights ? "," + row.reverseWeight() : "") + "\n";
+    }
+
+    String addRows(int count, int newVertexCount, boolean addsHub) {
+      idLimit += newVertexCount;
+      StringBuilder text =
+          new StringBuilder(
+              "source,target," + formatWeights(new Row("", "", "cost", "reverse_cost")));
+      for (int index = 0; index < count; index++) {
+        int source = addsHub ? idLimit - 1 : random.nextInt(random.nextInt(8) == 0 ? 3 : idLimit);
+        int target =
+            addsHub || random.nextInt(4) == 0
+                ? random.nextInt(idLimit)
+                : source + random.nextInt(3);
+        Row row = drawRow(idPrefix + source, idPrefix + target);
+        rows.put(nextEdgeId++, row);
+        vertices.addAll(List.of(row.source(), row.target()));
+        text.append(row.source())
+            .append(',')
+            .append(row.target())
+            .append(',')
+            .append(formatWeights(row));
+      }
+      return text.toString();
+    }
+
+    Map<Change, String> changeRows() {
+      StringBuilder updates =
+          new StringBuilder(
+              "edge_id," + formatWeights(new Row("", "", "weight", "reverse_weight")));
+      StringBuilder removals = new StringBuilder();
+      List<Long> ids = new ArrayList<>(rows.keySet());
+      Collections.shuffle(ids, random);
+      for (long id : ids.subList(0, random.nextBoolean() ? 3 : ids.size())) {
+        Row old = rows.remove(id);
+        if (random.nextInt(5) == 0) {
+          removals.append(id).append('\n');
+        } else {
+          rows.put(id, drawRow(old.source(), old.target()));
+          updates.append(id).append(',').append(formatWeights(rows.get(id)));
+        }
+      }
+      boolean addsHub = random.nextInt(6) == 0;
+      return Map.of(
+          UPDATE_WEIGHTS,
+          updates.toString(),
+          REMOVE_EDGES,
+          removals.toString(),
+          ADD_EDGES,
+          addRows(
+              addsHub ? 300 : random.nextInt(3) * random.nextInt(60),
+              random.nextInt(1, 80),
+              addsHub));
+    }
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 24);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void storesTheChangedEdgeListThroughAChainOfDerivations(long seed) {
+    Model model = new Model(seed);
+    StoredSnapshot snapshot =
+        StoredSnapshot.loadText(
+            directory,
+            model.addRows(600, 0, false),
+            model.random.nextInt(1, 9),
+            15,
+            Map.of("directed", model.hasReverseWeights || seed % 5 == 0));
+    for (int round = 0; round < 6; round++) {
+      model.decimalCount = new int[] {0, 0, 0, 0, 1, 3, 17}[model.random.nextInt(7)];
+      snapshot = snapshot.deriveText(model.changeRows(), Map.of(), BUDGET_BYTES);
+      assertThat(snapshot.readRows()).isEqualTo(model.rows);
+      assertThat(snapshot.listVertices()).containsExactlyInAnyOrderElementsOf(model.vertices);
+    }
+  }
+
+  @Test
+  void joinsInSeveralPassesIfMemoryIsShort() {
+    Model model = new Model(4);
+    StoredSnapshot base =
+        StoredSnapshot.loadText(
+            directory, model.addRows(140_000, 30_000, false), 6, 100, Map.of("directed", false));
+    model.rows.replaceAll((_, row) -> model.drawRow(row.source(), row.target()));
+    String updates =
+        model.rows.entrySet().stream()
+            .map(entry -> entry.getKey() + " " + entry.getValue().weight() + "\n")
+            .collect(Collectors.joining());
+    assertThat(base.deriveText(Map.of(UPDATE_WEIGHTS, updates), Map.of(), 1 << 20).readRows())
+        .isEqualTo(model.rows);
+  }
+
+  @Test
+  void sharesEveryPartThatDoesNotChange() {
+    Model model = new Model(1);
+    StoredSnapshot base =
+        StoredSnapshot.loadText(
+            directory, model.addRows(600, 0, false), 8, 15, Map.of("directed", false));
+    int partCount = base.parts().getPartCount();
+    String updates =
+        model.rows.entrySet().stream()
+            .map(
+                entry ->
+                    entry.getKey()
+                        + ","
+                        + (entry.getKey() == 7 ? "99" : entry.getValue().weight())
+                        + "\n")
+            .collect(Collectors.joining());
+    assertThat(derive(base, UPDATE_WEIGHTS, updates).sharedParts().cardinality())
+        .isBetween(partCount - 2, partCount - 1);
+    // A new vertex changes one cell and its names, and adds the overlay of the directory.
+    StoredSnapshot extended = derive(base, ADD_EDGES, "source,target,weight\nü100,new,1\n");
+    assertThat(extended.sharedParts().cardinality()).isEqualTo(partCount - 2);
+    assertThat(extended.layout().directoryOverlayPart()).isEqualTo(partCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      edge_id,weight;0,1;7,1    |         |                              | update_weights.csv, line 3: edge_id 7 is not in the base
+      edge_id,weight;0,1;;0,2   |         |                              | update_weights.csv, line 4: duplicate edge_id 0, first used at update_weights.csv, line 2
+      edge_id,weight;1,1        | 2;1     |                              | remove_edges.csv, line 2: duplicate edge_id 1, first used at update_weights.csv, line 2
+                                | id;2;3  |                              | remove_edges.csv, line 3: edge_id 3 is not in the base
+                                | 1;x     |                              | remove_edges.csv, line 2: edge_id 'x'
+                                | 0;1;2   |                              | removes every edge
+      edge_id,weight;1,-4       |         |                              | update_weights.csv, line 2: weight '-4' is negative
+      edge_id,weight;1,2;0,     |         |                              | update_weights.csv, line 3: weight is empty
+      source,target,weight;1,2,3|         |                              | has no edge_id column
+      1,2,3                     |         |                              | has 3 column(s) and no header
+      id,cost,reverse_cost;1,2,3|         |                              | has no reverse weights
+                                |         | id,from,to,km;9,1,2,3;2,1,2,3| add_edges.csv, line 3: edge_id 2 is already in the base
+                                |         | from,to,km;1,2,3;1,port,3    | add_edges.csv, line 3: target 'port' is text
+      """)
+  void namesTheRowOfABadChange(
+      @Nullable String updates,
+      @Nullable String removals,
+      @Nullable String additions,
+      String expectedMessage) {
+    Map<Change, String> texts = new EnumMap<>(Change.class);
+    texts.put(UPDATE_WEIGHTS, updates);
+    texts.put(REMOVE_EDGES, removals);
+    texts.put(ADD_EDGES, additions);
+    texts.replaceAll((_, text) -> text == null ? "" : text.replace(';', '\n') + "\n");
+    StoredSnapshot base = loadPath(PATH, Map.of("directed", false));
+    assertThatThrownBy(() -> base.deriveText(texts, Map.of(), BUDGET_BYTES))
+        .satisfies(
+            failure ->
+                assertThat(failure.getMessage().replace(directory + "/", ""))
+                    .contains(expectedMessage));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,2.5",
+        "1\t2.5\r\n",
+        "\ufeffEdge ID;Minutes\n1;2,5\n",
+        "New times\nminutes,km,edge_id\n2.5,9,\"1\"\n",
+        "# edge_id weight\n1 2.5\n",
+        ",edge_id,source,target,weight\n0,1,a,b,2.5\n",
+        "\"edge_id\" \"weight\"\n\"1\" 1 2.5\n"
+      })
+  void readsUpdatesAsUsersSaveThem(String text) {
+    StoredSnapshot derived =
+        derive(loadPath(PATH, Map.of("directed", false)), UPDATE_WEIGHTS, text);
+    assertThat(derived.readRows().values())
+        .extracting(Row::weight)
+        .containsExactly("10", "2.5", "30");
+    assertThat(derived.layout().weightFormat()).isEqualTo(new WeightFormat(false, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0\n2",
+        "\ufeffedge_id\r\n0\r\n\r\n2\r\n",
+        "Closed roads\n0\n2\n",
+        "# bridges\n0\n2\n",
+        "name,edge_id\nOld bridge,0\nFord,2\n",
+        "edge_id;reason\n0;flood\n2;works\n",
+        ",edge_id\n0,0\n1,2\n",
+        "\"x\"\n\"0\"\n\"2\"\n"
+      })
+  void readsRemovalsAsUsersSaveThem(String text) {
+    StoredSnapshot derived = derive(loadPath(PATH, Map.of("directed", false)), REMOVE_EDGES, text);
+    assertThat(derived.readRows()).containsOnlyKeys(1L);
+    assertThat(derived.listVertices()).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @Test
+  void continuesFromTheLargestIdEverUsed() {
+    StoredSnapshot shortened =
+        derive(loadPath(PATH, Map.of("directed", false)), REMOVE_EDGES, "2\n");
+    assertThat(derive(shortened, ADD_EDGES, "7,8,9\n").readRows()).containsOnlyKeys(0L, 1L, 3L);
+    assertThat(derive(shortened, ADD_EDGES, "edge_id,from,to,km\n2,3,4,30\n").readRows())
+        .containsOnlyKeys(0L, 1L, 2L);
+  }
+
+  @Test
+  void updatesTheArcsThatTheBaseColumnsDescribe() {
+    StoredSnapshot oneWay =
+        loadPath("from,to,km,oneway\n1,2,1,yes\n2,3,1,no\n3,4,1,-1\n", Map.of("directed", true));
+    assertThat(derive(oneWay, UPDATE_WEIGHTS, "edge_id,km\n0,5\n1,5\n2,5\n").readRows().values())
+        .containsExactly(
+            new Row("1", "2", "5", "-1"),
+            new Row("2", "3", "5", "5"),
+            new Row("3", "4", "-1", "5"));
+    StoredSnapshot twoWay =
+        loadPath("from,to,cost,reverse_cost\n1,2,1,2\n2,3,1,-1\n3,4,1,2\n", Map.of());
+    assertThat(derive(twoWay, UPDATE_WEIGHTS, "edge_id,cost\n0,5\n1,-1\n2,\n").readRows().values())
+        .containsExactly(new Row("1", "2", "5", "2"), new Row("3", "4", "-1", "2"));
+    assertThat(
+            derive(twoWay, UPDATE_WEIGHTS, "edge_id,reverse_cost\n0,-1\n1,7\n").readRows().values())
+        .containsExactly(
+            new Row("1", "2", "1", "-1"), new Row("2", "3", "1", "7"), new Row("3", "4", "1", "2"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5,auto", "0.30000000000000004,auto", "1e-30,auto", "1e300,auto", "0.5,float64"})
+  void choosesTheWeightFormatOfALoad(String weight, String weightType) {
+    Map<String, Object> options = Map.of("directed", false, "weight_type", weightType);
+    for (String largest : List.of("30", "0.25", "9000000000000000000", "0.1234567890123456789")) {
+      String text = PATH.replace("30", largest);
+      StoredSnapshot derived =
+          derive(loadPath(text, options), UPDATE_WEIGHTS, "edge_id,weight\n0," + weight + "\n");
+      StoredSnapshot expected = loadPath(text.replace(",10", "," + weight), options);
+      assertThat(derived.layout().weightFormat()).isEqualTo(expected.layout().weightFormat());
+      assertThat(derived.readRows()).isEqualTo(expected.readRows());
+    }
+  }
+
+  private StoredSnapshot loadPath(String text, Map<String, Object> options) {
+    return StoredSnapshot.loadText(directory, text, 2, 100, options);
+  }
+
+  private static StoredSnapshot derive(StoredSnapshot base, Change change, String text) {
+    return base.deriveText(Map.of(change, text), Map.of(), BUDGET_BYTES);
+  }
+}

@@ -1,0 +1,279 @@
+package io.deltaspan.ingest.derive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.Change;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.RadixSort;
+import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.DirectoryShard;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.ingest.input.BaseSnapshot;
+import io.deltaspan.ingest.input.ImportDirectories;
+import io.deltaspan.ingest.input.InputReader;
+import io.deltaspan.ingest.input.LoadRequestValidator;
+import io.deltaspan.ingest.input.LoadedEdges;
+import io.deltaspan.ingest.input.NameDictionary;
+import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.ingest.partition.PartitionOptions;
+import io.deltaspan.ingest.partition.SnapshotBuilder;
+import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.TestWorkers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A loaded or derived snapshot in memory, whose input files are in {@code directory}. */
+record StoredSnapshot(
+    Path directory,
+    SnapshotLayout layout,
+    @Nullable TextIds textIds,
+    Map<ColumnRole, String> columnNames,
+    long maxEdgeId,
+    MemoryArtifact parts,
+    BitSet sharedParts) {
+  private static final int WORKER_COUNT = 3;
+
+  /**
+   * An edge with the ids and weights that a user sees; an arc that does not exist has the weight
+   * -1.
+   */
+  record Row(String source, String target, String weight, String reverseWeight) {}
+
+  static StoredSnapshot loadText(
+      Path directory, String text, int cellCount, int hubDegree, Map<String, Object> options) {
+    LoadRequest request = createRequest(List.of(writeFile(directory, "edges.csv", text)), options);
+    MemoryArtifact parts = new MemoryArtifact();
+    return runWorkers(
+        directory,
+        parts,
+        1 << 30,
+        (worker, memory) -> {
+          LoadedEdges edges =
+              InputReader.readEdges(worker, request, createContext(directory), memory);
+          NameDictionary names = edges.names();
+          SnapshotLayout layout =
+              SnapshotBuilder.buildSnapshot(
+                  worker,
+                  memory,
+                  edges.chunks(),
+                  edges.declaredVertices(),
+                  edges.directed(),
+                  edges.weightFormat(),
+                  new PartitionOptions(hubDegree, cellCount),
+                  names == null ? _ -> {} : names::addCell);
+          TextIds textIds =
+              names == null
+                  ? null
+                  : names.writeNames(worker, layout.countCells() + layout.directoryShardCount());
+          return new StoredSnapshot(
+              directory, layout, textIds, edges.columnNames(), -1, parts, new BitSet());
+        });
+  }
+
+  StoredSnapshot deriveText(
+      Map<Change, String> texts, Map<String, Object> options, long budgetBytes) {
+    return deriveFiles(
+        texts.entrySet().stream()
+            .map(
+                entry ->
+                    writeFile(directory, entry.getKey() + ".csv", entry.getValue())
+                        .withChange(entry.getKey()))
+            .toList(),
+        options,
+        budgetBytes);
+  }
+
+  StoredSnapshot deriveFiles(
+      List<LoadRequest.InputFile> files, Map<String, Object> options, long budgetBytes) {
+    LoadRequest request = createRequest(files, options).withField("base", "base");
+    LoadRequestValidator.validateRequest(request, new ImportDirectories(List.of(directory)));
+    int[] rankOfCell =
+        IntStream.range(0, layout.countCells()).map(cell -> cell % WORKER_COUNT).toArray();
+    BaseSnapshot base =
+        new BaseSnapshot(
+            layout, textIds, columnNames, maxEdgeId, parts, parts.getPartCount(), rankOfCell);
+    MemoryArtifact output = new MemoryArtifact();
+    SnapshotDeriver.Result result =
+        runWorkers(
+            directory,
+            output,
+            budgetBytes,
+            (worker, memory) ->
+                SnapshotDeriver.deriveSnapshot(
+                    worker, memory, base, request, createContext(directory)));
+    result.sharedParts().stream().forEach(part -> output.writePart(part, parts.readPart(part)));
+    return new StoredSnapshot(
+        directory,
+        result.layout(),
+        textIds,
+        result.columnNames(),
+        result.maxEdgeId(),
+        output,
+        result.sharedParts());
+  }
+
+  /** Returns the rows by edge id, after it has checked the invariants of cells and directory. */
+  SortedMap<Long, Row> readRows() {
+    List<Cell> cells =
+        IntStream.range(0, layout.countCells())
+            .mapToObj(cell -> Cell.decodeRows(parts.readPart(cell)))
+            .toList();
+    SortedMap<Long, Row> rows = new TreeMap<>();
+    Map<Long, Row> outgoingCopies = new HashMap<>();
+    Map<Long, Row> incomingCopies = new HashMap<>();
+    for (Cell cell : cells) {
+      checkVertices(cell, cells);
+      List<String> names = listNames(cell);
+      int firstGhost = cell.layout().getFirstGhost();
+      assertThat(RadixSort.sortRows(cell.weights(), cell.edgeIds())).isSorted();
+      for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
+        int source = cell.edgeSources()[edge];
+        int target = cell.edgeTargets()[edge];
+        Row row =
+            new Row(
+                names.get(source),
+                names.get(target),
+                formatWeight(cell, edge, false),
+                formatWeight(cell, edge, true));
+        if (Math.max(source, target) >= firstGhost) {
+          assertThat(Math.min(source, target)).isLessThan(cell.layout().boundaryCount());
+          (source < target ? outgoingCopies : incomingCopies).put(cell.edgeIds()[edge], row);
+        }
+        if (source < firstGhost) {
+          assertThat(rows.put(cell.edgeIds()[edge], row)).isNull();
+        }
+      }
+    }
+    assertThat(outgoingCopies).isEqualTo(incomingCopies).hasSize((int) layout.cutEdgeCount());
+    assertThat(rows).hasSize((int) layout.edgeCount());
+    assertThat(listVertices()).hasSize((int) layout.vertexCount()).doesNotHaveDuplicates();
+    assertThat(cells.stream().mapToLong(cell -> cell.layout().boundaryCount()).sum())
+        .isEqualTo(layout.boundaryVertexCount());
+    assertThat(
+            cells.stream()
+                .mapToInt(cell -> cell.layout().ownedCount() - cell.layout().firstHub())
+                .sum())
+        .isEqualTo(layout.hubCount());
+    return rows;
+  }
+
+  List<String> listVertices() {
+    return IntStream.range(0, layout.countCells())
+        .mapToObj(cell -> Cell.decodeRows(parts.readPart(cell)))
+        .flatMap(cell -> listNames(cell).subList(0, cell.layout().ownedCount()).stream())
+        .toList();
+  }
+
+  private void checkVertices(Cell cell, List<Cell> cells) {
+    CellLayout own = cell.layout();
+    assertThat(own.ownedCount()).isEqualTo(layout.cellVertexCounts()[own.cellIndex()]);
+    assertThat(cell.getEdgeCount()).isEqualTo(layout.cellEdgeCounts()[own.cellIndex()]);
+    assertThat(own.ghostAddresses()).isSorted().doesNotHaveDuplicates();
+    for (int index = 0; index < own.getLocalCount(); index++) {
+      long expected = VertexAddress.pack(own.cellIndex(), index);
+      if (index >= own.getFirstGhost()) {
+        expected = own.ghostAddresses()[index - own.getFirstGhost()];
+      } else if (index >= own.firstHub()) {
+        int hub = own.hubIndexes()[index - own.firstHub()];
+        expected =
+            VertexAddress.pack(
+                hub % cells.size(),
+                cells.get(hub % cells.size()).layout().firstHub() + hub / cells.size());
+      }
+      long id = cell.vertexIds()[index];
+      assertThat(
+              DirectoryShard.openLookup(
+                      parts, layout.getDirectoryPart(id), layout.directoryOverlayPart())
+                  .applyAsLong(id))
+          .isEqualTo(expected);
+      assertThat(
+              cells.get(VertexAddress.getCellIndex(expected))
+                  .vertexIds()[VertexAddress.getLocalIndex(expected)])
+          .isEqualTo(id);
+    }
+  }
+
+  private List<String> listNames(Cell cell) {
+    if (textIds == null) {
+      return Arrays.stream(cell.vertexIds()).mapToObj(Long::toString).toList();
+    }
+    VertexNames stored =
+        VertexNames.decode(parts.readPart(textIds.firstPart() + cell.layout().cellIndex()));
+    List<String> names =
+        IntStream.range(0, stored.offsets().length - 1).mapToObj(stored::getName).toList();
+    assertThat(names.stream().mapToLong(textIds::computeKey).toArray()).isEqualTo(cell.vertexIds());
+    return names;
+  }
+
+  private String formatWeight(Cell cell, int edge, boolean reverse) {
+    long weight =
+        ArcCodes.decodeWeight(
+            cell.weights()[edge], cell.arcCodes() == null ? 0 : cell.arcCodes()[edge], reverse);
+    return weight == EdgeBatch.NO_ARC ? "-1" : layout.weightFormat().format(weight);
+  }
+
+  private static LoadRequest.InputFile writeFile(Path directory, String name, String text) {
+    try {
+      return new LoadRequest.InputFile(
+          Files.writeString(directory.resolve(name), text).toString(), null);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static LoadRequest createRequest(
+      List<LoadRequest.InputFile> files, Map<String, Object> options) {
+    LoadRequest request = LoadRequest.create("name").withField("files", files);
+    for (Map.Entry<String, Object> option : options.entrySet()) {
+      request = request.withField(option.getKey(), option.getValue());
+    }
+    return request;
+  }
+
+  private static InputReader.NodeContext createContext(Path directory) {
+    UploadStore store =
+        new UploadStore(directory.resolve("uploads-" + Thread.currentThread().threadId()));
+    return new InputReader.NodeContext(
+        store, store::readFully, new ImportDirectories(List.of(directory)), new int[WORKER_COUNT]);
+  }
+
+  private static <T> T runWorkers(
+      Path directory,
+      MemoryArtifact output,
+      long budgetBytes,
+      BiFunction<Worker, LoadMemory, T> task) {
+    return TestWorkers.runWorkers(
+            WORKER_COUNT,
+            1,
+            budgetBytes,
+            output,
+            worker -> {
+              try (SpillStore store = new SpillStore(directory)) {
+                return task.apply(worker, LoadMemory.collectBudgets(worker, store));
+              }
+            })
+        .getFirst();
+  }
+}
