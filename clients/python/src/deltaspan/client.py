@@ -16,7 +16,13 @@ from deltaspan.config import ClientConfig
 from deltaspan.connector import Request
 from deltaspan.errors import ConflictError, InvalidInputError, NotFoundError
 from deltaspan.inputs import Input, list_inputs
-from deltaspan.loading import Load, add_graph_options, format_columns, format_direction_values, list_removals
+from deltaspan.loading import (
+    Load,
+    add_graph_options,
+    format_columns,
+    format_direction_values,
+    list_removals,
+)
 from deltaspan.messages import translate_options
 from deltaspan.models import ClusterStatus, Job, JobState, Priority, PrunePlan, Snapshot
 from deltaspan.results import MstResult, SsspResult

@@ -34,6 +34,7 @@ class Snapshot(Model):
     size_bytes: int
     index_state: str
     index_job_id: str | None = None
+    base: str | None = None
     user: str
     created_at: datetime
     notes: list[str]

@@ -3,13 +3,15 @@ package io.deltaspan.cli;
 import io.deltaspan.api.Change;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.SnapshotLoad;
-import io.deltaspan.control.catalog.Command;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.ratis.conf.Parameters;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "derive",

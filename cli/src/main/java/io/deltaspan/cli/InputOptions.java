@@ -5,6 +5,8 @@ import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.SnapshotLoad;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The options that {@code load} and {@code snapshot derive} share. */
 final class InputOptions {

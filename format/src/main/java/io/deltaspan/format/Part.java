@@ -8,9 +8,11 @@ import io.deltaspan.common.FormatVersion;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * The container of version 2 of a stored part: named sections, and feature flags. A reader skips a
@@ -28,6 +30,8 @@ import java.util.TreeSet;
 public final class Part {
   /** The first version of any part that is in this container. */
   public static final int FORMAT_VERSION = 2;
+
+  private static final int MAX_HEADER_BYTES = 4096;
 
   private record Range(int offset, int length) {}
 
@@ -70,13 +74,17 @@ public final class Part {
 
   /** Reads the header, and fails if the part requires more than {@code supportedFeatures}. */
   public Part(byte[] content, String formatName, Set<String> supportedFeatures) {
+    this(content, formatName, supportedFeatures::contains);
+  }
+
+  private Part(byte[] content, String formatName, Predicate<String> isSupported) {
     this.content = content;
     this.formatName = formatName;
     ByteReader header = FormatVersion.openPart(content, formatName, FORMAT_VERSION);
     int bodyOffset = header.getInt() + header.getPosition();
     for (int count = header.getVarInt(); count > 0; count--) {
       String feature = header.getString();
-      if (!supportedFeatures.contains(feature)) {
+      if (!isSupported.test(feature)) {
         throw createFailure("requires the feature " + feature + ", which this release lacks");
       }
     }
@@ -84,6 +92,21 @@ public final class Part {
       sections.put(
           header.getString(), new Range(bodyOffset + header.getVarInt(), header.getVarInt()));
     }
+  }
+
+  /**
+   * Reads one section without the rest of its part, and without checking the features. Returns
+   * nothing if the part lacks it or has version 1.
+   */
+  public static Optional<ByteReader> readSection(PartSource parts, int partIndex, String name) {
+    byte[] header = parts.readRange(partIndex, 0, MAX_HEADER_BYTES);
+    return header[0] == 1
+        ? Optional.empty()
+        : Optional.ofNullable(
+                new Part(header, "part " + partIndex, (String _) -> true).sections.get(name))
+            .map(
+                range ->
+                    new ByteReader(parts.readRange(partIndex, range.offset(), range.length())));
   }
 
   public boolean hasSection(String name) {

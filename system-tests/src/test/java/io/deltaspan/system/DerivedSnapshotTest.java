@@ -2,7 +2,31 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Derives snapshots through the CLI, and compares their results with those of the changed edge list. */
+import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.tables.generate.GraphGenerator;
+import io.deltaspan.testing.TestGraph;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * Derives snapshots through the CLI, and compares their results with those of the changed edge
+ * list.
+ */
 @Timeout(300)
 class DerivedSnapshotTest {
   private final TestCluster cluster = TestCluster.getShared();
@@ -17,7 +41,9 @@ class DerivedSnapshotTest {
     ChangedGraph(TestGraph graph, long seed) {
       EdgeBatch edges = graph.edges();
       for (int row = 0; row < edges.getEdgeCount(); row++) {
-        rows.put(edges.edgeIds()[row], new long[] {edges.sources()[row], edges.targets()[row], edges.weights()[row]});
+        rows.put(
+            edges.edgeIds()[row],
+            new long[] {edges.sources()[row], edges.targets()[row], edges.weights()[row]});
       }
       directed = graph.directed();
       random = new SplittableRandom(seed);
@@ -25,12 +51,18 @@ class DerivedSnapshotTest {
     }
 
     TestGraph toGraph() {
-      IntFunction<long[]> column = index -> rows.values().stream().mapToLong(row -> row[index]).toArray();
+      IntFunction<long[]> column =
+          index -> rows.values().stream().mapToLong(row -> row[index]).toArray();
       long[] ids = rows.keySet().stream().mapToLong(Long::longValue).toArray();
-      return new TestGraph(new EdgeBatch(column.apply(0), column.apply(1), column.apply(2), ids), directed, WeightFormat.INTEGER);
+      return new TestGraph(
+          new EdgeBatch(column.apply(0), column.apply(1), column.apply(2), ids),
+          directed,
+          WeightFormat.INTEGER);
     }
 
-    /** Changes about {@code count} edges in each way, and returns the name of the derived snapshot. */
+    /**
+     * Changes about {@code count} edges in each way, and returns the name of the derived snapshot.
+     */
     String deriveSnapshot(TestCluster cluster, String base, int count) {
       List<Long> ids = new ArrayList<>(rows.keySet());
       long nextEdgeId = rows.lastKey() + 1;
@@ -44,24 +76,49 @@ class DerivedSnapshotTest {
         updates.append(ids.get(2 * index)).append(',').append(updated[2]).append('\n');
         long[] removed = rows.remove(ids.get(2 * index + 1));
         removals.append(ids.get(2 * index + 1)).append('\n');
-        for (long[] added : new long[][] {{removed[0], removed[0], 1}, {removed[1], nextVertexId, 7}, {nextVertexId++, updated[0], random.nextLong(5000)}}) {
+        for (long[] added :
+            new long[][] {
+              {removed[0], removed[0], 1},
+              {removed[1], nextVertexId, 7},
+              {nextVertexId++, updated[0], random.nextLong(5000)}
+            }) {
           rows.put(nextEdgeId++, added);
           additions.append("%d,%d,%d\n".formatted(added[0], added[1], added[2]));
         }
       }
       String name = TestCluster.createName();
-      cluster.run("snapshot", "derive", base, "--name", name, "--wait-for-index", "--update-weights", cluster.writeFile(updates.toString()),
-          "--remove-edges", cluster.writeFile(removals.toString()), "--add-edges", cluster.writeFile(additions.toString())).requireSuccess();
+      cluster
+          .run(
+              "snapshot",
+              "derive",
+              base,
+              "--name",
+              name,
+              "--wait-for-index",
+              "--update-weights",
+              cluster.writeFile(updates.toString()),
+              "--remove-edges",
+              cluster.writeFile(removals.toString()),
+              "--add-edges",
+              cluster.writeFile(additions.toString()))
+          .requireSuccess();
       return name;
     }
 
     void assertResults(TestCluster cluster, String name) {
       TestGraph graph = toGraph();
-      List<String> sources = LongStream.concat(Arrays.stream(graph.drawVertexIds(2, random)), LongStream.of(nextVertexId - 1)).distinct().mapToObj(Long::toString).toList();
+      List<String> sources =
+          LongStream.concat(
+                  Arrays.stream(graph.drawVertexIds(2, random)), LongStream.of(nextVertexId - 1))
+              .distinct()
+              .mapToObj(Long::toString)
+              .toList();
       Path sourcesFile = cluster.writeFile(String.join("\n", sources));
       Job indexed = cluster.runJob("sssp", name, "--sources-file", sourcesFile);
       OracleAssertions.assertDistances(cluster, indexed, graph, sources);
-      assertThat(cluster.runJob("sssp", name, "--sources-file", sourcesFile, "--no-index").summary()).isEqualTo(indexed.summary());
+      assertThat(
+              cluster.runJob("sssp", name, "--sources-file", sourcesFile, "--no-index").summary())
+          .isEqualTo(indexed.summary());
       Job forest = cluster.runJob("mst", name);
       OracleAssertions.assertForest(cluster, forest, graph);
       for (Job job : List.of(indexed, forest)) {
@@ -73,16 +130,24 @@ class DerivedSnapshotTest {
   @Test
   void givesTheResultsOfTheChangedEdgeListAfterItsBasesAreDeleted() throws IOException {
     GraphGenerator generator = GraphGenerator.create("transport", 15, 3);
-    TestGraph graph = TestGraph.concatenateBatches(IntStream.range(0, generator.getBlockCount()).mapToObj(generator::generateBlock).toList());
+    TestGraph graph =
+        TestGraph.concatenateBatches(
+            IntStream.range(0, generator.getBlockCount())
+                .mapToObj(generator::generateBlock)
+                .toList());
     ChangedGraph changed = new ChangedGraph(graph, 1);
     String base = cluster.loadGraph(graph);
     String first = changed.deriveSnapshot(cluster, base, 300);
     String second = changed.deriveSnapshot(cluster, first, 1);
-    assertThat(showSnapshot(second).base()).isEqualTo(first);
-    assertThat(showSnapshot(second).sizeBytes()).isLessThan(showSnapshot(base).sizeBytes() * 3 / 4);
-    cluster.run("snapshot", "delete", first).requireSuccess();
-    cluster.run("snapshot", "delete", base).requireSuccess();
-    changed.assertResults(cluster, second);
+    Snapshot unchanged = showSnapshot(changed.deriveSnapshot(cluster, second, 0));
+    assertThat(unchanged)
+        .extracting(Snapshot::base, Snapshot::sizeBytes)
+        .containsExactly(second, 0L);
+    assertThat(unchanged.indexSizeBytes()).isLessThan(showSnapshot(first).indexSizeBytes() / 10);
+    for (String name : List.of(first, base, second)) {
+      cluster.run("snapshot", "delete", name).requireSuccess();
+    }
+    changed.assertResults(cluster, unchanged.snapshot());
   }
 
   @Test
@@ -90,12 +155,25 @@ class DerivedSnapshotTest {
     String base = cluster.loadText("1,2,3\n2,3,4\n", "--undirected");
     String name = TestCluster.createName();
     Path unknown = cluster.writeFile("1\n5\n");
-    cluster.run("snapshot", "derive", base, "--name", name, "--remove-edges", unknown).requireFailure(2, unknown + ", line 2", "edge_id 5");
+    cluster
+        .run("snapshot", "derive", base, "--name", name, "--remove-edges", unknown)
+        .requireFailure(2, unknown + ", line 2", "edge_id 5");
     cluster.run("snapshot", "show", name).requireFailure(2, "does not exist");
-    Object[] command = {"snapshot", "derive", base, "--name", name, "--if-absent", "--remove-edges", cluster.writeFile("1\n")};
+    Object[] command = {
+      "snapshot",
+      "derive",
+      base,
+      "--name",
+      name,
+      "--if-absent",
+      "--remove-edges",
+      cluster.writeFile("1\n")
+    };
     cluster.run(command).requireSuccess();
     cluster.run(command).requireSuccess();
-    assertThat(showSnapshot(name)).extracting(Snapshot::vertexCount, Snapshot::edgeCount).containsExactly(3L, 1L);
+    assertThat(showSnapshot(name))
+        .extracting(Snapshot::vertexCount, Snapshot::edgeCount)
+        .containsExactly(3L, 1L);
     command[command.length - 1] = cluster.writeFile("0\n");
     cluster.run(command).requireFailure(2, "other content");
   }

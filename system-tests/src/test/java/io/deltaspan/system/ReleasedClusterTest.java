@@ -312,7 +312,8 @@ class ReleasedClusterTest {
   @Test
   @Order(8)
   void derivesFromAnOldSnapshot() throws IOException {
-    DerivedSnapshotTest.ChangedGraph changed = new DerivedSnapshotTest.ChangedGraph(readGraph("roads"), 1);
+    DerivedSnapshotTest.ChangedGraph changed =
+        new DerivedSnapshotTest.ChangedGraph(readGraph("roads"), 1);
     changed.assertResults(cluster, changed.deriveSnapshot(cluster, "roads", 2));
   }
 

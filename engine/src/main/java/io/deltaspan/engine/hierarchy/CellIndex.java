@@ -41,9 +41,8 @@ public record CellIndex(CoreCell core, SweepProgram program) {
         SweepCompiler.compileProgram(cell.layout(), directed, contracted));
   }
 
-  /** Returns a cell's part. It omits the core, which the part of the cell's group replaces. */
-  public byte[] encodePart(int cellCount) {
-    var part = IndexSections.createWriter(program.inArcs().wordCount);
+  /** Completes a cell's {@code part}, which has its core. */
+  public byte[] encodePart(io.deltaspan.format.Part.Writer part, int cellCount) {
     part.openSection(CELL_COUNT).putInt(cellCount);
     program.write(part.openSection(SWEEP));
     return part.encode();

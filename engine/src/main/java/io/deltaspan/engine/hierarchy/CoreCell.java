@@ -6,6 +6,7 @@ import io.deltaspan.engine.deltastepping.SearchGraph;
 import io.deltaspan.engine.hierarchy.build.ContractedCell;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.Part;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -97,10 +98,32 @@ public record CoreCell(
   }
 
   /** Begins a part with the section that {@link #readGraph(IndexSections)} reads. */
-  Part.Writer writeGraph(boolean directed) {
+  public Part.Writer writeGraph(boolean directed) {
     Part.Writer part = IndexSections.createWriter(wordCount);
     write(part.openSection(GRAPH).putByte(directed ? 1 : 0));
     return part;
+  }
+
+  /** Reads only the section of a part that {@link #writeGraph} wrote. */
+  public static CoreCell readCore(PartSource indexParts, int partIndex, int wordCount) {
+    ByteReader input = Part.readSection(indexParts, partIndex, GRAPH).orElseThrow();
+    var _ = input.getByte();
+    return read(input, wordCount);
+  }
+
+  public CoreCell replaceGhosts(long[] ghostAddresses) {
+    return new CoreCell(
+        new CellLayout(
+            layout.cellIndex(),
+            layout.boundaryCount(),
+            layout.firstHub(),
+            layout.ownedCount(),
+            layout.hubIndexes(),
+            ghostAddresses),
+        sources,
+        targets,
+        weights,
+        wordCount);
   }
 
   static SearchGraph readGraph(IndexSections sections) {

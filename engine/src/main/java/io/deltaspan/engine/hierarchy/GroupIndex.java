@@ -47,8 +47,8 @@ public record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
             .toList());
   }
 
-  public byte[] encodePart(CoreCell remaining) {
-    Part.Writer part = remaining.writeGraph(program.isDirected());
+  /** Completes a group's {@code part}, which has the remaining graph. */
+  public byte[] encodePart(Part.Writer part) {
     program.write(part.openSection(SWEEP));
     memberPositions.forEach(part.openSection(MEMBERS)::putPackedInts);
     return part.encode();

@@ -12,6 +12,7 @@ import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
+import io.deltaspan.engine.hierarchy.build.BaseIndex;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.hierarchy.query.CoreWaveRunner;
@@ -36,6 +37,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,37 @@ public record IndexedJobs(
 
   public static IndexedJobs buildIndex(
       TestGraph graph, TestSnapshot snapshot, int workerCount, long budgetBytes) {
-    MemoryArtifact index = new MemoryArtifact();
+    return buildIndex(
+        graph, snapshot, workerCount, budgetBytes, new MemoryArtifact(), BaseIndex.NONE);
+  }
+
+  /**
+   * Builds the index of a changed graph with this one as its base, and adds to {@code sharedParts}.
+   */
+  public IndexedJobs deriveIndex(
+      TestGraph newGraph,
+      TestSnapshot newSnapshot,
+      int workerCount,
+      long budgetBytes,
+      Set<Integer> sharedParts) {
+    MemoryArtifact derived = new MemoryArtifact();
+    BaseIndex base =
+        new BaseIndex(
+            index,
+            part -> {
+              sharedParts.add(part);
+              derived.writePart(part, index.readPart(part));
+            });
+    return buildIndex(newGraph, newSnapshot, workerCount, budgetBytes, derived, base);
+  }
+
+  private static IndexedJobs buildIndex(
+      TestGraph graph,
+      TestSnapshot snapshot,
+      int workerCount,
+      long budgetBytes,
+      MemoryArtifact index,
+      BaseIndex base) {
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     List<IndexOutput> outputs =
         TestWorkers.runWorkers(
@@ -58,7 +90,7 @@ public record IndexedJobs(
             0,
             budgetBytes,
             index,
-            worker -> IndexBuilder.buildIndex(worker, assigned, index));
+            worker -> IndexBuilder.buildIndex(worker, assigned, base, index));
     assertThat(outputs).containsOnly(outputs.getFirst());
     return new IndexedJobs(graph, snapshot, index, outputs.getFirst());
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.TestJobs;
+import io.deltaspan.engine.hierarchy.build.BaseIndex;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.hierarchy.prune.EdgePruner;
@@ -39,7 +40,7 @@ class PrunedShapesTest {
     EXACT_SUMS
   }
 
-  private static TestGraph generateGraph(String model, int scale, Variant variant) {
+  static TestGraph generateGraph(String model, int scale, Variant variant) {
     GraphGenerator generator = GraphGenerator.create(model, scale, variant.name().length());
     TestGraph graph =
         TestGraph.concatenateBatches(
@@ -67,7 +68,7 @@ class PrunedShapesTest {
     };
   }
 
-  private static List<EdgePruner.Result> pruneSnapshot(TestSnapshot snapshot) {
+  static List<EdgePruner.Result> pruneSnapshot(TestSnapshot snapshot) {
     return TestWorkers.runWorkers(
         3,
         0,
@@ -146,7 +147,9 @@ class PrunedShapesTest {
             8,
             0,
             index,
-            worker -> IndexBuilder.buildIndexIfWorthwhile(worker, snapshot.assignCells(8), index));
+            worker ->
+                IndexBuilder.buildIndexIfWorthwhile(
+                    worker, snapshot.assignCells(8), BaseIndex.NONE, index));
     assertThat(outputs).containsOnly(outputs.getFirst());
     return outputs.getFirst();
   }

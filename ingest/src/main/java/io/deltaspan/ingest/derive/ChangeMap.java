@@ -77,7 +77,7 @@ final class ChangeMap {
   }
 
   private int probeSlot(long edgeId) {
-    int slot = (int) (((edgeId * 0x9e3779b97f4a7c15L) >>> 32) * capacity >>> 32);
+    int slot = (int) Math.unsignedMultiplyHigh(edgeId * 0x9e3779b97f4a7c15L, capacity);
     while (words[slot * entryLength] != edgeId && words[slot * entryLength] != EMPTY) {
       slot = slot + 1 == capacity ? 0 : slot + 1;
     }

@@ -142,12 +142,12 @@ final class EdgeJoin {
   }
 
   private int findFilterWord(long edgeId) {
-    return (int) (((edgeId * 0x9e3779b97f4a7c15L) >>> 32) * filter.length >>> 32);
+    return (int) Math.unsignedMultiplyHigh(edgeId * 0x9e3779b97f4a7c15L, filter.length);
   }
 
   private static long computeFilterMask(long edgeId) {
     long hash = edgeId * 0xc2b2ae3d27d4eb4fL;
-    return 1L << (hash >>> 58) | 1L << (hash >>> 52) | 1L << (hash >>> 46);
+    return (1L << (hash >>> 58)) | (1L << (hash >>> 52)) | (1L << (hash >>> 46));
   }
 
   private void partitionRows(int pass, ChangeMap changes) {

@@ -54,14 +54,6 @@ public final class SnapshotDeriver {
       List<String> notes,
       BitSet sharedParts) {}
 
-  /** The counts of a {@link SnapshotLayout} that are sums over the cells. */
-  private enum Total {
-    HUBS,
-    BOUNDARY_VERTICES,
-    CUT_EDGES,
-    WRITTEN_CELLS
-  }
-
   private final Worker worker;
   private final Exchange exchange;
   private final BaseSnapshot base;
@@ -69,7 +61,9 @@ public final class SnapshotDeriver {
   private final BitSet writtenParts = new BitSet();
 
   // What this worker's cells add to the base's counts.
-  private final long[] totalChanges = new long[Total.values().length];
+  private long hubCount;
+  private long boundaryVertexCount;
+  private long cutEdgeCount;
   private final long[] vertexCountChanges;
   private final long[] edgeCountChanges;
 
@@ -193,7 +187,6 @@ public final class SnapshotDeriver {
       return;
     }
     writePart(cellIndex, cell.encode());
-    totalChanges[Total.WRITTEN_CELLS.ordinal()]++;
     countCell(old, -1);
     countCell(cell, 1);
     directory.addCell(old, cell);
@@ -216,21 +209,20 @@ public final class SnapshotDeriver {
         Arrays.stream(cell.edgeSources()).filter(source -> source >= firstGhost).count();
     vertexCountChanges[layout.cellIndex()] += (long) sign * layout.ownedCount();
     edgeCountChanges[layout.cellIndex()] += (long) sign * cell.getEdgeCount();
-    totalChanges[Total.HUBS.ordinal()] += (long) sign * (layout.ownedCount() - layout.firstHub());
-    totalChanges[Total.BOUNDARY_VERTICES.ordinal()] += (long) sign * layout.boundaryCount();
-    totalChanges[Total.CUT_EDGES.ordinal()] += sign * secondaryCount;
+    hubCount += (long) sign * (layout.ownedCount() - layout.firstHub());
+    boundaryVertexCount += (long) sign * layout.boundaryCount();
+    cutEdgeCount += sign * secondaryCount;
   }
 
   /** Collective: writes the directory and adds up the counts. */
   private SnapshotLayout createLayout(WeightFormat format, List<String> notes) {
     SnapshotLayout old = base.layout();
     int overlayPart = directory.writeParts(this::writePart);
-    long[] totals = exchange.allReduce(totalChanges, Exchange.Reducer.SUM);
     int[] vertexCounts = addCounts(old.cellVertexCounts(), vertexCountChanges);
     int[] edgeCounts = addCounts(old.cellEdgeCounts(), edgeCountChanges);
     long vertexCount = Arrays.stream(vertexCounts).asLongStream().sum();
-    long cutEdgeCount = old.cutEdgeCount() + totals[Total.CUT_EDGES.ordinal()];
-    long edgeCount = Arrays.stream(edgeCounts).asLongStream().sum() - cutEdgeCount;
+    long cutCount = old.cutEdgeCount() + Reductions.sumValue(exchange, cutEdgeCount);
+    long edgeCount = Arrays.stream(edgeCounts).asLongStream().sum() - cutCount;
     if (edgeCount == 0) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
@@ -239,7 +231,7 @@ public final class SnapshotDeriver {
     notes.add(
         "changed %d of %d cells, and added %d new vertex id(s)"
             .formatted(
-                totals[Total.WRITTEN_CELLS.ordinal()],
+                Reductions.sumValue(exchange, writtenParts.get(0, old.countCells()).cardinality()),
                 old.countCells(),
                 vertexCount - old.vertexCount()));
     return new SnapshotLayout(
@@ -247,9 +239,9 @@ public final class SnapshotDeriver {
         format,
         vertexCount,
         edgeCount,
-        old.hubCount() + (int) totals[Total.HUBS.ordinal()],
-        old.boundaryVertexCount() + totals[Total.BOUNDARY_VERTICES.ordinal()],
-        cutEdgeCount,
+        old.hubCount() + (int) Reductions.sumValue(exchange, hubCount),
+        old.boundaryVertexCount() + Reductions.sumValue(exchange, boundaryVertexCount),
+        cutCount,
         old.directoryShardCount(),
         vertexCounts,
         edgeCounts,

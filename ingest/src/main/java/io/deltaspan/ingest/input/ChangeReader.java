@@ -64,9 +64,18 @@ public record ChangeReader(
             : new ChangeColumnResolver(
                 request.columns(), change == Change.UPDATE_WEIGHTS, base.columnNames());
     ParsedInput input = InputReader.parseFiles(worker, request, resolver, options, context, memory);
-    try { input.validateRows(null); } catch (DeltaspanException failure) {
- // Only an edge list can do without its id column.
- throw change == Change.ADD_EDGES ? failure : new DeltaspanException(failure.getCode(), String.valueOf(failure.getMessage()).replaceFirst("; to number the edges by row.*", ""), failure); }
+    try {
+      input.validateRows(null);
+    } catch (DeltaspanException failure) {
+      // Only an edge list can do without its id column.
+      throw change == Change.ADD_EDGES
+          ? failure
+          : new DeltaspanException(
+              failure.getCode(),
+              String.valueOf(failure.getMessage())
+                  .replaceFirst("; to number the edges by row.*", ""),
+              failure);
+    }
     notes.addAll(input.listLayoutNotes(InputReader.MAX_NOTED_FILE_COUNT));
     if (input.getRowCount() == 0) {
       return Optional.empty();

@@ -137,7 +137,7 @@ class SnapshotDeriverTest {
         StoredSnapshot.loadText(
             directory,
             model.addRows(600, 0, false),
-            model.random.nextInt(1, 9),
+            model.random.nextInt(10, 200),
             15,
             Map.of("directed", model.hasReverseWeights || seed % 5 == 0));
     for (int round = 0; round < 6; round++) {
@@ -153,7 +153,7 @@ class SnapshotDeriverTest {
     Model model = new Model(4);
     StoredSnapshot base =
         StoredSnapshot.loadText(
-            directory, model.addRows(140_000, 30_000, false), 6, 100, Map.of("directed", false));
+            directory, model.addRows(140_000, 30_000, false), 5000, 100, Map.of("directed", false));
     model.rows.replaceAll((_, row) -> model.drawRow(row.source(), row.target()));
     String updates =
         model.rows.entrySet().stream()
@@ -168,7 +168,7 @@ class SnapshotDeriverTest {
     Model model = new Model(1);
     StoredSnapshot base =
         StoredSnapshot.loadText(
-            directory, model.addRows(600, 0, false), 8, 15, Map.of("directed", false));
+            directory, model.addRows(600, 0, false), 25, 15, Map.of("directed", false));
     int partCount = base.parts().getPartCount();
     String updates =
         model.rows.entrySet().stream()

@@ -62,7 +62,7 @@ record StoredSnapshot(
   record Row(String source, String target, String weight, String reverseWeight) {}
 
   static StoredSnapshot loadText(
-      Path directory, String text, int cellCount, int hubDegree, Map<String, Object> options) {
+      Path directory, String text, int cellSize, int hubDegree, Map<String, Object> options) {
     LoadRequest request = createRequest(List.of(writeFile(directory, "edges.csv", text)), options);
     MemoryArtifact parts = new MemoryArtifact();
     return runWorkers(
@@ -74,15 +74,15 @@ record StoredSnapshot(
               InputReader.readEdges(worker, request, createContext(directory), memory);
           NameDictionary names = edges.names();
           SnapshotLayout layout =
-              SnapshotBuilder.buildSnapshot(
-                  worker,
-                  memory,
-                  edges.chunks(),
-                  edges.declaredVertices(),
-                  edges.directed(),
-                  edges.weightFormat(),
-                  new PartitionOptions(hubDegree, cellCount),
-                  names == null ? _ -> {} : names::addCell);
+              new SnapshotBuilder(
+                      worker,
+                      memory,
+                      edges.chunks(),
+                      edges.declaredVertices(),
+                      edges.directed(),
+                      edges.weightFormat(),
+                      names == null ? _ -> {} : names::addCell)
+                  .partitionAndWrite(new PartitionOptions(hubDegree, cellSize), _ -> {});
           TextIds textIds =
               names == null
                   ? null

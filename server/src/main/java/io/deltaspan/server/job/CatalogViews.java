@@ -41,6 +41,7 @@ public final class CatalogViews {
         IndexState.readState(snapshot, control).name().toLowerCase(Locale.ROOT),
         snapshot.indexJobId(),
         snapshot.index() == null ? 0 : StepOutput.decode(snapshot.index()).sizeBytes(),
+        detail.derivation() == null ? null : detail.derivation().base(),
         snapshot.user(),
         Instant.ofEpochMilli(snapshot.createdAtMillis()).toString(),
         detail.notes());

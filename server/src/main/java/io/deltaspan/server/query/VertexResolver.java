@@ -47,14 +47,17 @@ public final class VertexResolver {
 
     /** Returns the name of the vertex with {@code key}, which must exist. */
     public String findName(SnapshotLayout layout, long key) {
-      long address = DirectoryShard.openLookup(parts, layout.getDirectoryPart(key), layout.directoryOverlayPart()).applyAsLong(key);
+      long address =
+          DirectoryShard.openLookup(
+                  parts, layout.getDirectoryPart(key), layout.directoryOverlayPart())
+              .applyAsLong(key);
       return getNames(VertexAddress.getCellIndex(address))
           .getName(VertexAddress.getLocalIndex(address));
     }
   }
 
   /** {@code overlayPart} is that of the snapshot's directory. */
-private record Lookup(BlobId part, long[] values, int overlayPart) {}
+  private record Lookup(BlobId part, long[] values, int overlayPart) {}
 
   /**
    * Takes the answer for the caller's value at {@code index} from its {@code position} in a call.
@@ -67,7 +70,7 @@ private record Lookup(BlobId part, long[] values, int overlayPart) {}
       RpcMethod.forJson("query.resolve", Lookup.class, long[].class);
   private static final RpcMethod<Lookup, String[]> READ_NAMES =
       RpcMethod.forJson("query.names", Lookup.class, String[].class);
-  
+
   private static final PartSource.Decoder<VertexNames> NAMES =
       new PartSource.Decoder<>(VertexNames::decode, VertexNames::getMemoryBytes);
   private static final int MAX_NAMED_IDS = 10;
@@ -90,7 +93,13 @@ private record Lookup(BlobId part, long[] values, int overlayPart) {}
             RESOLVE,
             lookup -> {
               PartSource parts = artifacts.openArtifact(lookup.part().artifactId());
-return Arrays.stream(lookup.values()).map(limiter.runQuery(() -> DirectoryShard.openLookup(parts, lookup.part().partIndex(), lookup.overlayPart()))).toArray();
+              return Arrays.stream(lookup.values())
+                  .map(
+                      limiter.runQuery(
+                          () ->
+                              DirectoryShard.openLookup(
+                                  parts, lookup.part().partIndex(), lookup.overlayPart())))
+                  .toArray();
             });
     caller
         .getEndpoint()
@@ -201,7 +210,7 @@ return Arrays.stream(lookup.values()).map(limiter.runQuery(() -> DirectoryShard.
       batch.add(index);
     }
     int overlayPart = LoadDetail.decodeLayout(snapshot).directoryOverlayPart();
-Iterator<IntArrayList> answeredBatches = batches.iterator();
+    Iterator<IntArrayList> answeredBatches = batches.iterator();
     OrderedWindow.runCalls(
         batches.iterator(),
         MAX_PENDING_VALUE_COUNT / batches.stream().mapToInt(List::size).max().orElse(1),

@@ -3,8 +3,12 @@ package io.deltaspan.server.step;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.SpillStore;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.ingest.derive.SnapshotDeriver;
+import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.InputGenerator;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.InputScanner;
@@ -19,20 +23,25 @@ import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
+import io.deltaspan.storage.PartPlacement;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads or generates edges and partitions them into a snapshot. */
+/** Reads or generates edges and partitions them into a snapshot, or derives one. */
 final class LoadProgram implements StepProgram {
   private static final Logger LOG = LoggerFactory.getLogger(LoadProgram.class);
 
+  private final StepContext context;
   private final LoadSpec spec;
   private final InputReader.NodeContext nodeContext;
 
   LoadProgram(StepContext context, LoadInputs inputs) {
+    this.context = context;
     spec = context.getJob().request().spec().unpackStrictly(LoadSpec.class);
     nodeContext =
         inputs
@@ -73,6 +82,9 @@ final class LoadProgram implements StepProgram {
         files == null
             ? null
             : InputScanner.computeFingerprint(worker.getExchange(), files, nodeContext);
+    if (files != null && files.base() != null) {
+      return deriveSnapshot(worker, memory, files, fingerprint);
+    }
     LoadedEdges edges =
         files != null
             ? InputReader.readEdges(worker, files, nodeContext, memory)
@@ -98,8 +110,50 @@ final class LoadProgram implements StepProgram {
             ? null
             : names.writeNames(worker, layout.countCells() + layout.directoryShardCount());
     return new Outcome(
-        new LoadDetail(layout, textIds, edges.notes(), fingerprint),
+        new LoadDetail(layout, textIds, edges.notes(), fingerprint, edges.columnNames(), null),
         WorkCounters.collectTraffic(worker.getExchange()),
         true);
+  }
+
+  private Outcome deriveSnapshot(
+      Worker worker,
+      LoadMemory memory,
+      LoadRequest request,
+      @Nullable LoadFingerprint fingerprint) {
+    LoadDetail detail = LoadDetail.decode(context.getSnapshot());
+    AssignedSnapshot assigned = context.assignSnapshot();
+    ArtifactRecord artifact = context.listInputs().getFirst();
+    BaseSnapshot base =
+        new BaseSnapshot(
+            detail.layout(),
+            detail.textIds(),
+            Objects.requireNonNullElse(detail.columnNames(), Map.of()),
+            detail.derivation() == null ? -1 : detail.derivation().maxEdgeId(),
+            assigned.parts(),
+            artifact.partCount(),
+            assigned.rankOfCell());
+    boolean normalizesIds = detail.normalizesIds() || Boolean.TRUE.equals(request.normalizeIds());
+    SnapshotDeriver.Result result =
+        SnapshotDeriver.deriveSnapshot(
+            worker, memory, base, request.withField("normalize_ids", normalizesIds), nodeContext);
+    if (worker.getExchange().getRank() == 0) {
+      result.sharedParts().stream().forEach(part -> context.sharePart(artifact, part));
+    }
+    return new Outcome(
+        new LoadDetail(
+            result.layout(),
+            detail.textIds(),
+            result.notes(),
+            fingerprint,
+            result.columnNames(),
+            new LoadDetail.Derivation(
+                context.getSnapshot().name(), result.maxEdgeId(), normalizesIds)),
+        WorkCounters.collectTraffic(worker.getExchange()),
+        true);
+  }
+
+  @Override
+  public List<PartPlacement> listSharedParts() {
+    return context.listSharedParts();
   }
 }

@@ -38,7 +38,8 @@ public final class ChangeColumnResolver extends ColumnResolver {
   boolean recognizesHeader(List<String> fields) {
     return !findCandidates(fields, EDGE_ID).isEmpty()
         && fields.stream().noneMatch(NumberParser::isNumeric)
-        && (fields.size() > 1 || (!usedRoles.contains(WEIGHT) && fields.getFirst().matches("[^,;|]*")));
+        && (fields.size() > 1
+            || (!usedRoles.contains(WEIGHT) && fields.getFirst().matches("[^,;|]*")));
   }
 
   @Override

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * interior.
  */
 final class GroupMerger {
-  private final int group;
+  final int group;
   private final int firstCell;
   private final List<CoreCell> members;
 

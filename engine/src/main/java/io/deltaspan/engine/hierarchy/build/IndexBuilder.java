@@ -3,22 +3,14 @@ package io.deltaspan.engine.hierarchy.build;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.deltastepping.GhostValues;
 import io.deltaspan.engine.deltastepping.SearchGraph;
-import io.deltaspan.engine.hierarchy.AssignedLevel;
-import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.CoreCell;
-import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
 import io.deltaspan.engine.hierarchy.prune.EdgePruner;
-import io.deltaspan.engine.hierarchy.prune.PrunedCell;
-import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.IndexCache;
-import io.deltaspan.format.index.SweepProgram;
-import io.deltaspan.format.snapshot.Cell;
-import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
@@ -26,7 +18,6 @@ import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +31,9 @@ import java.util.TreeMap;
  * graph</em>. The cores of each group of neighboring cells are then merged and contracted again, as
  * are those of groups of groups, while that shrinks the graph. The last level leaves the <em>top
  * graph</em>.
+ *
+ * <p>A part whose input is unchanged is shared with the {@link BaseIndex}. The pruning always
+ * starts from all edges, so an edge returns when its witness has changed, in whichever cell.
  */
 public final class IndexBuilder {
   /** An index is useful if the snapshot has at least this many times the arcs of the top graph. */
@@ -59,32 +53,26 @@ public final class IndexBuilder {
   private static final double MAX_KEPT_ARC_SHARE = 0.9;
 
   /** This worker's groups of one level, and the totals of all workers. */
-  private record BuiltLevel(
-      IndexLevel level, AssignedLevel assigned, List<CoreCell> cores, long sweepArcCount) {}
+  private record BuiltLevel(IndexLevel level, List<PartBuilder.Output> groups, long sweepArcCount) {
+    List<CoreCell> listCores() {
+      return groups.stream().map(group -> group.built().core()).toList();
+    }
+  }
 
   private final Worker worker;
   private final Exchange exchange;
   private final AssignedSnapshot snapshot;
   private final boolean directed;
-  private final DistanceLayout arithmetic;
   private final IndexCache cache;
-  private final Map<Integer, SweepProgram> warmUpPrograms = new TreeMap<>();
-  private final List<AssignedLevel> assignedLevels = new ArrayList<>();
-  private final EdgePruner.Result pruned;
-  private long sweepArcCount;
+  private final PartBuilder partBuilder;
 
-  /** The edges of the cells contracted so far, before pruning; a two-way row counts twice. */
-  private long inputEdgeCount;
-
-  /** Collective: prunes the snapshot. */
-  private IndexBuilder(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
-    pruned = EdgePruner.pruneEdges(worker, snapshot);
+  private IndexBuilder(Worker worker, AssignedSnapshot snapshot, BaseIndex base, IndexCache cache) {
     this.cache = cache;
     this.worker = worker;
     this.snapshot = snapshot;
     exchange = worker.getExchange();
     directed = snapshot.layout().directed();
-    arithmetic = snapshot.layout().weightFormat().toDistanceLayout();
+    partBuilder = new PartBuilder(snapshot.layout(), base, exchange::checkAborted);
   }
 
   /**
@@ -104,17 +92,18 @@ public final class IndexBuilder {
    * still wide after pruning and a sample, the first cell of each worker, hardly contracts.
    */
   public static Optional<IndexOutput> buildIndexIfWorthwhile(
-      Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
+      Worker worker, AssignedSnapshot snapshot, BaseIndex base, IndexCache cache) {
     if (!isWorthBuilding(snapshot.layout())) {
       return Optional.empty();
     }
-    IndexBuilder builder = new IndexBuilder(worker, snapshot, cache);
-    Map<Integer, CellIndex> sample = new HashMap<>();
-    if (EdgePruner.hasWideBorders(snapshot.layout(), builder.pruned.boundaryVertexCount())
-        && builder.contractSample(sample) > MAX_CORE_EDGE_SHARE) {
+    IndexBuilder builder = new IndexBuilder(worker, snapshot, base, cache);
+    EdgePruner.Result pruned = EdgePruner.pruneEdges(worker, snapshot);
+    Map<Integer, PartBuilder.Output> sample = new HashMap<>();
+    if (EdgePruner.hasWideBorders(snapshot.layout(), pruned.boundaryVertexCount())
+        && builder.contractSample(pruned, sample) > MAX_CORE_EDGE_SHARE) {
       return Optional.empty();
     }
-    return Optional.of(builder.contractSnapshot(sample));
+    return Optional.of(builder.contractLevels(builder.contractCells(pruned, sample)));
   }
 
   /**
@@ -123,93 +112,76 @@ public final class IndexBuilder {
    *
    * @throws IllegalArgumentException if the snapshot has float64 weights
    */
-  public static IndexOutput buildIndex(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
+  public static IndexOutput buildIndex(
+      Worker worker, AssignedSnapshot snapshot, BaseIndex base, IndexCache cache) {
     if (!snapshot.layout().weightFormat().toDistanceLayout().isAssociative()) {
       throw new IllegalArgumentException("a snapshot with float64 weights cannot be indexed");
     }
-    return new IndexBuilder(worker, snapshot, cache).contractSnapshot(new HashMap<>());
+    IndexBuilder builder = new IndexBuilder(worker, snapshot, base, cache);
+    return builder.contractLevels(
+        builder.contractCells(EdgePruner.pruneEdges(worker, snapshot), new HashMap<>()));
   }
 
   /** Collective: adds this worker's first cell, and returns the share of edges that all keep. */
-  private double contractSample(Map<Integer, CellIndex> sample) {
+  private double contractSample(EdgePruner.Result pruned, Map<Integer, PartBuilder.Output> sample) {
     int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
-    long coreEdgeCount = 0;
+    long[] counts = new long[2];
     if (cellIndexes.length > 0) {
-      CellIndex index = contractCell(cellIndexes[0]);
-      sample.put(cellIndexes[0], index);
-      coreEdgeCount = countPrimaryEdges(index.core().layout(), index.core().sources());
+      BuiltPart built =
+          sample.computeIfAbsent(cellIndexes[0], cell -> buildCell(pruned, cell)).built();
+      counts =
+          new long[] {
+            PartBuilder.countPrimaryEdges(built.core().layout(), built.core().sources()),
+            built.inputEdgeCount()
+          };
     }
-    long[] totals =
-        exchange.allReduce(new long[] {coreEdgeCount, inputEdgeCount}, Exchange.Reducer.SUM);
+    long[] totals = exchange.allReduce(counts, Exchange.Reducer.SUM);
     return (double) totals[0] / Math.max(1, totals[1]);
   }
 
-  /** Counts a cut edge only in the cell of its source. */
-  private static long countPrimaryEdges(CellLayout layout, int[] sources) {
-    int firstGhost = layout.getFirstGhost();
-    return Arrays.stream(sources).filter(source -> source < firstGhost).count();
-  }
-
-  private IndexOutput contractSnapshot(Map<Integer, CellIndex> sample) {
-    IndexOutput output = contractLevels(contractCells(sample));
-    if (output.useful()) {
-      WarmUpWave.runWave(worker, snapshot, warmUpPrograms, assignedLevels);
-    }
-    return output;
-  }
-
-  private List<CoreCell> contractCells(Map<Integer, CellIndex> sample) {
+  private List<BuiltPart> contractCells(
+      EdgePruner.Result pruned, Map<Integer, PartBuilder.Output> sample) {
     int[] cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
-    List<CoreCell> cores = new ArrayList<>();
+    List<BuiltPart> cells = new ArrayList<>();
     for (int cellIndex : cellIndexes) {
-      CellIndex index =
-          Objects.requireNonNullElseGet(sample.remove(cellIndex), () -> contractCell(cellIndex));
-      int cellCount = snapshot.layout().countCells();
-      worker.writePart(cellIndex, index.encodePart(cellCount));
-      cache.putDecoded(
-          cellIndex, CellIndex.DECODER, new CellIndex.Part(cellCount, index.program()));
-      if (warmUpPrograms.size() < WarmUpWave.CELL_COUNT) {
-        warmUpPrograms.put(cellIndex, index.program());
-      }
-      cores.add(index.core());
-      sweepArcCount += index.program().inArcs().getArcCount();
-      worker.reportProgress("contract", CELL_PROGRESS_SHARE * cores.size() / cellIndexes.length);
+      PartBuilder.Output output =
+          Objects.requireNonNullElseGet(
+              sample.remove(cellIndex), () -> buildCell(pruned, cellIndex));
+      storePart(output);
+      cells.add(output.built());
+      worker.reportProgress("contract", CELL_PROGRESS_SHARE * cells.size() / cellIndexes.length);
     }
-    return cores;
+    return cells;
   }
 
-  private CellIndex contractCell(int cellIndex) {
+  private PartBuilder.Output buildCell(EdgePruner.Result pruned, int cellIndex) {
+    exchange.checkAborted();
     // Bypasses the cache: indexed jobs do not read the cell again.
-    Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
-    inputEdgeCount += countPrimaryEdges(cell.layout(), cell.edgeSources());
-    PrunedCell prunedCell = pruned.cells().get(cellIndex);
-    if (prunedCell != null) {
-      cell = prunedCell.filterCell(cell);
-    }
-    CellIndex index = contractGraph(CoreCell.fromCell(cell, arithmetic), new BitSet());
-    if (prunedCell != null) {
-      prunedCell.restoreIndexes(index.program().localIndexes());
-    }
-    return index;
+    return partBuilder.buildCell(
+        cellIndex, snapshot.parts().readPart(cellIndex), pruned.cells().get(cellIndex));
   }
 
-  private CellIndex contractGraph(CoreCell graph, BitSet blockedVertices) {
-    return CellIndex.build(
-        graph,
-        blockedVertices,
-        arithmetic,
-        directed,
-        ContractionOptions.DEFAULT,
-        exchange::checkAborted);
+  private void storePart(PartBuilder.Output output) {
+    if (output.content() == null) {
+      partBuilder.base().sharePart(output.partIndex());
+    } else {
+      worker.writePart(output.partIndex(), output.content());
+      output.cacheWriter().accept(cache);
+    }
   }
 
-  private IndexOutput contractLevels(List<CoreCell> cores) {
+  /** Collective: builds all levels above this worker's {@code cells}, whose parts are stored. */
+  private IndexOutput contractLevels(List<BuiltPart> cells) {
     int cellCount = snapshot.layout().countCells();
     int arcsPerEdge = directed ? 1 : 2;
+    List<CoreCell> cores = cells.stream().map(BuiltPart::core).toList();
     long coreEdgeCount = cores.stream().mapToLong(core -> core.sources().length).sum();
     long coreArcCount = Reductions.sumValue(exchange, arcsPerEdge * coreEdgeCount);
-    long snapshotArcCount = Reductions.sumValue(exchange, arcsPerEdge * inputEdgeCount);
-    long totalSweepArcCount = Reductions.sumValue(exchange, sweepArcCount);
+    long snapshotArcCount =
+        Reductions.sumValue(
+            exchange, arcsPerEdge * cells.stream().mapToLong(BuiltPart::inputEdgeCount).sum());
+    long totalSweepArcCount =
+        Reductions.sumValue(exchange, cells.stream().mapToLong(BuiltPart::sweepArcCount).sum());
     LevelPlanner planner =
         new LevelPlanner(
             exchange.getWorkerCount(),
@@ -226,8 +198,8 @@ public final class IndexBuilder {
       IndexLevel level = top.level();
       levels.add(level);
       totalSweepArcCount += top.sweepArcCount();
-      writeLevel(top);
-      List<CoreCell> members = top.cores();
+      top.groups().forEach(this::storePart);
+      List<CoreCell> members = top.listCores();
       long arcCount = level.remainingArcCount();
       Optional<BuiltLevel> next =
           planner
@@ -239,7 +211,7 @@ public final class IndexBuilder {
       }
       top = next.get();
     }
-    for (CoreCell core : top.cores()) {
+    for (CoreCell core : top.listCores()) {
       new TopGraphStripes(top.level()).writeGroup(worker, core, directed);
     }
     if (exchange.getRank() == 0) {
@@ -252,16 +224,6 @@ public final class IndexBuilder {
         totalSweepArcCount,
         WorkCounters.collectTraffic(exchange),
         MIN_ARC_REDUCTION * topArcCount <= snapshotArcCount);
-  }
-
-  private void writeLevel(BuiltLevel built) {
-    for (CoreCell core : built.cores()) {
-      GroupIndex group = built.assigned().getGroup(core.layout().cellIndex());
-      int partIndex = built.level().firstPart() + core.layout().cellIndex();
-      worker.writePart(partIndex, group.encodePart(core));
-      cache.putDecoded(partIndex, GroupIndex.DECODER, group);
-    }
-    assignedLevels.add(built.assigned());
   }
 
   /** Collective: merges and contracts each of {@code groups}; {@code cores} are of any members. */
@@ -289,19 +251,15 @@ public final class IndexBuilder {
         rankOfMember,
         members.values().stream().map(CoreCell::layout).toList(),
         addressesByMember);
-    AssignedLevel assigned = new AssignedLevel(groups, owners, new TreeMap<>());
-    List<CoreCell> remainingCores = new ArrayList<>();
-    for (GroupMerger merger : mergers) {
-      CoreCell cell = merger.mergeCells(addressesByMember, directed);
-      CellIndex index = contractGraph(cell, merger.findBlockedVertices());
-      assigned
-          .ownGroups()
-          .put(
-              cell.layout().cellIndex(),
-              GroupIndex.create(index.program(), merger.listMemberIndexes()));
-      remainingCores.add(index.core());
-    }
-    return summarizeLevel(assigned, remainingCores, firstPart, groupArcCounts);
+    return summarizeLevel(
+        groups,
+        mergers.stream()
+            .map(
+                merger ->
+                    partBuilder.buildGroup(firstPart + merger.group, merger, addressesByMember))
+            .toList(),
+        firstPart,
+        groupArcCounts);
   }
 
   /** Collective: returns the arcs of each group's members. */
@@ -316,27 +274,26 @@ public final class IndexBuilder {
 
   /** Collective: adds up the sizes of all workers' groups and of the graph that they leave. */
   private BuiltLevel summarizeLevel(
-      AssignedLevel assigned, List<CoreCell> cores, int firstPart, long[] groupArcCounts) {
+      CellGroups groups, List<PartBuilder.Output> ownGroups, int firstPart, long[] groupArcCounts) {
     long arcCount = 0;
     long memoryBytes = 0;
     long vertexCount = 0;
     long groupSweepArcCount = 0;
-    for (CoreCell core : cores) {
+    for (PartBuilder.Output group : ownGroups) {
+      CoreCell core = group.built().core();
       SearchGraph remaining = core.buildGraph(directed);
       arcCount += remaining.getArcCount();
       memoryBytes += remaining.getMemoryBytes();
       vertexCount += core.layout().ownedCount();
-      groupSweepArcCount +=
-          assigned.getGroup(core.layout().cellIndex()).program().inArcs().getArcCount();
+      groupSweepArcCount += group.built().sweepArcCount();
     }
     long[] totals =
         exchange.allReduce(
             new long[] {arcCount, memoryBytes, vertexCount, groupSweepArcCount},
             Exchange.Reducer.SUM);
     IndexLevel level =
-        new IndexLevel(
-            assigned.groups(), firstPart, groupArcCounts, totals[2], totals[0], totals[1]);
-    return new BuiltLevel(level, assigned, cores, totals[3]);
+        new IndexLevel(groups, firstPart, groupArcCounts, totals[2], totals[0], totals[1]);
+    return new BuiltLevel(level, ownGroups, totals[3]);
   }
 
   /** Collective: sends each core to the worker of its group. Returns those received, by cell. */
@@ -348,7 +305,9 @@ public final class IndexBuilder {
                 core -> core.write(outbox.beginRecord(rankOfCell[core.layout().cellIndex()]))),
         (_, records) -> {
           while (records.hasRemaining()) {
-            CoreCell core = CoreCell.read(records, arithmetic.getWordCount());
+            CoreCell core =
+                CoreCell.read(
+                    records, snapshot.layout().weightFormat().toDistanceLayout().getWordCount());
             members.put(core.layout().cellIndex(), core);
           }
         });
