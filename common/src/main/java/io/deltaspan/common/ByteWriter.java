@@ -120,7 +120,16 @@ public final class ByteWriter {
   }
 
   public ByteWriter putPackedInts(int[] values) {
-    return putPackedColumn(values.length, index -> values[index]);
+    putVarLong(values.length);
+    long[] block = new long[Math.min(values.length, BLOCK_LENGTH)];
+    for (int start = 0; start < values.length; start += BLOCK_LENGTH) {
+      int length = Math.min(BLOCK_LENGTH, values.length - start);
+      for (int index = 0; index < length; index++) {
+        block[index] = values[start + index];
+      }
+      putPackedBlock(block, 0, length);
+    }
+    return this;
   }
 
   /** Writes {@code count} values in frame-of-reference bit packing. */
@@ -146,6 +155,10 @@ public final class ByteWriter {
     }
     int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
     putVarLong(minimum).putByte(bitWidth);
+    if (bitWidth < PackedColumn.MAX_SINGLE_LOAD_BITS) {
+      putNarrowBits(block, from, to, minimum, bitWidth);
+      return;
+    }
     long word = 0;
     int usedBits = 0;
     for (int index = from; index < to; index++) {
@@ -161,6 +174,25 @@ public final class ByteWriter {
     if (usedBits > 0) {
       putLong(word);
     }
+  }
+
+  /** Packs values that fit one store each, without a branch, and pads them to whole words. */
+  private void putNarrowBits(long[] block, int from, int to, long minimum, int bitWidth) {
+    int byteCount = Math.ceilDiv((to - from) * bitWidth, Long.SIZE) * Long.BYTES;
+    ensureRemaining(byteCount + Long.BYTES);
+    byte[] output = bytes;
+    int position = size;
+    long pending = 0;
+    for (int index = from, pendingBits = 0; index < to; index++) {
+      pending |= (block[index] - minimum) << pendingBits;
+      LittleEndian.LONG.set(output, position, pending);
+      pendingBits += bitWidth;
+      position += pendingBits >>> 3;
+      pending >>>= pendingBits & ~7;
+      pendingBits &= 7;
+    }
+    LittleEndian.LONG.set(output, position, pending);
+    size += byteCount;
   }
 
   private void ensureRemaining(int byteCount) {

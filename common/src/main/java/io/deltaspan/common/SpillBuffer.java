@@ -28,17 +28,18 @@ public final class SpillBuffer {
       tail.putBytes(source, start, count);
       start += count;
       if (tail.getSize() == SpillStore.PAGE_BYTES) {
-        flush();
+        pages.add(store.addPage(tail.getArray(), 0, tail.getSize()));
+        tail = new ByteWriter(0);
       }
     }
   }
 
-  /** Turns the tail into a page. */
-  void flush() {
-    if (tail.getSize() > 0) {
-      byte[] array = tail.getArray();
-      pages.add(store.addPage(array.length == tail.getSize() ? array : tail.toByteArray()));
-      tail = new ByteWriter(0);
+  /** Appends to a buffer without a tail, and leaves none. */
+  void appendPages(byte[] source, int offset, int length) {
+    size = Math.addExact(size, length);
+    for (int done = 0; done < length; done += SpillStore.PAGE_BYTES) {
+      pages.add(
+          store.addPage(source, offset + done, Math.min(SpillStore.PAGE_BYTES, length - done)));
     }
   }
 

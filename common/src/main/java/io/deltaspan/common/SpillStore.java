@@ -24,6 +24,12 @@ public final class SpillStore implements AutoCloseable {
   /** Small enough that the collector needs no contiguous regions for a page. */
   public static final int PAGE_BYTES = 64 << 10;
 
+  /** A page of at least this size gets an array of {@link #PAGE_BYTES}, which is used again. */
+  private static final int MIN_RECYCLED_BYTES = PAGE_BYTES / 8 * 7;
+
+  private static final int MAX_FREE_ARRAY_COUNT = 256;
+  private static final int MAX_RETAINED_ENCODER_BYTES = 1 << 20;
+
   /** Holds its content either on the heap or in a slot of the file. */
   static final class Page {
     private final int length;
@@ -31,15 +37,22 @@ public final class SpillStore implements AutoCloseable {
     private long slot;
     private int checksum;
 
-    private Page(byte[] content) {
+    private Page(byte[] content, int length) {
       this.content = content;
-      length = content.length;
+      this.length = length;
     }
   }
 
   private final Path directory;
   private final SequencedSet<Page> heapPages = new LinkedHashSet<>();
   private final Deque<Long> freeSlots = new ArrayDeque<>();
+
+  /**
+   * Recycled arrays are already in the old generation, so the collector does not copy them again.
+   */
+  private final Deque<byte[]> freeArrays = new ArrayDeque<>();
+
+  private ByteWriter encoder = new ByteWriter();
   private @Nullable FileChannel file;
   private long slotCount;
   private long heapBytes;
@@ -58,6 +71,7 @@ public final class SpillStore implements AutoCloseable {
   /** Sets the limit, and writes the newest pages beyond it to the file. */
   public void setHeapLimit(long limitBytes) {
     heapLimitBytes = Math.max(0, limitBytes);
+    freeArrays.clear();
     spillExcessPages();
   }
 
@@ -73,20 +87,30 @@ public final class SpillStore implements AutoCloseable {
   /** Returns a buffer with a copy of what {@code content} holds. */
   public SpillBuffer storeBytes(ByteWriter content) {
     SpillBuffer buffer = createBuffer();
-    buffer.appendBytes(content.getArray(), 0, content.getSize());
-    buffer.flush();
+    buffer.appendPages(content.getArray(), 0, content.getSize());
     return buffer;
   }
 
   /** Returns a buffer with the bit-packed {@code values}, for {@link SpillBuffer#readLongs}. */
   public SpillBuffer storeLongs(long[] values) {
-    return storeBytes(new ByteWriter(64 + 4 * values.length).putPackedLongs(values));
+    encoder.clear();
+    SpillBuffer buffer = storeBytes(encoder.putPackedLongs(values));
+    if (encoder.getSize() > MAX_RETAINED_ENCODER_BYTES) {
+      encoder = new ByteWriter();
+    }
+    return buffer;
   }
 
-  Page addPage(byte[] content) {
-    Page page = new Page(content);
+  /** Returns a page with a copy of {@code length} bytes of {@code source}. */
+  Page addPage(byte[] source, int offset, int length) {
+    byte[] content =
+        length < MIN_RECYCLED_BYTES
+            ? new byte[length]
+            : freeArrays.isEmpty() ? new byte[PAGE_BYTES] : freeArrays.pop();
+    System.arraycopy(source, offset, content, 0, length);
+    Page page = new Page(content, length);
     heapPages.add(page);
-    heapBytes += page.length;
+    heapBytes += content.length;
     spillExcessPages();
     return page;
   }
@@ -115,9 +139,21 @@ public final class SpillStore implements AutoCloseable {
 
   void releasePage(Page page) {
     if (heapPages.remove(page)) {
-      heapBytes -= page.length;
+      releaseContent(page);
     } else {
       freeSlots.push(page.slot);
+    }
+  }
+
+  private void releaseContent(Page page) {
+    byte[] content = Objects.requireNonNull(page.content);
+    page.content = null;
+    heapBytes -= content.length;
+    boolean hasRoom =
+        freeArrays.size() < MAX_FREE_ARRAY_COUNT
+            && heapBytes + (long) freeArrays.size() * PAGE_BYTES <= heapLimitBytes;
+    if (content.length == PAGE_BYTES && hasRoom) {
+      freeArrays.push(content);
     }
   }
 
@@ -128,14 +164,14 @@ public final class SpillStore implements AutoCloseable {
       page.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.pop();
       page.checksum = computeChecksum(content, 0, page.length);
       try {
-        for (ByteBuffer buffer = ByteBuffer.wrap(content); buffer.hasRemaining(); ) {
+        for (ByteBuffer buffer = ByteBuffer.wrap(content, 0, page.length);
+            buffer.hasRemaining(); ) {
           openFile().write(buffer, page.slot * PAGE_BYTES + buffer.position());
         }
       } catch (IOException failure) {
         throw createFileError(failure);
       }
-      page.content = null;
-      heapBytes -= page.length;
+      releaseContent(page);
       spilledBytes += page.length;
     }
   }

@@ -18,6 +18,13 @@ import java.util.stream.IntStream;
  */
 final class InputPlan {
   private static final int MIN_CHUNK_BYTES = 256 << 10;
+
+  /** The arrays of such a chunk stay in the cache, and are too small to make the heap grow. */
+  private static final int PREFERRED_CHUNK_BYTES = 1 << 20;
+
+  /** Every worker holds the whole plan, so chunks grow beyond this count. */
+  private static final int PREFERRED_MAX_CHUNK_COUNT = 1 << 15;
+
   private static final int MAX_CHUNK_BYTES = 16 << 20;
 
   /** Parsing takes up to 8 bytes per byte of a chunk, and a quarter of the budget at most. */
@@ -47,7 +54,7 @@ final class InputPlan {
     this.inspections = inspections;
     firstChunkIndexes = new int[files.size() + 1];
     long totalBytes = files.stream().mapToLong(FileContent::getSizeBytes).sum();
-    long chunkBytes = chooseChunkSize(Math.ceilDiv(totalBytes, nodeIdOfRank.length), budgetBytes);
+    long chunkBytes = chooseChunkSize(totalBytes, nodeIdOfRank.length, budgetBytes);
     for (Inspection inspection : inspections) {
       cutFile(inspection, chunkBytes);
       firstChunkIndexes[inspection.fileIndex() + 1] = chunks.size();
@@ -89,9 +96,14 @@ final class InputPlan {
   }
 
   /** Returns a size at which each worker gets the same number of chunks. */
-  private static long chooseChunkSize(long shareBytes, long budgetBytes) {
+  private static long chooseChunkSize(long totalBytes, int workerCount, long budgetBytes) {
+    long shareBytes = Math.ceilDiv(totalBytes, workerCount);
+    long preferredBytes = Math.max(PREFERRED_CHUNK_BYTES, totalBytes / PREFERRED_MAX_CHUNK_COUNT);
     long maxChunkBytes =
-        Math.clamp(budgetBytes / BUDGET_PER_CHUNK_BYTE, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        Math.clamp(
+            Math.min(preferredBytes, budgetBytes / BUDGET_PER_CHUNK_BYTE),
+            MIN_CHUNK_BYTES,
+            MAX_CHUNK_BYTES);
     long chunkCount = Math.max(CHUNKS_PER_WORKER, Math.ceilDiv(shareBytes, maxChunkBytes));
     return Math.max(MIN_CHUNK_BYTES, Math.ceilDiv(shareBytes, chunkCount));
   }

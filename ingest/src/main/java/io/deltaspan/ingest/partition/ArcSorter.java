@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 final class ArcSorter {
   private static final int ARCS_PER_BUCKET = 1 << 15;
-  private static final int MAX_INSERTION_SORT_LENGTH = 24;
+  private static final int MAX_INSERTION_SORT_LENGTH = 16;
 
   private final ArcArray arcs;
   private final int vertexCount;
@@ -88,12 +88,15 @@ final class ArcSorter {
       Arrays.sort(values, start, end);
     } else {
       for (int next = start + 1; next < end; next++) {
+        // Minimum and maximum move the values without a branch that depends on them.
         long value = values[next];
-        int index = next;
-        for (; index > start && values[index - 1] > value; index--) {
-          values[index] = values[index - 1];
+        for (int index = start; index < next; index++) {
+          long other = values[index];
+          long difference = (value - other) & ((value - other) >> 63);
+          values[index] = other + difference;
+          value -= difference;
         }
-        values[index] = value;
+        values[next] = value;
       }
     }
     int position = firstPosition;

@@ -75,6 +75,12 @@ final class Bisection {
     return sides;
   }
 
+  /** Returns the sides with a cost that orders bisections as {@link #isBetterThan} does. */
+  SubgraphBisections.Solution toSolution() {
+    return new SubgraphBisections.Solution(
+        sides, getViolation() > 0 ? Long.MAX_VALUE / 2 + getViolation() : cost);
+  }
+
   /** Compares the violations of the load range, and then the costs. */
   boolean isBetterThan(Bisection other) {
     return isBetterThan(other.getViolation(), other.cost);

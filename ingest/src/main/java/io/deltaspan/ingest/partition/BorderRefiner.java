@@ -3,6 +3,8 @@ package io.deltaspan.ingest.partition;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
@@ -19,7 +21,7 @@ final class BorderRefiner {
   /** The method that bisects the bands, with its band size and its stop rule. */
   enum Strategy {
     /** Local search on a coarse level, where rounds are cheap. */
-    COARSE_SEARCH(0.6, 10, 0.005),
+    COARSE_SEARCH(0.6, 10, 0.05),
     /** The exact minimum of boundary vertices in each band of the input graph. */
     FINE_FLOW(0.08, 6, 0.3);
 
@@ -93,14 +95,15 @@ final class BorderRefiner {
         break;
       }
       previousSize = (double) size;
-      long[] bands = findBands(border, borderCount, strategy.bandShare);
+      Long2ObjectMap<IntArrayList> bands = findBands(border, borderCount, strategy.bandShare);
       current.or(bisectBands(border, bands, strategy, round));
     }
     return current;
   }
 
-  /** Returns for each vertex the cells of its band, the lower above the higher. */
-  private long[] findBands(Border border, long borderCount, double bandShare) {
+  /** Returns the vertices by the cells of their band, the lower above the higher. */
+  private Long2ObjectMap<IntArrayList> findBands(
+      Border border, long borderCount, double bandShare) {
     RegionGrowth growth = new RegionGrowth(exchange, graph);
     for (int position = 0; position < border.vertices().length; position++) {
       growth.addSeed(border.vertices()[position], border.partnerCells()[position]);
@@ -114,30 +117,32 @@ final class BorderRefiner {
       frontierSize = growth.growOneHop((_, _, _, _) -> {});
       senderCount += frontierSize;
     }
-    long[] bands = growth.takeLabels();
-    for (int vertex = 0; vertex < bands.length; vertex++) {
-      long partner = bands[vertex];
-      long cell = assignment.cellOfVertex()[vertex];
-      bands[vertex] =
-          partner == RegionGrowth.UNLABELED
+    return SubgraphBisections.groupMembers(
+        graph.getVertexCount(),
+        vertex -> {
+          long partner = growth.getLabel(vertex);
+          long cell = assignment.cellOfVertex()[vertex];
+          return partner == RegionGrowth.UNLABELED
               ? SubgraphBisections.NO_SUBGRAPH
               : Math.min(cell, partner) << 32 | Math.max(cell, partner);
-    }
-    return bands;
+        });
   }
 
   /** Returns the vertices that moved. */
-  private BitSet bisectBands(Border border, long[] bands, Strategy strategy, int round) {
+  private BitSet bisectBands(
+      Border border, Long2ObjectMap<IntArrayList> bands, Strategy strategy, int round) {
     int[] cells = assignment.cellOfVertex();
-    byte[] sides = new byte[bands.length];
-    for (int vertex = 0; vertex < bands.length; vertex++) {
-      sides[vertex] = (byte) (cells[vertex] == (int) bands[vertex] ? 1 : 0);
-    }
+    byte[] sides = new byte[cells.length];
+    long[] ownBandLoads = new long[assignment.cellCount()];
+    bands.forEach(
+        (band, vertices) ->
+            vertices.forEach(
+                (int vertex) -> {
+                  sides[vertex] = (byte) (cells[vertex] == (int) band ? 1 : 0);
+                  ownBandLoads[cells[vertex]] += loads[vertex];
+                }));
     long[] cellLoads = assignment.sumLoads(exchange, loads);
-    long[] bandLoads =
-        assignment.sumPerCell(
-            exchange,
-            vertex -> bands[vertex] == SubgraphBisections.NO_SUBGRAPH ? 0 : loads[vertex]);
+    long[] bandLoads = exchange.allReduce(ownBandLoads, Exchange.Reducer.SUM);
     BitSet onBorder = border.toBitSet();
     IntToLongFunction signedWeights =
         vertex -> {
@@ -151,22 +156,27 @@ final class BorderRefiner {
     new SubgraphBisections(graph, loads, bands, sides, signedWeights)
         .bisectSubgraphs(
             exchange,
-            shares::selectRank,
+            band -> new int[] {shares.selectRank(band)},
             (band, subgraph, oldSides) ->
-                bisectBand(
-                    subgraph,
-                    oldSides,
-                    computeRange(band, subgraph, oldSides, cellLoads, bandLoads),
-                    strategy,
-                    Hashing.mixBits(band) + round));
+                new SubgraphBisections.Solution(
+                    bisectBand(
+                        subgraph,
+                        oldSides,
+                        computeRange(band, subgraph, oldSides, cellLoads, bandLoads),
+                        strategy,
+                        Hashing.mixBits(band) + round),
+                    0));
     BitSet moved = new BitSet();
-    for (int vertex = 0; vertex < bands.length; vertex++) {
-      int cell = (int) (sides[vertex] == 0 ? bands[vertex] >>> 32 : bands[vertex]);
-      if (bands[vertex] != SubgraphBisections.NO_SUBGRAPH && cell != cells[vertex]) {
-        cells[vertex] = cell;
-        moved.set(vertex);
-      }
-    }
+    bands.forEach(
+        (band, vertices) ->
+            vertices.forEach(
+                (int vertex) -> {
+                  int cell = (int) (sides[vertex] == 0 ? band >>> 32 : band);
+                  if (cell != cells[vertex]) {
+                    cells[vertex] = cell;
+                    moved.set(vertex);
+                  }
+                }));
     return moved;
   }
 

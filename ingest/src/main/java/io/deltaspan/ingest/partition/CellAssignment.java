@@ -2,7 +2,6 @@ package io.deltaspan.ingest.partition;
 
 import io.deltaspan.runtime.Exchange;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 
 /**
  * The cell of each vertex of one worker. The element of a vertex without load, a hub, is arbitrary.
@@ -12,18 +11,17 @@ record CellAssignment(int cellCount, int[] cellOfVertex) {
 
   /** Collective: returns the load of each cell. */
   long[] sumLoads(Exchange exchange, int[] loads) {
-    return sumPerCell(exchange, vertex -> loads[vertex]);
+    return exchange.allReduce(sumOwnLoads(loads), Exchange.Reducer.SUM);
   }
 
-  /** Collective: adds up a value of each assigned vertex per cell. */
-  long[] sumPerCell(Exchange exchange, IntToLongFunction valueOfVertex) {
+  private long[] sumOwnLoads(int[] loads) {
     long[] sums = new long[cellCount];
     for (int vertex = 0; vertex < cellOfVertex.length; vertex++) {
       if (cellOfVertex[vertex] != UNASSIGNED) {
-        sums[cellOfVertex[vertex]] += valueOfVertex.applyAsLong(vertex);
+        sums[cellOfVertex[vertex]] += loads[vertex];
       }
     }
-    return exchange.allReduce(sums, Exchange.Reducer.SUM);
+    return sums;
   }
 
   /**

@@ -40,33 +40,6 @@ final class CellBuilder {
     void addGhost(int cell, long handle, long vertexId, long address);
   }
 
-  /** Edges in columns, which are replaced one by one so that few exist twice. */
-  private static final class Edges {
-    int[] sources;
-    int[] targets;
-    long[] weights;
-    long[] edgeIds;
-    long @Nullable [] arcCodes;
-    int count;
-
-    Edges(int capacity, boolean hasArcCodes) {
-      sources = new int[capacity];
-      targets = new int[capacity];
-      weights = new long[capacity];
-      edgeIds = new long[capacity];
-      arcCodes = hasArcCodes ? new long[capacity] : null;
-    }
-
-    void sortByWeight() {
-      int[] order = RadixSort.sortRows(weights, edgeIds);
-      sources = RadixSort.permute(sources, order);
-      targets = RadixSort.permute(targets, order);
-      weights = RadixSort.permute(weights, order);
-      edgeIds = RadixSort.permute(edgeIds, order);
-      arcCodes = arcCodes == null ? null : RadixSort.permute(arcCodes, order);
-    }
-  }
-
   private final int cellIndex;
   private final int cellCount;
   private final RecordStore vertexRecords;
@@ -125,48 +98,18 @@ final class CellBuilder {
   }
 
   /** Builds the cell and releases the builder's records. */
-  Cell buildCell(HubTable hubs, boolean hasArcCodes) {
+  Cell buildCell(HubTable hubs, EdgeSorter sorter, InteriorOrder interiorOrder) {
     long[][] ghosts = Objects.requireNonNull(ghostRecords).takeColumns();
     int[] ghostOrder = RadixSort.sortRows(ghosts[ADDRESS]);
     long[] handles = ownedColumns.get(0).takeLongs();
     int firstHub = handles.length;
     int provisionalHub = firstHub + ghostOrder.length;
-    HandleMap indexOfHandle =
-        new HandleMap(provisionalHub, vertexRecords.getFormat().getField(HANDLE).max());
-    indexOfHandle.putKeys(handles, 0);
-    indexOfHandle.putKeys(RadixSort.permute(ghosts[HANDLE], ghostOrder), firstHub);
-    Edges edges = new Edges(Math.toIntExact(edgeRecords.getRecordCount()), hasArcCodes);
-    BitSet usedHubs = new BitSet();
-    long[] keys = new long[RecordFormat.BATCH_LENGTH];
-    edgeRecords.takeRecords(
-        (columns, count) -> {
-          resolveEnds(
-              columns[EdgeRecords.HOME],
-              0,
-              count,
-              keys,
-              indexOfHandle,
-              provisionalHub,
-              usedHubs,
-              edges.sources,
-              edges.count);
-          resolveEnds(
-              columns[EdgeRecords.OTHER],
-              1,
-              count,
-              keys,
-              indexOfHandle,
-              provisionalHub,
-              usedHubs,
-              edges.targets,
-              edges.count);
-          appendEdges(columns, count, edges);
-        });
-    edges.sortByWeight();
-
+    int[] hubIndexes =
+        listHubs(
+            decodeEdges(handles, RadixSort.permute(ghosts[HANDLE], ghostOrder), sorter),
+            hubs.getHubCount());
     long[] boundary = ownedColumns.get(2).takeLongs();
     int ownedHubCount = Math.max(0, Math.ceilDiv(hubs.getHubCount() - cellIndex, cellCount));
-    int[] hubIndexes = listHubs(usedHubs, hubs.getHubCount());
     CellLayout layout =
         new CellLayout(
             cellIndex,
@@ -175,71 +118,73 @@ final class CellBuilder {
             firstHub + ownedHubCount,
             hubIndexes,
             RadixSort.permute(ghosts[ADDRESS], ghostOrder));
-    int[] localIndexes =
-        Arrays.copyOf(
-            InteriorOrder.numberVertices(edges.sources, edges.targets, firstHub, boundary),
-            provisionalHub + hubs.getHubCount());
     long[] ids = new long[layout.getLocalCount()];
-    long[] ownedIds = ownedColumns.get(1).takeLongs();
-    for (int vertex = 0; vertex < firstHub; vertex++) {
-      ids[localIndexes[vertex]] = ownedIds[vertex];
-    }
-    for (int ghost = 0; ghost < ghostOrder.length; ghost++) {
-      localIndexes[firstHub + ghost] = layout.getFirstGhost() + ghost;
-      ids[layout.getFirstGhost() + ghost] = ghosts[VERTEX_ID][ghostOrder[ghost]];
-    }
+    Cell cell = sorter.createCell(layout, ids);
+
+    int[] localIndexes = new int[provisionalHub + hubs.getHubCount()];
+    interiorOrder.numberVertices(
+        cell.edgeSources(), cell.edgeTargets(), firstHub, boundary, localIndexes);
+    Arrays.setAll(
+        localIndexes,
+        vertex -> vertex < firstHub ? localIndexes[vertex] : vertex + hubIndexes.length);
+    scatterIds(ownedColumns.get(1).takeLongs(), localIndexes, ids);
+    System.arraycopy(
+        RadixSort.permute(ghosts[VERTEX_ID], ghostOrder),
+        0,
+        ids,
+        layout.getFirstGhost(),
+        ghostOrder.length);
     for (int position = 0; position < hubIndexes.length; position++) {
       localIndexes[provisionalHub + hubIndexes[position]] = firstHub + position;
       ids[firstHub + position] = hubs.getVertexId(hubIndexes[position]);
     }
-    replaceIndexes(edges.sources, localIndexes);
-    replaceIndexes(edges.targets, localIndexes);
-    return new Cell(
-        layout, ids, edges.sources, edges.targets, edges.weights, edges.edgeIds, edges.arcCodes);
+    replaceIndexes(cell.edgeSources(), localIndexes);
+    replaceIndexes(cell.edgeTargets(), localIndexes);
+    return cell;
   }
 
   /**
-   * Stores the provisional index of each reference, which is {@code shift} bits up in {@code
-   * column}.
+   * Moves the edges to {@code sorter} with provisional indexes, and returns the hubs that they
+   * touch.
    */
-  private static void resolveEnds(
-      long[] column,
-      int shift,
-      int count,
-      long[] keys,
-      HandleMap indexOfHandle,
-      int provisionalHub,
-      BitSet usedHubs,
-      int[] indexes,
-      int offset) {
-    for (int row = 0; row < count; row++) {
-      keys[row] = column[row] >>> (shift + 1);
-    }
-    indexOfHandle.findValues(keys, count, indexes, offset);
+  private BitSet decodeEdges(long[] ownedHandles, long[] ghostHandles, EdgeSorter sorter) {
+    int provisionalHub = ownedHandles.length + ghostHandles.length;
+    HandleMap indexOfHandle =
+        new HandleMap(provisionalHub, vertexRecords.getFormat().getField(HANDLE).max());
+    indexOfHandle.putKeys(ownedHandles, 0);
+    indexOfHandle.putKeys(ghostHandles, ownedHandles.length);
+    sorter.startCell(Math.toIntExact(edgeRecords.getRecordCount()));
+    BitSet usedHubs = new BitSet();
+
+    int[][] ends = new int[2][RecordFormat.BATCH_LENGTH];
+    edgeRecords.takeRecords(
+        (columns, count) -> {
+          // The other end's reference lies above one flag.
+          for (int shift = 0; shift < 2; shift++) {
+            long[] column = columns[shift == 0 ? EdgeRecords.HOME : EdgeRecords.OTHER];
+            indexOfHandle.findValues(column, shift + 1, count, ends[shift]);
+            resolveHubs(column, shift, count, provisionalHub, usedHubs, ends[shift]);
+          }
+          sorter.addEdges(columns, count, ends[0], ends[1]);
+        });
+    return usedHubs;
+  }
+
+  private static void resolveHubs(
+      long[] column, int shift, int count, int provisionalHub, BitSet usedHubs, int[] indexes) {
     for (int row = 0; row < count; row++) {
       if (EdgeRecords.isHub(column[row] >>> shift)) {
-        usedHubs.set((int) keys[row]);
-        indexes[offset + row] = provisionalHub + (int) keys[row];
+        int hub = (int) (column[row] >>> (shift + 1));
+        usedHubs.set(hub);
+        indexes[row] = provisionalHub + hub;
       }
     }
   }
 
-  /** Completes a batch whose homes are in the sources, and whose other ends are in the targets. */
-  private static void appendEdges(long[][] columns, int count, Edges edges) {
-    int offset = edges.count;
-    long[] others = columns[EdgeRecords.OTHER];
-    for (int row = 0; row < count; row++) {
-      int difference =
-          (edges.sources[offset + row] ^ edges.targets[offset + row]) & -((int) others[row] & 1);
-      edges.sources[offset + row] ^= difference;
-      edges.targets[offset + row] ^= difference;
+  private static void scatterIds(long[] ownedIds, int[] localIndexes, long[] ids) {
+    for (int vertex = 0; vertex < ownedIds.length; vertex++) {
+      ids[localIndexes[vertex]] = ownedIds[vertex];
     }
-    System.arraycopy(columns[EdgeRecords.WEIGHT], 0, edges.weights, offset, count);
-    System.arraycopy(columns[EdgeRecords.EDGE_ID], 0, edges.edgeIds, offset, count);
-    if (edges.arcCodes != null) {
-      System.arraycopy(columns[EdgeRecords.ARC_CODE], 0, edges.arcCodes, offset, count);
-    }
-    edges.count += count;
   }
 
   private static void replaceIndexes(int[] ends, int[] localIndexes) {

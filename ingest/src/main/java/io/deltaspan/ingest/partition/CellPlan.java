@@ -1,7 +1,6 @@
 package io.deltaspan.ingest.partition;
 
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Reductions;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -39,10 +38,9 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
       long hubEdgeCount,
       int requestedVertices,
       long cellsPerWorker) {
-    long[] loadOfFloor = sumLoadsByFloor(exchange, degrees);
+    long[] loadOfFloor = sumLoadsByFloor(exchange, countByDegree(degrees));
     long degreeSum = loadOfFloor[1];
-    long vertexCount =
-        Reductions.sumValue(exchange, Arrays.stream(degrees).filter(degree -> degree > 0).count());
+    long vertexCount = loadOfFloor[0];
     int floor = Math.clamp(Math.ceilDiv(degreeSum, Math.max(1, vertexCount)), 1, MAX_LOAD_FLOOR);
     boolean automatic = requestedVertices == PartitionOptions.AUTOMATIC;
     long maxVertices = automatic ? MAX_AUTOMATIC_VERTICES : requestedVertices;
@@ -80,12 +78,28 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
     return new CellPlan(Math.toIntExact(cellCount), floor, maxLoad, Math.toIntExact(hubCellCount));
   }
 
-  /** Collective: returns, at each possible {@code minVertexLoad}, the load of the whole graph. */
-  private static long[] sumLoadsByFloor(Exchange exchange, int[] degrees) {
-    long[] sums = new long[MAX_LOAD_FLOOR + 1];
+  /**
+   * Returns the vertices of each degree up to the highest floor, and then the edge ends beyond it.
+   */
+  private static long[] countByDegree(int[] degrees) {
+    long[] counts = new long[MAX_LOAD_FLOOR + 2];
+    long excessSum = 0;
     for (int degree : degrees) {
-      for (int floor = 1; floor <= MAX_LOAD_FLOOR && degree > 0; floor++) {
-        sums[floor] += Math.max(degree, floor);
+      counts[Math.min(degree, MAX_LOAD_FLOOR)]++;
+      excessSum += Math.max(0, degree - MAX_LOAD_FLOOR);
+    }
+    counts[MAX_LOAD_FLOOR + 1] = excessSum;
+    return counts;
+  }
+
+  /** Collective: returns the vertex count, and the graph's load at each {@code minVertexLoad}. */
+  private static long[] sumLoadsByFloor(Exchange exchange, long[] countOfDegree) {
+    long[] sums = new long[MAX_LOAD_FLOOR + 1];
+    Arrays.fill(sums, 1, sums.length, countOfDegree[MAX_LOAD_FLOOR + 1]);
+    for (int degree = 1; degree <= MAX_LOAD_FLOOR; degree++) {
+      sums[0] += countOfDegree[degree];
+      for (int floor = 1; floor <= MAX_LOAD_FLOOR; floor++) {
+        sums[floor] += countOfDegree[degree] * Math.max(degree, floor);
       }
     }
     return exchange.allReduce(sums, Exchange.Reducer.SUM);

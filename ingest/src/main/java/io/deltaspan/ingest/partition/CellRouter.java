@@ -214,26 +214,24 @@ final class CellRouter {
     long[] handles = vertices.readColumn(CellBuilder.HANDLE);
     HandleMap members = new HandleMap(handles.length, input.handles().getHandleField().max());
     members.putKeys(handles, 0);
-    long[] keys = new long[RecordFormat.BATCH_LENGTH];
+
     int[] ranks = new int[RecordFormat.BATCH_LENGTH];
     edges.readRecords(
         (columns, count) -> {
           long[] others = columns[OTHER];
-          for (int row = 0; row < count; row++) {
-            keys[row] = others[row] >>> 2;
-          }
-          members.findValues(keys, count, ranks, 0);
+          members.findValues(others, 2, count, ranks);
           int cutCount = 0;
           for (int row = 0; row < count; row++) {
             if (ranks[row] == HandleMap.ABSENT && !EdgeRecords.isHub(others[row] >>> 1)) {
+              long handle = others[row] >>> 2;
               long other = columns[HOME][row] << 1 | (~others[row] & 1);
               for (long[] column : columns) {
                 column[cutCount] = column[row];
               }
-              columns[HOME][cutCount] = 2L * codec.getIndex(keys[row]);
+              columns[HOME][cutCount] = 2L * codec.getIndex(handle);
               others[cutCount] = other;
               columns[CELL][cutCount] = cell;
-              ranks[cutCount++] = codec.getOwner(keys[row]);
+              ranks[cutCount++] = codec.getOwner(handle);
             }
           }
           sender.sendBatch(columns, ranks, cutCount);

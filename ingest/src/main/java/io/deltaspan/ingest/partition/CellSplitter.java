@@ -2,6 +2,9 @@ package io.deltaspan.ingest.partition;
 
 import io.deltaspan.common.Hashing;
 import io.deltaspan.runtime.Exchange;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 
 /**
@@ -37,13 +40,18 @@ final class CellSplitter {
             cellLoads[cell] > plan.maxCellLoad() ? 2 : Long.signum(cellLoads[cell]);
       }
       Grouping.accumulateCounts(firstPieces);
-      Arrays.setAll(
-          cells, vertex -> loads[vertex] == 0 ? 0 : firstPieces[cells[vertex]] + sides[vertex]);
+      renumberCells(cells, loads, firstPieces, sides);
       current =
           new CellAssignment(Math.max(firstPieces[cellLoads.length], plan.hubCellCount()), cells);
       if (!split) {
         return current;
       }
+    }
+  }
+
+  private static void renumberCells(int[] cells, int[] loads, int[] firstPieces, byte[] sides) {
+    for (int vertex = 0; vertex < cells.length; vertex++) {
+      cells[vertex] = loads[vertex] == 0 ? 0 : firstPieces[cells[vertex]] + sides[vertex];
     }
   }
 
@@ -57,27 +65,26 @@ final class CellSplitter {
       int pass,
       byte[] sides) {
     long salt = Hashing.mixBits((long) pass << 32 | exchange.getRank());
-    long[] subgraphKeys = new long[loads.length];
-    Arrays.fill(subgraphKeys, SubgraphBisections.NO_SUBGRAPH);
+    Long2ObjectMap<IntArrayList> members = new Long2ObjectOpenHashMap<>();
     for (int vertex = 0; vertex < loads.length; vertex++) {
       long cellLoad = loads[vertex] == 0 ? 0 : cellLoads[cells[vertex]];
       if (cellLoad > maxCellLoad && cellLoad <= 2 * maxCellLoad && pass < MAX_BISECTION_PASSES) {
-        subgraphKeys[vertex] = cells[vertex];
+        members.computeIfAbsent(cells[vertex], _ -> new IntArrayList()).add(vertex);
       } else if (cellLoad > maxCellLoad) {
         sides[vertex] = (byte) Hashing.selectBucket(salt + vertex, 2);
       }
     }
-    new SubgraphBisections(graph, loads, subgraphKeys, sides, _ -> 0)
+    new SubgraphBisections(graph, loads, members, sides, _ -> 0)
         .bisectSubgraphs(
             exchange,
-            cell -> (int) (cell % exchange.getWorkerCount()),
+            cell -> new int[] {(int) (cell % exchange.getWorkerCount())},
             (cell, subgraph, _) -> {
               long totalLoad = subgraph.sumLoads();
               long maxLoad = Math.min(maxCellLoad, Math.ceilDiv(3 * totalLoad, 5));
               Bisection.LoadRange range = new Bisection.LoadRange(totalLoad - maxLoad, maxLoad);
               return new MultilevelBisector(range, salt + cell)
                   .createBisection(subgraph, 1)
-                  .getSides();
+                  .toSolution();
             });
   }
 }

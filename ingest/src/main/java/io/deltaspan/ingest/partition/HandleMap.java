@@ -17,6 +17,7 @@ final class HandleMap {
 
   private final int valueBitCount;
   private final int hashShift;
+  private final int[] missedRows = new int[RecordFormat.BATCH_LENGTH];
   private final long[] loadedEntries = new long[RecordFormat.BATCH_LENGTH];
 
   /** Creates a map for {@code size} keys up to {@code maxKey}, with values below {@code size}. */
@@ -52,17 +53,33 @@ final class HandleMap {
       slot = (slot + 1) & (entries.length - 1);
       entry = entries[slot];
     }
-    return ((int) entry & ((1 << valueBitCount) - 1)) - 1;
+    return getValue(entry);
   }
 
-  /** Stores the values of one batch of keys in {@code values} from {@code offset}. */
-  void findValues(long[] keys, int count, int[] values, int offset) {
+  /** Stores the values of one batch of keys, which are {@code shift} bits up in {@code column}. */
+  void findValues(long[] column, int shift, int count, int[] values) {
     for (int row = 0; row < count; row++) {
-      loadedEntries[row] = entries[findHomeSlot(keys[row])];
+      values[row] = findHomeSlot(column[row] >>> shift);
     }
     for (int row = 0; row < count; row++) {
-      values[offset + row] = findValue(keys[row]);
+      loadedEntries[row] = entries[values[row]];
     }
+    // The keys that are not in their home slots are listed without a branch.
+    int missCount = 0;
+    for (int row = 0; row < count; row++) {
+      long entry = loadedEntries[row];
+      long difference = entry >>> valueBitCount ^ column[row] >>> shift;
+      values[row] = getValue(entry);
+      missedRows[missCount] = row;
+      missCount += (int) (-difference >>> 63);
+    }
+    for (int miss = 0; miss < missCount; miss++) {
+      values[missedRows[miss]] = findValue(column[missedRows[miss]] >>> shift);
+    }
+  }
+
+  private int getValue(long entry) {
+    return ((int) entry & ((1 << valueBitCount) - 1)) - 1;
   }
 
   private int findHomeSlot(long key) {

@@ -1,6 +1,7 @@
 package io.deltaspan.ingest.partition;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -15,19 +16,21 @@ final class InteriorOrder {
   /** A vertex has a row of its neighbor count and its first neighbors, in half a cache line. */
   private static final int ROW_LENGTH = 8;
 
-  private InteriorOrder() {}
+  /** Kept from cell to cell. */
+  private int[] rows = new int[0];
 
   /**
-   * Returns the local index of each of {@code vertexCount} owned vertices, with {@code boundary}
+   * Stores the local index of each of {@code vertexCount} owned vertices, with {@code boundary}
    * first. The edges are sorted by weight; ends of {@code vertexCount} or more are ignored.
    */
-  static int[] numberVertices(int[] sources, int[] targets, int vertexCount, long[] boundary) {
-    int[] localIndexes = new int[vertexCount];
+  void numberVertices(
+      int[] sources, int[] targets, int vertexCount, long[] boundary, int[] localIndexes) {
     Arrays.fill(localIndexes, UNNUMBERED);
     for (int position = 0; position < boundary.length; position++) {
       localIndexes[(int) boundary[position]] = position;
     }
-    int[] rows = listNearestNeighbors(sources, targets, vertexCount);
+    rows = IntArrays.grow(rows, ROW_LENGTH * vertexCount, 0);
+    listNearestNeighbors(sources, targets, vertexCount, rows);
     int[] tile = new int[TILE_SIZE];
     int[] degrees = new int[TILE_SIZE];
     IntArrayList seeds = new IntArrayList();
@@ -38,7 +41,6 @@ final class InteriorOrder {
         nextIndex += growTile(rows, tile, degrees, localIndexes, nextIndex, seeds);
       }
     }
-    return localIndexes;
   }
 
   /** Numbers the tile of {@code tile[0]} from {@code firstIndex}, and returns its size. */
@@ -75,8 +77,8 @@ final class InteriorOrder {
     return tileSize;
   }
 
-  private static int[] listNearestNeighbors(int[] sources, int[] targets, int vertexCount) {
-    int[] rows = new int[ROW_LENGTH * vertexCount];
+  private static void listNearestNeighbors(
+      int[] sources, int[] targets, int vertexCount, int[] rows) {
     // The counts are apart from the rows at first, so that no store waits for a cache miss.
     byte[] counts = new byte[vertexCount];
     for (int edge = 0; edge < sources.length; edge++) {
@@ -88,7 +90,6 @@ final class InteriorOrder {
     for (int vertex = 0; vertex < vertexCount; vertex++) {
       rows[ROW_LENGTH * vertex] = Math.min(ROW_LENGTH - 1, counts[vertex]);
     }
-    return rows;
   }
 
   /** A neighbor beyond the row's length goes to its first slot, which the count overwrites. */

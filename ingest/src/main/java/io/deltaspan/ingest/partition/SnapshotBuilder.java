@@ -181,10 +181,12 @@ public final class SnapshotBuilder {
     long[] vertexCounts = new long[cellCount];
     long[] edgeCounts = new long[cellCount];
     long boundaryCount = 0;
+    EdgeSorter sorter = new EdgeSorter(hasArcCodes);
+    InteriorOrder interiorOrder = new InteriorOrder();
     for (int position = 0, count = graph.builders().size(); position < count; position++) {
       exchange.checkAborted();
       worker.reportProgress("writing cells", 0.78 + 0.17 * position / count);
-      Cell cell = graph.builders().removeFirst().buildCell(graph.hubs(), hasArcCodes);
+      Cell cell = graph.builders().removeFirst().buildCell(graph.hubs(), sorter, interiorOrder);
       CellLayout layout = cell.layout();
       worker.writePart(layout.cellIndex(), cell.encode());
       directory.addCell(cell);
