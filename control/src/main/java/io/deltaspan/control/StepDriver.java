@@ -51,6 +51,11 @@ public interface StepDriver {
     throw new UnsupportedOperationException("the driver plans no task stages");
   }
 
+  /** Returns the expected size of one copy of what the unfinished {@code job} has yet to write. */
+  default long estimateRemainingBytes(JobRecord job) {
+    return job.request().diskBytes();
+  }
+
   /** Returns the few bytes that a list of jobs needs of {@code job}'s details. */
   default byte[] summarizeJob(JobRecord job) {
     return new byte[0];

@@ -25,6 +25,9 @@ import java.util.function.Supplier;
  * number of steps.
  */
 final class FakeStepDriver implements StepDriver {
+  /** The user whose jobs turn out to need more disk than exists. */
+  static final String LARGE_OUTPUT_USER = "large-output";
+
   /** Runs on each participant before it reads. It may throw, or block until it is aborted. */
   interface Hook {
     void interceptStep(StepAssignment assignment, int rank, BooleanSupplier isAborted);
@@ -117,6 +120,13 @@ final class FakeStepDriver implements StepDriver {
         result.completeExceptionally(cause);
       }
     };
+  }
+
+  @Override
+  public long estimateRemainingBytes(JobRecord job) {
+    return job.request().user().equals(LARGE_OUTPUT_USER) && !job.steps().isEmpty()
+        ? 1L << 55
+        : job.request().diskBytes();
   }
 
   @Override

@@ -6,9 +6,12 @@ import static io.deltaspan.control.TestRequests.createLoad;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
+import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
@@ -155,7 +158,7 @@ class SchedulingTest {
             null,
             false,
             false,
-            2000,
+            1000,
             0,
             PackedJson.pack(1));
     cluster.runJob(createLoad("rail", build));
@@ -175,6 +178,60 @@ class SchedulingTest {
         .filteredOn(assignment -> assignment.job().jobId().equals(indexed.jobId()))
         .isNotEmpty()
         .allMatch(assignment -> assignment.artifacts().size() == 2);
+  }
+
+  @Test
+  void startsAJobOfHighPriorityBesideARunningStepAndOneOfLowPriorityLast() {
+    StepGate gate = holdSteps(assignment -> assignment.job().request().priority() != Priority.HIGH);
+    JobRecord normal = control.submitJob(createQuery("ana", snapshot, 1, 750, 0));
+    gate.waitUntilHeld(3);
+    assertThat(
+            cluster
+                .runJob(withPriority(createQuery("bo", snapshot, 2, 1500, 0), Priority.HIGH))
+                .state())
+        .isEqualTo(JobState.COMPLETE);
+    JobRecord low =
+        control.submitJob(withPriority(createQuery("cy", snapshot, 1, 3000, 0), Priority.LOW));
+    JobRecord later = control.submitJob(createQuery("di", snapshot, 1, 3000, 0));
+    gate.openGate();
+    assertThat(List.of(normal, low, later))
+        .extracting(cluster::awaitJob)
+        .allMatch(job -> job.attemptCount() == 1);
+    assertThat(gate.getAssignments())
+        .extracting(each -> each.job().request().user() + " " + each.plan().memoryShare())
+        .containsExactly("ana 0.5", "bo 0.5", "bo 0.5", "di 1.0", "cy 1.0");
+  }
+
+  @Test
+  void takesTheMemoryOfALowerPriorityAtMostTwicePerStep() {
+    StepGate gate = holdSteps(assignment -> assignment.job().request().priority() != Priority.HIGH);
+    JobRecord normal = control.submitJob(createQuery("ana", snapshot, 1, 3000, 0));
+    for (int index = 0; index < 2; index++) {
+      gate.waitUntilHeld(3);
+      cluster.runJob(withPriority(createQuery("bo", snapshot, 1), Priority.HIGH));
+    }
+    gate.waitUntilHeld(3);
+    JobRecord third =
+        control.submitJob(withPriority(createQuery("bo", snapshot, 1), Priority.HIGH));
+    assertThat(control.awaitJob(third.jobId(), Duration.ofMillis(300)).state())
+        .isEqualTo(JobState.QUEUED);
+    gate.openGate();
+    assertThat(cluster.awaitJob(normal).attemptCount()).isEqualTo(3);
+    assertThat(cluster.awaitJob(third).state()).isEqualTo(JobState.COMPLETE);
+  }
+
+  @Test
+  void failsAfterTheFirstStepIfItsSizeShowsThatTheOthersCannotFit() {
+    StepGate gate = holdSteps(_ -> false);
+    JobRecord job = cluster.runJob(createQuery(FakeStepDriver.LARGE_OUTPUT_USER, snapshot, 3));
+    assertThat(job.failure().code()).isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
+    assertThat(job.failure().message()).contains("at the size of its first results");
+    assertThat(gate.getAssignments()).hasSize(1);
+  }
+
+  private static JobRequest withPriority(JobRequest request, Priority priority) {
+    ObjectNode fields = Json.MAPPER.valueToTree(request);
+    return Json.fromTree(fields.put("priority", priority.toString()), JobRequest.class);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.deltaspan.runtime;
 import io.deltaspan.common.Priority;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -43,7 +44,8 @@ public final class PriorityGate {
   @SuppressWarnings("EnumOrdinal")
   public Runnable registerStage(Priority priority) {
     stageCounts.incrementAndGet(priority.ordinal());
-    return () -> stageCounts.decrementAndGet(priority.ordinal());
+    AtomicBoolean ended = new AtomicBoolean();
+    return () -> stageCounts.addAndGet(priority.ordinal(), ended.getAndSet(true) ? 0 : -1);
   }
 
   /** Pauses this thread if it should. {@code abortCheck} ends the pause by throwing. */

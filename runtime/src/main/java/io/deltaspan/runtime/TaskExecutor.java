@@ -34,6 +34,7 @@ public final class TaskExecutor implements AutoCloseable {
   private final int threadCount;
   private final MemoryPool memory;
   private final LongSupplier nanoClock;
+  private final PriorityGate priorityGate = new PriorityGate();
 
   /** The queues with waiting tasks. The executor's monitor guards the state of all queues. */
   private final Set<Queue> backloggedQueues = new LinkedHashSet<>();
@@ -54,6 +55,15 @@ public final class TaskExecutor implements AutoCloseable {
     for (int index = 0; index < threadCount; index++) {
       Thread.ofPlatform().name("task-" + index).daemon().start(this::runTasks);
     }
+  }
+
+  public MemoryPool getMemory() {
+    return memory;
+  }
+
+  /** Returns the gate at which collective workers yield to this node's other stages. */
+  public PriorityGate getPriorityGate() {
+    return priorityGate;
   }
 
   public int countThreads() {

@@ -128,7 +128,8 @@ public final class NodeServer implements AutoCloseable {
             config.processorCount(),
             config.memoryBytes(),
             config.faultTolerance());
-    stepDriver.complete(new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs));
+    stepDriver.complete(
+        new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs, executor));
     ControlNode node =
         closeOnShutdown(
             ControlNode.start(

@@ -4,7 +4,6 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
-import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
 import java.util.Collection;
@@ -73,12 +72,14 @@ final class Admission {
 
   /**
    * Fails with {@code BUSY} if capacity can return by itself, else {@code INSUFFICIENT_CAPACITY}.
+   *
+   * @param pendingDiskBytes what one copy of the further output of all unfinished jobs takes
    */
   static void checkCapacity(
       JobRequest request,
       ClusterSettings settings,
       Collection<Member> members,
-      List<JobEntry> unfinishedJobs) {
+      long pendingDiskBytes) {
     Optional<String> refusal = findWriteRefusal(settings, members);
     if (refusal.isPresent()) {
       throw new DeltaspanException(
@@ -98,7 +99,8 @@ final class Admission {
         request.memoryBytes(),
         Member.sumMemoryBytes(up),
         "on the nodes that are up; retry when the others have returned");
-    long diskBytes = estimateDiskBytes(request, settings);
+    long diskBytes =
+        (request.diskBytes() + request.getFollowUpDiskBytes()) * settings.countReplicas();
     long freeBytes = up.stream().mapToLong(Member::getUsableBytes).sum();
     checkLimit(
         up.size() == active.size() ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.BUSY,
@@ -106,10 +108,7 @@ final class Admission {
         diskBytes,
         freeBytes,
         "free on the nodes that are up; retry after deleting jobs or snapshots, or adding nodes");
-    long reservedBytes =
-        unfinishedJobs.stream()
-            .mapToLong(entry -> estimateDiskBytes(entry.job().request(), settings))
-            .sum();
+    long reservedBytes = pendingDiskBytes * settings.countReplicas();
     checkLimit(
         ErrorCode.BUSY,
         "disk",
@@ -150,10 +149,18 @@ final class Admission {
     return String.format(Locale.ROOT, "%,d MiB", Math.ceilDiv(bytes, 1L << 20));
   }
 
-  private static long estimateDiskBytes(JobRequest request, ClusterSettings settings) {
-    JobRequest followUp = request.followUp();
-    return (request.diskBytes() + (followUp == null ? 0 : followUp.diskBytes()))
-        * settings.countReplicas();
+  /** Compares the measured size of one copy of a job's further output with the free disk. */
+  static Optional<DeltaspanException> findDiskShortage(
+      long remainingBytes, ClusterSettings settings, Collection<Member> members) {
+    long neededBytes = remainingBytes * settings.countReplicas();
+    long freeBytes = members.stream().filter(Member::isUp).mapToLong(Member::getUsableBytes).sum();
+    return neededBytes <= freeBytes
+        ? Optional.empty()
+        : Optional.of(
+            new DeltaspanException(
+                ErrorCode.INSUFFICIENT_CAPACITY,
+                "at the size of its first results, the job needs about %s more disk, and %s is free; use fewer sources, delete jobs or snapshots, or add nodes"
+                    .formatted(formatMebibytes(neededBytes), formatMebibytes(freeBytes))));
   }
 
   private static void checkLimit(

@@ -166,7 +166,7 @@ final class CollectiveRun {
 
   private Optional<String> findAbortReason() {
     if (!isOpen.getAsBoolean()) {
-      return Optional.of("the job was cancelled or the leader changed");
+      return Optional.of("the job was cancelled or preempted, or the leader changed");
     }
     if (stalled) {
       return Optional.of(

@@ -204,7 +204,7 @@ final class Leader implements AutoCloseable {
                       request,
                       catalog.getSettings(),
                       membership.getMembers().values(),
-                      catalog.listUnfinishedJobs());
+                      scheduler.sumPendingDiskBytes());
                   Admission.checkCatalogSize(
                       catalog.estimateSize(), membership.getMembers().values());
                 }

@@ -29,7 +29,8 @@ final class RetryPolicy {
   private int dataLossCount;
   private boolean exclusive;
   private long retryAtNanos = System.nanoTime();
-  private @Nullable Long blockedSinceNanos;
+  private @Nullable String blockage;
+  private long blockedSinceNanos;
 
   RetryPolicy(ControlTimings timings) {
     this.timings = timings;
@@ -39,7 +40,7 @@ final class RetryPolicy {
     return System.nanoTime() - retryAtNanos >= 0;
   }
 
-  /** Returns whether the step must run alone, having run out of memory beside another. */
+  /** Returns whether the step needs all memory, having run out of it with a share. */
   boolean isExclusive() {
     return exclusive;
   }
@@ -56,18 +57,22 @@ final class RetryPolicy {
   }
 
   void recordUnblocked() {
-    blockedSinceNanos = null;
+    blockage = null;
+  }
+
+  /** Returns why no attempt can start, if none can. */
+  Optional<String> findBlockage() {
+    return Optional.ofNullable(blockage);
   }
 
   /** Records that no attempt can start; returns the job's failure if it has waited long enough. */
-  Optional<JobRecord.Failure> recordBlocked(DeltaspanException reason, boolean hasDownNodes) {
+  Optional<JobRecord.Failure> recordBlocked(DeltaspanException reason, boolean isPermanent) {
     long nowNanos = System.nanoTime();
-    if (blockedSinceNanos == null) {
+    if (blockage == null) {
       blockedSinceNanos = nowNanos;
     }
-    // With every node up, only the adoption of a surplus copy can still bring a part back.
-    boolean isLossPermanent = reason.getCode() == ErrorCode.DATA_LOST && !hasDownNodes;
-    Duration timeout = isLossPermanent ? timings.replacementDelay() : timings.blockedTimeout();
+    blockage = reason.getMessage();
+    Duration timeout = isPermanent ? timings.replacementDelay() : timings.blockedTimeout();
     return nowNanos - blockedSinceNanos <= timeout.toNanos()
         ? Optional.empty()
         : Optional.of(
@@ -78,7 +83,7 @@ final class RetryPolicy {
 
   /** Records a failed attempt; returns the job's failure if there is to be no other attempt. */
   Optional<JobRecord.Failure> recordFailure(
-      JobRecord.Failure failure, StepAttempt attempt, boolean overlapped) {
+      JobRecord.Failure failure, StepAttempt attempt, boolean sharedMemory) {
     lastFailure = failure;
     int delayedCount = ++failureCount - IMMEDIATE_RETRIES;
     if (delayedCount > 0 || failure.code() == ErrorCode.DATA_LOST) {
@@ -90,7 +95,7 @@ final class RetryPolicy {
           case UNAVAILABLE -> !attempt.hasStalled() || ++stallCount < MAX_STALLS;
           case DATA_LOST ->
               attempt.getPlan().hasAbsentHolders() || ++dataLossCount < MAX_DATA_LOSSES;
-          case INSUFFICIENT_CAPACITY -> overlapped;
+          case INSUFFICIENT_CAPACITY -> sharedMemory;
           default -> false;
         };
     exclusive |= failure.code() == ErrorCode.INSUFFICIENT_CAPACITY;

@@ -2,12 +2,15 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Priority;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,9 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts steps. One build step, one query step and a few interactive steps run at a time, together
- * if their memory estimates fit. Users take turns at step boundaries, and so do the jobs of one
- * user.
+ * Starts stages, those of a higher priority first. Users take turns at stage boundaries, and so do
+ * the jobs of one user.
  */
 final class Scheduler {
   /** The scheduler's own state of an unfinished job. */
@@ -34,7 +36,13 @@ final class Scheduler {
 
     RetryPolicy retryPolicy;
     @Nullable StepAttempt attempt;
-    boolean overlapped;
+    double memoryShare;
+
+    /** What one copy of the job's further output takes, as last measured. */
+    long remainingDiskBytes;
+
+    long servedAtNanos = System.nanoTime();
+    int preemptionCount;
 
     /** Whether the next stage is known to be collective, although the job may have task stages. */
     boolean needsCollective;
@@ -52,11 +60,11 @@ final class Scheduler {
 
   private static final int MAX_MESSAGE_LENGTH = 2000;
 
-  /** Each open task stage holds intermediate values on every node, and costs the leader polls. */
-  private static final int MAX_TASK_STAGES_PER_PRIORITY = 4;
+  /** A job that has waited this long for its next stage goes before those of any priority. */
+  private static final Duration MAX_PRIORITY_DELAY = Duration.ofMinutes(5);
 
-  private static final int MAX_INTERACTIVE_STEPS = 8;
-  private static final int MAX_INTERACTIVE_STEPS_PER_USER = 4;
+  /** How often one stage may lose its memory to jobs of a higher priority. */
+  private static final int MAX_PREEMPTIONS = 2;
 
   private final StepAttempt.Services services;
   private final LeaderContext context;
@@ -74,7 +82,24 @@ final class Scheduler {
   }
 
   Optional<JobRecord.Progress> findProgress(String jobId) {
-    return findAttempt(jobId).flatMap(StepAttempt::findProgress);
+    return findAttempt(jobId).flatMap(StepAttempt::findProgress).or(() -> describeBlockage(jobId));
+  }
+
+  private synchronized Optional<JobRecord.Progress> describeBlockage(String jobId) {
+    return Optional.ofNullable(tasks.get(jobId))
+        .flatMap(task -> task.retryPolicy.findBlockage())
+        .map(reason -> new JobRecord.Progress(JobRecord.Progress.WAITING_PREFIX + reason, 0));
+  }
+
+  /** Returns what one copy of the further output of all unfinished jobs is expected to take. */
+  synchronized long sumPendingDiskBytes() {
+    List<JobEntry> entries = context.catalog().listUnfinishedJobs();
+    updateTasks(entries);
+    return entries.stream()
+        .mapToLong(
+            entry ->
+                getTask(entry).remainingDiskBytes + entry.job().request().getFollowUpDiskBytes())
+        .sum();
   }
 
   synchronized boolean isParticipant(int nodeId) {
@@ -113,18 +138,21 @@ final class Scheduler {
     List<JobEntry> entries = context.catalog().listUnfinishedJobs();
     updateTasks(entries);
     services.fences().dropClosedStages(entries);
+    // No stage may overtake one that waits for memory, or smaller ones could starve it.
+    boolean awaitsMemory = false;
     for (JobEntry entry : sortByTurn(entries)) {
       Task task = getTask(entry);
-      if (isRunnable(entry.job(), task)) {
+      boolean expectsTasks = expectsTasks(entry.job(), task);
+      if ((expectsTasks || !awaitsMemory) && isRunnable(entry.job(), task)) {
         task.failure = task.retryPolicy.checkAttemptCount(entry.stepAttemptCount()).orElse(null);
         StepPlanner.Plan plan = task.failure == null ? planStep(entry.job(), task) : null;
         if (plan != null) {
-          if (!expectsTasks(entry.job(), task)
-              && !fitsBesideRunningStep(entry.job().request(), task, plan)) {
-            // Nothing may overtake it, or a stream of smaller steps could starve it.
-            break;
+          task.memoryShare = 0;
+          if (expectsTasks || grantMemory(entry.job().request(), task, plan)) {
+            startAttempt(entry.job(), task, plan);
+          } else {
+            awaitsMemory = true;
           }
-          startAttempt(entry.job(), task, plan);
         }
       }
     }
@@ -142,8 +170,7 @@ final class Scheduler {
     for (JobEntry entry : entries) {
       jobIds.add(entry.job().jobId());
       users.add(entry.job().request().user());
-      tasks.computeIfAbsent(
-          entry.job().jobId(), _ -> new Task(++lastTurn, new RetryPolicy(context.timings())));
+      tasks.computeIfAbsent(entry.job().jobId(), _ -> createTask(entry.job()));
       userTurns.computeIfAbsent(entry.job().request().user(), _ -> ++lastTurn);
     }
     tasks
@@ -152,11 +179,24 @@ final class Scheduler {
     userTurns.keySet().retainAll(users);
   }
 
+  private Task createTask(JobRecord job) {
+    Task task = new Task(++lastTurn, new RetryPolicy(context.timings()));
+    task.remainingDiskBytes = services.driver().estimateRemainingBytes(job);
+    return task;
+  }
+
   private List<JobEntry> sortByTurn(List<JobEntry> entries) {
+    long overdueNanos = System.nanoTime() - MAX_PRIORITY_DELAY.toNanos();
     return entries.stream()
         .sorted(
-            Comparator.comparingLong(
-                    (JobEntry entry) -> userTurns.getOrDefault(entry.job().request().user(), 0L))
+            Comparator.comparing(
+                    (JobEntry entry) ->
+                        getTask(entry).servedAtNanos - overdueNanos < 0
+                            ? Priority.HIGH
+                            : entry.job().request().priority())
+                .reversed()
+                .thenComparingLong(
+                    entry -> userTurns.getOrDefault(entry.job().request().user(), 0L))
                 .thenComparingLong(entry -> getTask(entry).turn))
         .toList();
   }
@@ -172,7 +212,7 @@ final class Scheduler {
         && task.failure == null
         && task.retryPolicy.isDue()
         && !waitsForIndex
-        && hasFreeSlot(request, expectsTasks(job, task));
+        && StageSlots.hasFreeSlot(request, expectsTasks(job, task), listGrants());
   }
 
   /** A step that ran out of memory beside others waits for its turn like a collective one. */
@@ -182,63 +222,78 @@ final class Scheduler {
         && services.driver().mayPlanTasks(job);
   }
 
-  private boolean hasFreeSlot(JobRequest request, boolean expectsTasks) {
-    List<JobRequest> sameClassRequests =
-        listAttempts().stream()
-            .filter(attempt -> request.interactive() || attempt.expectsTasks() == expectsTasks)
-            .map(StepAttempt::getRequest)
-            .filter(
-                other ->
-                    other.interactive() == request.interactive()
-                        && other.kind().isBuild() == request.kind().isBuild())
-            .toList();
-    if (!request.interactive()) {
-      return expectsTasks
-          ? sameClassRequests.stream()
-                  .filter(other -> other.priority() == request.priority())
-                  .count()
-              < MAX_TASK_STAGES_PER_PRIORITY
-          : sameClassRequests.isEmpty();
-    }
-    return sameClassRequests.size() < MAX_INTERACTIVE_STEPS
-        && sameClassRequests.stream().filter(other -> other.user().equals(request.user())).count()
-            < MAX_INTERACTIVE_STEPS_PER_USER;
-  }
-
   private StepPlanner.@Nullable Plan planStep(JobRecord job, Task task) {
+    Collection<Member> members = services.membership().getMembers().values();
+    Optional<DeltaspanException> diskShortage =
+        job.steps().isEmpty()
+            ? Optional.empty()
+            : Admission.findDiskShortage(
+                task.remainingDiskBytes, context.catalog().getSettings(), members);
     try {
+      if (diskShortage.isPresent()) {
+        throw diskShortage.get();
+      }
       StepPlanner.Plan plan = services.planner().planStep(job.request());
       task.retryPolicy.recordUnblocked();
       return plan;
     } catch (DeltaspanException reason) {
-      boolean hasDownNodes =
-          services.membership().getMembers().values().stream()
-              .anyMatch(
-                  member ->
-                      !member.live() && member.entry().lifecycle() != NodeEntry.Lifecycle.DRAINED);
-      task.failure = task.retryPolicy.recordBlocked(reason, hasDownNodes).orElse(null);
+      // With every node up, only a surplus copy or a deletion under way can still help.
+      boolean isPermanent =
+          (reason.getCode() == ErrorCode.DATA_LOST || diskShortage.isPresent())
+              && members.stream()
+                  .allMatch(
+                      member ->
+                          member.live()
+                              || member.entry().lifecycle() == NodeEntry.Lifecycle.DRAINED);
+      task.failure = task.retryPolicy.recordBlocked(reason, isPermanent).orElse(null);
       return null;
     }
   }
 
-  private boolean fitsBesideRunningStep(JobRequest request, Task task, StepPlanner.Plan plan) {
-    long freeBytes = Member.sumMemoryBytes(plan.participants()) - request.memoryBytes();
-    return tasks.values().stream()
-        .allMatch(
-            other ->
-                other.attempt == null
-                    || ((other.attempt.expectsTasks()
-                            || other.attempt.getRequest().memoryBytes() <= freeBytes)
-                        && !other.retryPolicy.isExclusive()
-                        && !task.retryPolicy.isExclusive()));
+  /**
+   * Returns whether the stage has its memory. If not, stages of a lower priority may lose theirs.
+   */
+  private boolean grantMemory(JobRequest request, Task task, StepPlanner.Plan plan) {
+    double minShare =
+        task.retryPolicy.isExclusive()
+            ? 1
+            : Math.min(
+                1, (double) request.memoryBytes() / Member.sumMemoryBytes(plan.participants()));
+    List<StageSlots.Grant> grants = listGrants();
+    task.memoryShare = StageSlots.grantMemory(request, minShare, grants);
+    if (task.memoryShare > 0) {
+      return true;
+    }
+    List<Runnable> preemptions = new ArrayList<>();
+    for (Task other : tasks.values()) {
+      StepAttempt attempt = other.attempt;
+      if (attempt != null
+          && other.memoryShare > 0
+          && request.priority().exceeds(attempt.getRequest().priority())
+          && other.preemptionCount < MAX_PREEMPTIONS) {
+        grants.remove(new StageSlots.Grant(attempt.getRequest(), other.memoryShare));
+        preemptions.add(attempt::preempt);
+        if (StageSlots.grantMemory(request, minShare, grants) > 0) {
+          preemptions.forEach(Runnable::run);
+          break;
+        }
+      }
+    }
+    return false;
+  }
+
+  private List<StageSlots.Grant> listGrants() {
+    List<StageSlots.Grant> grants = new ArrayList<>();
+    for (Task task : tasks.values()) {
+      if (task.attempt != null) {
+        grants.add(new StageSlots.Grant(task.attempt.getRequest(), task.memoryShare));
+      }
+    }
+    return grants;
   }
 
   private void startAttempt(JobRecord job, Task task, StepPlanner.Plan plan) {
-    task.overlapped = !listAttempts().isEmpty();
-    tasks.values().stream()
-        .filter(other -> other.attempt != null)
-        .forEach(other -> other.overlapped = true);
-    StepAttempt attempt = new StepAttempt(services, job, plan, expectsTasks(job, task));
+    StepAttempt attempt = new StepAttempt(services, job, plan, task.memoryShare);
     context
         .tasks()
         .startTask(
@@ -268,13 +323,26 @@ final class Scheduler {
       return;
     }
     task.turn = ++lastTurn;
+    task.servedAtNanos = System.nanoTime();
     userTurns.put(job.request().user(), ++lastTurn);
     if (failure == null) {
       task.retryPolicy = new RetryPolicy(context.timings());
+      task.preemptionCount = 0;
+      context
+          .catalog()
+          .findJob(job.jobId())
+          .filter(entry -> !entry.status().state().isTerminal())
+          .ifPresent(
+              entry ->
+                  task.remainingDiskBytes = services.driver().estimateRemainingBytes(entry.job()));
+    } else if (attempt.wasPreempted()) {
+      LOG.info("an attempt of {} gave its memory to a job of a higher priority", job.jobId());
+      task.preemptionCount++;
     } else {
       LOG.info(
           "an attempt of {} ended with {}: {}", job.jobId(), failure.code(), failure.message());
-      task.failure = task.retryPolicy.recordFailure(failure, attempt, task.overlapped).orElse(null);
+      task.failure =
+          task.retryPolicy.recordFailure(failure, attempt, task.memoryShare < 1).orElse(null);
     }
   }
 

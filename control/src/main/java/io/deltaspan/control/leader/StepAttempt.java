@@ -72,7 +72,7 @@ final class StepAttempt {
   private final LeaderContext context;
   private final String jobId;
   private final JobRequest request;
-  private final boolean expectsTasks;
+  private final double memoryShare;
   private final long startNanos = System.nanoTime();
   private volatile StepPlanner.Plan plan;
   private volatile Supplier<Optional<JobRecord.Progress>> progressSource = Optional::empty;
@@ -84,15 +84,16 @@ final class StepAttempt {
   private long continuedId;
 
   private boolean needsCollective;
+  private volatile boolean preempted;
 
-  /** If {@code expectsTasks}, the attempt has no slot for a collective stage and opens none. */
-  StepAttempt(Services services, JobRecord job, StepPlanner.Plan plan, boolean expectsTasks) {
+  /** Without a {@code memoryShare}, the attempt opens no collective stage. */
+  StepAttempt(Services services, JobRecord job, StepPlanner.Plan plan, double memoryShare) {
     this.services = services;
     this.context = services.context();
     this.jobId = job.jobId();
     this.request = job.request();
     this.plan = plan;
-    this.expectsTasks = expectsTasks;
+    this.memoryShare = memoryShare;
   }
 
   StepPlanner.Plan getPlan() {
@@ -103,8 +104,13 @@ final class StepAttempt {
     return request;
   }
 
-  boolean expectsTasks() {
-    return expectsTasks;
+  /** Aborts the stage, so that a job of a higher priority gets its memory. */
+  void preempt() {
+    preempted = true;
+  }
+
+  boolean wasPreempted() {
+    return preempted;
   }
 
   /** Returns whether the attempt has ended because the next stage is a collective one. */
@@ -172,8 +178,9 @@ final class StepAttempt {
                     .map(CommittedStep::artifactId))
             .toList();
     StepAssignment draft = createAssignment(0, StagePlan.createStep(inputIds));
-    StagePlan stage = callDriver(() -> services.driver().planStage(draft));
-    needsCollective = expectsTasks && stage.execution() == StagePlan.Execution.COLLECTIVE;
+    StagePlan stage =
+        callDriver(() -> services.driver().planStage(draft)).withMemoryShare(memoryShare);
+    needsCollective = memoryShare == 0 && stage.execution() == StagePlan.Execution.COLLECTIVE;
     if (needsCollective) {
       return false;
     }
@@ -281,7 +288,8 @@ final class StepAttempt {
   }
 
   private boolean isOpen() {
-    return !context.tasks().isClosed()
+    return !preempted
+        && !context.tasks().isClosed()
         && context
             .catalog()
             .findJob(jobId)

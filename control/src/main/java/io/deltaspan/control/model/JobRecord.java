@@ -48,5 +48,8 @@ public record JobRecord(JobStatus status, JobDetails details) {
   }
 
   /** How much the running step has done of what the committed steps left, from 0 to 1. */
-  public record Progress(String phase, double fraction) {}
+  public record Progress(String phase, double fraction) {
+    /** Starts the phase of a job whose next stage cannot start. */
+    public static final String WAITING_PREFIX = "waiting: ";
+  }
 }

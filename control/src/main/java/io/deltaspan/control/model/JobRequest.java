@@ -1,5 +1,6 @@
 package io.deltaspan.control.model;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.common.Priority;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,11 @@ public record JobRequest(
         diskBytes,
         spec,
         Priority.NORMAL);
+  }
+
+  @JsonIgnore
+  public long getFollowUpDiskBytes() {
+    return followUp == null ? 0 : followUp.diskBytes();
   }
 
   /** Returns this build as the job that the cluster enqueues after {@code previous} has ended. */

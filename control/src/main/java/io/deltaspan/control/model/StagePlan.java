@@ -10,9 +10,18 @@ import java.util.List;
  * @param inputIds the artifacts that the stage reads. They exist while it is open, and a result
  *     refers to them afterwards
  * @param parameters for the stage's program; the control plane does not interpret them
+ * @param memoryShare the part of every node's memory that a collective stage may use
  */
 public record StagePlan(
-    Execution execution, Output output, List<Long> inputIds, PackedJson parameters) {
+    Execution execution,
+    Output output,
+    List<Long> inputIds,
+    PackedJson parameters,
+    double memoryShare) {
+
+  public StagePlan(Execution execution, Output output, List<Long> inputIds, PackedJson parameters) {
+    this(execution, output, inputIds, parameters, 0);
+  }
 
   /** How a stage runs. */
   public enum Execution {
@@ -28,6 +37,10 @@ public record StagePlan(
     RESULT,
     /** An input of the job's later stages, which is deleted when the job ends in any way. */
     CHECKPOINT
+  }
+
+  public StagePlan withMemoryShare(double share) {
+    return new StagePlan(execution, output, inputIds, parameters, share);
   }
 
   /** Returns the plan of a step: one collective run that adds to the job's result. */

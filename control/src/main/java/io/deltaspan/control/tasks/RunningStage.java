@@ -44,6 +44,7 @@ final class RunningStage {
   private final BitSet ownTasks = new BitSet();
   private final List<CompletableFuture<Boolean>> changeWaiters = new ArrayList<>();
   private final Future<?> timer;
+  private final Runnable endPriority;
   private int rewriteCount;
 
   /** Counts the events that the leader needs to know of. */
@@ -103,6 +104,8 @@ final class RunningStage {
     timer =
         eventThread.scheduleWithFixedDelay(
             () -> handleEvent(runner::cancelDuplicates), 0, periodNanos, TimeUnit.NANOSECONDS);
+    endPriority =
+        services.executor().getPriorityGate().registerStage(assignment.job().request().priority());
   }
 
   private static int countParts(List<TaskSet.Task> tasks) {
@@ -202,6 +205,7 @@ final class RunningStage {
   /** Does not block. */
   void close() {
     timer.cancel(false);
+    endPriority.run();
     eventThread.execute(
         () -> {
           stopTasks(new DeltaspanException(ErrorCode.UNAVAILABLE, "the stage has ended"));

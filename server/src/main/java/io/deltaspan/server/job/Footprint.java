@@ -12,7 +12,8 @@ record Footprint(long memoryBytes, long diskBytes) {
   private static final long INDEX_MEMORY_PER_EDGE = 22;
   private static final long INDEX_BYTES_PER_EDGE = 10;
   private static final long JOB_MEMORY_PER_EDGE = 22;
-  private static final long RESULT_BYTES_PER_DISTANCE = 2;
+  private static final long STORED_DISTANCES_PER_BYTE = 2;
+  private static final long VERTICES_PER_PRUNED_BOUNDARY = 100;
 
   static Footprint estimateLoad(long edgeCount) {
     return new Footprint(
@@ -28,14 +29,21 @@ record Footprint(long memoryBytes, long diskBytes) {
     return new Footprint(memoryBytes, (long) (factor * diskBytes));
   }
 
+  /**
+   * The disk is a low estimate, since the bytes per stored distance vary tenfold between graphs.
+   * The scheduler replaces it with a measurement after the first batch of sources.
+   */
   static Footprint estimateSssp(SnapshotLayout layout, int sourceCount, boolean indexed) {
+    long boundaryCount = layout.boundaryVertexCount() + layout.hubCount();
     long storedCount =
-        indexed ? layout.boundaryVertexCount() + layout.hubCount() : layout.vertexCount();
-    Footprint oneWord = estimateJob(layout, RESULT_BYTES_PER_DISTANCE * storedCount * sourceCount);
-    // Every word of an exact sum takes about as much again, in arcs and in stored distances.
+        indexed
+            ? Math.min(boundaryCount, layout.vertexCount() / VERTICES_PER_PRUNED_BOUNDARY)
+            : boundaryCount;
+    // Every word of an exact sum takes about as much again in arcs.
     int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
     return new Footprint(
-        wordCount * oneWord.memoryBytes, (indexed ? wordCount : 1) * oneWord.diskBytes);
+        wordCount * estimateJob(layout, 0).memoryBytes,
+        storedCount * sourceCount / STORED_DISTANCES_PER_BYTE);
   }
 
   static Footprint estimateJob(SnapshotLayout layout, long diskBytes) {

@@ -82,11 +82,14 @@ public final class JobViews {
   private static Job.Progress describeProgress(JobStatus job, JobTotals totals) {
     JobRecord.Progress step =
         Objects.requireNonNullElse(job.progress(), new JobRecord.Progress("starting", 0));
+    int sourceCount = totals.sourceCount();
+    int doneCount = totals.storedSourceCount();
+    if (step.phase().startsWith(JobRecord.Progress.WAITING_PREFIX)) {
+      return new Job.Progress(step.phase(), (double) doneCount / Math.max(1, sourceCount), null);
+    }
     if (job.kind() != JobKind.SSSP) {
       return estimateProgress(job, totals, step.phase(), step.fraction());
     }
-    int sourceCount = totals.sourceCount();
-    int doneCount = totals.storedSourceCount();
     return estimateProgress(
         job,
         totals,

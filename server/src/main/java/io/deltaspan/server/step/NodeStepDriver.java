@@ -1,10 +1,12 @@
 package io.deltaspan.server.step;
 
+import io.deltaspan.common.Priority;
 import io.deltaspan.control.StepDriver;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.runtime.PriorityGate;
+import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.server.NodeConfig;
 import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.server.metrics.NodeMetrics;
@@ -14,6 +16,7 @@ import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.NettyEndpoint;
 import io.deltaspan.transport.exchange.ExchangeService;
 import io.deltaspan.transport.exchange.GroupMember;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +27,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Starts the steps that the scheduler assigns to this node. */
 public final class NodeStepDriver implements StepDriver {
+  /** How long a stage waits for tasks and reads to leave its share of the memory. */
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(2);
+
   private final NodeConfig config;
+  private final TaskExecutor executor;
   private final NettyEndpoint endpoint;
   private final String address;
   private final Map<String, String> incarnationsByAddress = new ConcurrentHashMap<>();
@@ -49,7 +56,9 @@ public final class NodeStepDriver implements StepDriver {
       BlobClient blobs,
       NodeMetrics metrics,
       PartCache cache,
-      LoadInputs loadInputs) {
+      LoadInputs loadInputs,
+      TaskExecutor executor) {
+    this.executor = executor;
     this.config = config;
     this.endpoint = endpoint;
     this.address = endpoint.getAddress();
@@ -71,23 +80,40 @@ public final class NodeStepDriver implements StepDriver {
             .toList();
     StageSequence stages = new StageSequence(stage -> createWriter(stage, self.node().id()));
     stages.openStage(assignment);
+    double memoryShare = assignment.plan().memoryShare();
+    long budgetBytes = (long) (memoryShare * config.memoryBytes());
+    Priority priority = assignment.job().request().priority();
+    PriorityGate gate = executor.getPriorityGate();
     StepExecution execution =
         new StepExecution(
             exchanges.openGroup(
                 assignment.artifactId(),
                 members,
                 assignment.participants().stream()
-                    .mapToLong(record -> record.memoryBytes() / record.threadCount())
+                    .mapToLong(
+                        record ->
+                            (long) (memoryShare * record.memoryBytes()) / record.threadCount())
                     .min()
                     .orElseThrow()),
             stages,
             metrics,
             assignment.job().steps().size(),
             self.threadCount(),
-            computeStepBudget(assignment.job().request().kind()));
+            budgetBytes,
+            abortCheck -> gate.yieldToHigherPriority(priority, abortCheck));
     running.put(execution, assignment.job());
     var _ = execution.getEnd().whenComplete((_, _) -> running.remove(execution));
-    threads.execute(() -> execution.runProgram(() -> createProgram(context), threads));
+    threads.execute(
+        () -> {
+          Runnable endPriority = gate.registerStage(priority);
+          Runnable returnMemory = executor.getMemory().withdrawBytes(budgetBytes, MEMORY_TIMEOUT);
+          try {
+            execution.runProgram(() -> createProgram(context), threads);
+          } finally {
+            returnMemory.run();
+            endPriority.run();
+          }
+        });
     return execution;
   }
 
@@ -103,6 +129,17 @@ public final class NodeStepDriver implements StepDriver {
   @Override
   public byte[] summarizeJob(JobRecord job) {
     return JobTotals.sumSteps(job).encode();
+  }
+
+  /** The first batch of sources tells the size of the others. */
+  @Override
+  public long estimateRemainingBytes(JobRecord job) {
+    JobTotals totals = job.steps().isEmpty() ? null : JobTotals.sumSteps(job);
+    return totals == null || totals.storedSourceCount() == 0
+        ? job.request().diskBytes()
+        : totals.resultBytes()
+            * (totals.sourceCount() - totals.storedSourceCount())
+            / totals.storedSourceCount();
   }
 
   /** Waits until the steps of {@code jobId} that run on this node have ended, in whatever way. */
@@ -124,13 +161,6 @@ public final class NodeStepDriver implements StepDriver {
         endpoint.retireConnections(peerAddress);
       }
     }
-  }
-
-  /** A wave can be narrower, so it leaves room for a step that is already running. */
-  private long computeStepBudget(JobKind kind) {
-    return kind == JobKind.SSSP && !running.isEmpty()
-        ? config.memoryBytes() / 2
-        : config.memoryBytes();
   }
 
   private StepProgram createProgram(StepContext context) {

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,6 +39,7 @@ final class StepExecution implements StepDriver.RunningStep {
   private final int stepIndex;
   private final int threadCount;
   private final long workerBudgetBytes;
+  private final Consumer<Runnable> pause;
   private final CompletableFuture<StepResult> result = new CompletableFuture<>();
   private final AtomicReference<@Nullable DeltaspanException> rootCause = new AtomicReference<>();
   private volatile int lastStageIndex;
@@ -49,7 +51,9 @@ final class StepExecution implements StepDriver.RunningStep {
       NodeMetrics metrics,
       int stepIndex,
       int threadCount,
-      long memoryBytes) {
+      long memoryBytes,
+      Consumer<Runnable> pause) {
+    this.pause = pause;
     this.group = group;
     this.stages = stages;
     this.metrics = metrics;
@@ -96,7 +100,8 @@ final class StepExecution implements StepDriver.RunningStep {
     try {
       NodeWorker worker =
           new NodeWorker(
-              new TracingExchange(group.getExchange(threadIndex), stepIndex), threadIndex == 0);
+              new TracingExchange(group.getExchange(threadIndex), stepIndex, pause),
+              threadIndex == 0);
       StepProgram.Outcome outcome = program.runWorker(worker);
       lastStageIndex = worker.stageIndex;
       long[] sizeBytes =

@@ -3,6 +3,7 @@ package io.deltaspan.server.trace;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -17,6 +18,7 @@ public final class TracingExchange implements Exchange {
   private static final int NANOS_PER_MICRO = 1000;
 
   private final Exchange delegate;
+  private final Runnable pause;
   private final TraceRows rows;
   private final LongArrayList batch = new LongArrayList();
   private Counters previousCounters;
@@ -29,9 +31,19 @@ public final class TracingExchange implements Exchange {
   private long totalBusyMicros;
   private long reducedBatchCount;
 
-  /** Later steps of a job keep fewer rows, so that a job of many waves stays small. */
   public TracingExchange(Exchange delegate, int stepIndex) {
+    this(delegate, stepIndex, _ -> {});
+  }
+
+  /**
+   * Later steps of a job keep fewer rows, so that a job of many waves stays small.
+   *
+   * @param pause may suspend the worker at each superstep and abort check, and is given that check
+   */
+  public TracingExchange(Exchange delegate, int stepIndex, Consumer<Runnable> pause) {
     this.delegate = delegate;
+    Runnable abortCheck = delegate::checkAborted;
+    this.pause = () -> pause.accept(abortCheck);
     rows = new TraceRows(Math.max(MIN_ROW_LIMIT, FIRST_STEP_ROW_LIMIT / (stepIndex + 1) / 2 * 2));
     previousCounters = delegate.getCounters();
   }
@@ -39,6 +51,7 @@ public final class TracingExchange implements Exchange {
   @Override
   public long[] runSuperstep(
       Function<Outbox, long[]> producer, FrameHandler handler, Reducer reducer) {
+    pause.run();
     long[] reduction =
         delegate.runSuperstep(
             outbox -> {
@@ -142,6 +155,7 @@ public final class TracingExchange implements Exchange {
   @Override
   public void checkAborted() {
     delegate.checkAborted();
+    pause.run();
   }
 
   /** Leaves out the trace's own supersteps. */
