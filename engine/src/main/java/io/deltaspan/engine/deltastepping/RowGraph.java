@@ -1,0 +1,177 @@
+package io.deltaspan.engine.deltastepping;
+
+import io.deltaspan.engine.deltastepping.rows.RowArcs;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.Exchange;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * All cells of one worker as one graph for a {@link RowTable}. Its rows are the other vertices of
+ * each cell, followed by one row for each hub that any of the cells has.
+ *
+ * <p>Hub k has its <em>home</em> on rank k modulo the worker count. Arcs of weight zero join that
+ * row with the hub's row on each other worker, in both directions. A worker therefore relaxes only
+ * its own share of a hub's arcs, and combines its updates of the hub into one.
+ */
+final class RowGraph {
+  private interface ArcConsumer {
+    void acceptArc(int row, int targetRank, int targetRow, long[] weight);
+  }
+
+  /** The first row of each of this worker's cells, then that of the hubs, then the row count. */
+  final int[] rangeStarts;
+
+  final RowArcs localArcs;
+
+  /** The arcs to rows of other workers, and the rank of each. */
+  final RowArcs cutArcs;
+
+  final int[] cutRanks;
+  final long arcCount;
+
+  private final int rank;
+  private final int[] rankOfCell;
+  private final int[] firstRowOfCell;
+  private final Int2IntMap rowOfHub = new Int2IntLinkedOpenHashMap();
+
+  /** The arcs between rows of one hub: each one's row, target rank and target row. */
+  private final IntArrayList hubLinks = new IntArrayList();
+
+  /** Collective: {@code graphs} are this worker's cells, ascending. */
+  RowGraph(Exchange exchange, int[] rankOfCell, List<SearchGraph> graphs, int wordCount) {
+    this.rankOfCell = rankOfCell;
+    rank = exchange.getRank();
+    rangeStarts = new int[graphs.size() + 2];
+    long[] firstRows = new long[rankOfCell.length];
+    for (int index = 0; index < graphs.size(); index++) {
+      CellLayout layout = graphs.get(index).getLayout();
+      firstRows[layout.cellIndex()] = rangeStarts[index];
+      rangeStarts[index + 1] = Math.addExact(rangeStarts[index], layout.firstHub());
+    }
+    firstRowOfCell =
+        Arrays.stream(exchange.allReduce(firstRows, Exchange.Reducer.SUM))
+            .mapToInt(Math::toIntExact)
+            .toArray();
+    graphs.forEach(graph -> Arrays.stream(graph.getLayout().hubIndexes()).forEach(this::addHub));
+    linkHubs(exchange);
+    rangeStarts[graphs.size() + 1] = getFirstHubRow() + rowOfHub.size();
+
+    localArcs = new RowArcs(getRowCount(), wordCount);
+    cutArcs = new RowArcs(getRowCount(), wordCount);
+    visitArcs(
+        graphs,
+        wordCount,
+        (row, targetRank, _, weight) ->
+            (targetRank == rank ? localArcs : cutArcs).countArc(row, weight[0]));
+    cutRanks = new int[cutArcs.allocateArcs()];
+    arcCount = (long) localArcs.allocateArcs() + cutRanks.length;
+    visitArcs(
+        graphs,
+        wordCount,
+        (row, targetRank, targetRow, weight) -> {
+          if (targetRank == rank) {
+            localArcs.addArc(row, targetRow, weight);
+          } else {
+            cutRanks[cutArcs.addArc(row, targetRow, weight)] = targetRank;
+          }
+        });
+  }
+
+  int getRowCount() {
+    return rangeStarts[rangeStarts.length - 1];
+  }
+
+  long countArcs(int fromRow, int toRow) {
+    return (long) localArcs.getFirstArc(toRow) - localArcs.getFirstArc(fromRow) + cutArcs.getFirstArc(toRow) - cutArcs.getFirstArc(fromRow);
+  }
+
+  int getFirstHubRow() {
+    return rangeStarts[rangeStarts.length - 2];
+  }
+
+  /** Returns the row of an owned vertex or a mirror of one of this worker's cells. */
+  int findRow(CellLayout layout, int localIndex) {
+    return localIndex < layout.firstHub()
+        ? firstRowOfCell[layout.cellIndex()] + localIndex
+        : rowOfHub.get(layout.hubIndexes()[localIndex - layout.firstHub()]);
+  }
+
+  private int addHub(int hub) {
+    rowOfHub.putIfAbsent(hub, getFirstHubRow() + rowOfHub.size());
+    return rowOfHub.get(hub);
+  }
+
+  /** Collective: registers each hub row with the hub's home, which answers with its own row. */
+  private void linkHubs(Exchange exchange) {
+    int[] hubs = rowOfHub.keySet().toIntArray();
+    exchange.exchangeRecords(
+        outbox -> {
+          for (int hub : hubs) {
+            int home = hub % exchange.getWorkerCount();
+            if (home != rank) {
+              outbox.beginRecord(home).putInt(hub).putInt(rowOfHub.get(hub));
+            }
+          }
+        },
+        (sender, records) -> {
+          while (records.hasRemaining()) {
+            addLink(addHub(records.getInt()), sender, records.getInt());
+          }
+        });
+    int[] links = hubLinks.toIntArray();
+    exchange.exchangeRecords(
+        outbox -> {
+          for (int link = 0; link < links.length; link += 3) {
+            outbox.beginRecord(links[link + 1]).putInt(links[link + 2]).putInt(links[link]);
+          }
+        },
+        (sender, records) -> {
+          while (records.hasRemaining()) {
+            addLink(records.getInt(), sender, records.getInt());
+          }
+        });
+  }
+
+  private void addLink(int row, int targetRank, int targetRow) {
+    hubLinks.add(row);
+    hubLinks.add(targetRank);
+    hubLinks.add(targetRow);
+  }
+
+  private void visitArcs(List<SearchGraph> graphs, int wordCount, ArcConsumer consumer) {
+    long[] weight = new long[wordCount];
+    for (int link = 0; link < hubLinks.size(); link += 3) {
+      consumer.acceptArc(
+          hubLinks.getInt(link), hubLinks.getInt(link + 1), hubLinks.getInt(link + 2), weight);
+    }
+    for (SearchGraph graph : graphs) {
+      CellLayout layout = graph.getLayout();
+      int[] rows = new int[layout.getFirstGhost()];
+      Arrays.setAll(rows, vertex -> findRow(layout, vertex));
+      for (int vertex = 0; vertex < rows.length; vertex++) {
+        visitRow(graph, vertex, rows, weight, consumer);
+      }
+    }
+  }
+
+  private void visitRow(
+      SearchGraph graph, int vertex, int[] rows, long[] weight, ArcConsumer consumer) {
+    for (int arc = graph.rowStarts[vertex]; arc < graph.rowStarts[vertex + 1]; arc++) {
+      int target = graph.getTarget(arc);
+      graph.copyWeight(arc, weight);
+      if (target < rows.length) {
+        consumer.acceptArc(rows[vertex], rank, rows[target], weight);
+      } else {
+        long address = graph.getLayout().ghostAddresses()[target - rows.length];
+        int cell = VertexAddress.getCellIndex(address);
+        int targetRow = firstRowOfCell[cell] + VertexAddress.getLocalIndex(address);
+        consumer.acceptArc(rows[vertex], rankOfCell[cell], targetRow, weight);
+      }
+    }
+  }
+}

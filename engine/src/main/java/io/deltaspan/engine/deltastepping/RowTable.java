@@ -1,0 +1,206 @@
+package io.deltaspan.engine.deltastepping;
+
+import static io.deltaspan.engine.deltastepping.rows.RowStore.MAX_LANE_COUNT;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.WorkCounters;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * A {@link DistanceTable} whose sources are the lanes of one row per vertex, so that they share
+ * every cache miss, instruction and message header. It suits any graph in which the sources reach a
+ * vertex after about equally many hops (journal/row-search.md). Sources are sorted by address, so
+ * that the lanes of a {@link RowBlock} are near each other.
+ *
+ * <p>A record is a header and an update of the {@code RowStore}, in that block's lane type.
+ */
+public final class RowTable implements DistanceTable {
+  private static final int BLOCK_BITS = 4;
+  public static final int MAX_SOURCE_COUNT = MAX_LANE_COUNT << BLOCK_BITS;
+
+  /** The records whose cache misses overlap. */
+  private static final int BATCH_LENGTH = 64;
+
+  /** The rows that are transposed together, while they are in the cache. */
+  private static final int TILE_LENGTH = 64;
+
+  private final Exchange exchange;
+  private final WeightFormat format;
+  private final RowGraph graph;
+  private final Int2ObjectMap<CellLayout> layouts = new Int2ObjectOpenHashMap<>();
+  private final RowBlock[] blocks;
+
+  /** The position of each source among the lanes of all blocks. */
+  private final int[] laneOfSource;
+
+  private final int[] headers = new int[BATCH_LENGTH];
+  private final long[] laneMasks = new long[BATCH_LENGTH];
+  private final long[] updates;
+
+  /** Keeps the compiler from removing the loads that prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
+  /**
+   * Collective: creates a table without seeds.
+   *
+   * @param graphs the graphs of exactly the cells that {@code rankOfCell} assigns to this worker
+   * @param sourceAddresses at most {@link #MAX_SOURCE_COUNT}; they only order the lanes
+   */
+  public RowTable(
+      Exchange exchange,
+      int[] rankOfCell,
+      List<SearchGraph> graphs,
+      WeightFormat format,
+      long[] sourceAddresses) {
+    this.exchange = exchange;
+    this.format = format;
+    DistanceLayout layout = format.toDistanceLayout();
+    graph = new RowGraph(exchange, rankOfCell, graphs, layout.getWordCount());
+    graphs.forEach(cell -> layouts.put(cell.getLayout().cellIndex(), cell.getLayout()));
+    int sourceCount = sourceAddresses.length;
+    int[] order = IntStream.range(0, sourceCount).toArray();
+    IntArrays.mergeSort(
+        order, (left, right) -> Long.compare(sourceAddresses[left], sourceAddresses[right]));
+    laneOfSource = new int[sourceCount];
+    IntStream.range(0, sourceCount).forEach(lane -> laneOfSource[order[lane]] = lane);
+    blocks = new RowBlock[Math.ceilDiv(sourceCount, MAX_LANE_COUNT)];
+    Arrays.setAll(
+        blocks,
+        index ->
+            new RowBlock(
+                graph,
+                layout,
+                index,
+                Math.min(MAX_LANE_COUNT, sourceCount - index * MAX_LANE_COUNT)));
+    updates = new long[BATCH_LENGTH * (1 + MAX_LANE_COUNT) * layout.getWordCount()];
+  }
+
+  /** Starts {@code source} at an owned vertex or a mirror of one of this worker's cells. */
+  public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {
+    int lane = laneOfSource[source];
+    blocks[lane / MAX_LANE_COUNT].addSeed(
+        graph.findRow(layouts.get(cellIndex), localIndex), lane % MAX_LANE_COUNT, distance);
+  }
+
+  /** Collective: see {@link DeltaStepping#runSearch}. */
+  public WorkCounters runSearch(DoubleConsumer progressListener) {
+    return DeltaStepping.runSearch(
+        exchange, this, format, SearchOptions.withInitialDelta(0), progressListener);
+  }
+
+  /**
+   * Copies the distances of {@code width} consecutive sources at a cell's owned vertices and
+   * mirrors, with a row of {@code width} distances per vertex.
+   */
+  public void copyRows(int cellIndex, int firstSource, int width, long[] output) {
+    CellLayout layout = layouts.get(cellIndex);
+    int[] tile = new int[TILE_LENGTH];
+    for (int vertex = 0; vertex < layout.getFirstGhost(); vertex += TILE_LENGTH) {
+      int count = Math.min(TILE_LENGTH, layout.getFirstGhost() - vertex);
+      for (int index = 0; index < count; index++) {
+        tile[index] = graph.findRow(layout, vertex + index);
+      }
+      for (int column = 0; column < width; column++) {
+        int lane = laneOfSource[firstSource + column];
+        blocks[lane / MAX_LANE_COUNT].store.copyLane(
+            lane % MAX_LANE_COUNT, tile, count, output, vertex * width + column, width);
+      }
+    }
+  }
+
+  @Override
+  public int getSearchCount() {
+    return blocks.length;
+  }
+
+  /** Work is counted by lane. */
+  @Override
+  public long getArcCount() {
+    return graph.arcCount * laneOfSource.length / Math.max(1, blocks.length);
+  }
+
+  @Override
+  public BucketLimits getBucketLimits() {
+    return BucketLimits.LANES;
+  }
+
+  @Override
+  public long[] relaxBuckets(
+      Exchange.Outbox outbox,
+      BucketSchedule[] schedules,
+      WorkBudget budget,
+      SuperstepReport report) {
+    // Before the first record is sent, since sending may receive records of any block.
+    for (int index = 0; index < blocks.length; index++) {
+      blocks[index].ensureCapacity(schedules[index].getMinimum());
+    }
+    for (int index = 0; index < blocks.length; index++) {
+      if (!schedules[index].isFinished()) {
+        blocks[index].relaxBuckets(exchange, outbox, report);
+      }
+    }
+    return new long[0];
+  }
+
+  static int packHeader(int blockIndex, int row) {
+    return row << BLOCK_BITS | blockIndex;
+  }
+
+  private RowBlock getBlock(int header) {
+    return blocks[header & (1 << BLOCK_BITS) - 1];
+  }
+
+  @Override
+  public void receiveUpdates(ByteReader records) {
+    while (records.hasRemaining()) {
+      int count = readBatch(records);
+      prefetchBatch(count);
+      mergeBatch(count);
+    }
+  }
+
+  private int readBatch(ByteReader records) {
+    int count = 0;
+    for (int offset = 0; count < BATCH_LENGTH && records.hasRemaining(); count++) {
+      headers[count] = records.getInt();
+      laneMasks[count] = records.getLong();
+      int end = offset + getBlock(headers[count]).store.countUpdateWords(laneMasks[count]);
+      for (; offset < end; offset++) {
+        updates[offset] = records.getLong();
+      }
+    }
+    return count;
+  }
+
+  private void prefetchBatch(int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      RowBlock block = getBlock(headers[index]);
+      sum += block.prefetchRow(headers[index] >>> BLOCK_BITS);
+    }
+    prefetchSink += sum;
+  }
+
+  private void mergeBatch(int count) {
+    for (int index = 0, offset = 0; index < count; index++) {
+      RowBlock block = getBlock(headers[index]);
+      long lanes = laneMasks[index];
+      block.store.mergeUpdate(headers[index] >>> BLOCK_BITS, lanes, updates, offset, block.marks);
+      offset += block.store.countUpdateWords(lanes);
+    }
+  }
+
+  @Override
+  public void applyHubUpdates(long[] hubUpdates) {}
+}
