@@ -127,7 +127,8 @@ final class RowBlock {
     while (scanCount < endCount) {
       double maxRowCount = (endCount - scanCount) * rowsPerArc;
       long limit =
-          Math.min(store.getCapacity(), queue.selectLimit(fromTile, toTile, PASS_SHARE, maxRowCount));
+          Math.min(
+              store.getCapacity(), queue.selectLimit(fromTile, toTile, PASS_SHARE, maxRowCount));
       if (!runPass(fromTile, toTile, limit) && limit == store.getCapacity()) {
         return;
       }

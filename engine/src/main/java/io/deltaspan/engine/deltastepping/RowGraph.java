@@ -87,7 +87,10 @@ final class RowGraph {
   }
 
   long countArcs(int fromRow, int toRow) {
-    return (long) localArcs.getFirstArc(toRow) - localArcs.getFirstArc(fromRow) + cutArcs.getFirstArc(toRow) - cutArcs.getFirstArc(fromRow);
+    return (long) localArcs.getFirstArc(toRow)
+        - localArcs.getFirstArc(fromRow)
+        + cutArcs.getFirstArc(toRow)
+        - cutArcs.getFirstArc(fromRow);
   }
 
   int getFirstHubRow() {

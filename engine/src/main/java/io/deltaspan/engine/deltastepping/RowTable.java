@@ -3,6 +3,7 @@ package io.deltaspan.engine.deltastepping;
 import static io.deltaspan.engine.deltastepping.rows.RowStore.MAX_LANE_COUNT;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.engine.deltastepping.rows.RowStore;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
  * vertex after about equally many hops (journal/row-search.md). Sources are sorted by address, so
  * that the lanes of a {@link RowBlock} are near each other.
  *
- * <p>A record is a header and an update of the {@code RowStore}, in that block's lane type.
+ * <p>A record is a header and an update of the {@link RowStore}, in that block's lane type.
  */
 public final class RowTable implements DistanceTable {
   private static final int BLOCK_BITS = 4;
@@ -33,6 +34,10 @@ public final class RowTable implements DistanceTable {
 
   /** The rows that are transposed together, while they are in the cache. */
   private static final int TILE_LENGTH = 64;
+
+  private interface TileConsumer {
+    void acceptLane(RowStore store, int lane, int[] rows, int firstVertex, int column);
+  }
 
   private final Exchange exchange;
   private final WeightFormat format;
@@ -86,6 +91,42 @@ public final class RowTable implements DistanceTable {
     updates = new long[BATCH_LENGTH * (1 + MAX_LANE_COUNT) * layout.getWordCount()];
   }
 
+  /** Returns the memory of {@code graphs} and of a table of them without its lanes. */
+  public static long estimateFixedBytes(List<SearchGraph> graphs) {
+    long bytes = countRows(graphs) * (RowBlock.STATE_BYTES_PER_ROW + 2 * Integer.BYTES);
+    for (SearchGraph graph : graphs) {
+      // An arc has a target, a narrow weight and perhaps a rank and the words of a wide weight.
+      boolean isWide = graph.wordCount > 1 || graph.keyBits > Integer.MAX_VALUE;
+      long arcBytes = 3L * Integer.BYTES + (isWide ? (long) Long.BYTES * graph.wordCount : 0);
+      bytes += graph.getMemoryBytes() + arcBytes * graph.getArcCount();
+    }
+    return bytes;
+  }
+
+  /** Returns the memory of one source in the widest lane type. */
+  public static long estimateBytesPerSource(List<SearchGraph> graphs) {
+    int wordCount = graphs.isEmpty() ? 1 : graphs.getFirst().wordCount;
+    return countRows(graphs) * (Long.BYTES * (long) wordCount + 1);
+  }
+
+  private static long countRows(List<SearchGraph> graphs) {
+    return graphs.stream().mapToLong(graph -> graph.getLayout().firstHub()).sum()
+        + graphs.stream()
+            .flatMapToInt(graph -> Arrays.stream(graph.getLayout().hubIndexes()))
+            .distinct()
+            .count();
+  }
+
+  /** Starts {@code source} at each vertex of a cell that {@code distances} reaches. */
+  public void addSeeds(int source, int cellIndex, long[] distances) {
+    DistanceLayout layout = format.toDistanceLayout();
+    for (int vertex = 0; vertex * layout.getWordCount() < distances.length; vertex++) {
+      if (distances[vertex * layout.getWordCount()] != WeightFormat.UNREACHABLE) {
+        addSeed(source, cellIndex, vertex, layout.getDistance(distances, vertex));
+      }
+    }
+  }
+
   /** Starts {@code source} at an owned vertex or a mirror of one of this worker's cells. */
   public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {
     int lane = laneOfSource[source];
@@ -104,17 +145,35 @@ public final class RowTable implements DistanceTable {
    * mirrors, with a row of {@code width} distances per vertex.
    */
   public void copyRows(int cellIndex, int firstSource, int width, long[] output) {
+    visitTiles(
+        cellIndex,
+        firstSource,
+        width,
+        (store, lane, rows, vertex, column) ->
+            store.copyLane(lane, rows, output, vertex * width + column, width));
+  }
+
+  /** Copies the same distances to one array per source. */
+  void copyColumns(int cellIndex, int firstSource, long[][] columns) {
+    visitTiles(
+        cellIndex,
+        firstSource,
+        columns.length,
+        (store, lane, rows, vertex, column) ->
+            store.copyLane(lane, rows, columns[column], vertex, 1));
+  }
+
+  private void visitTiles(int cellIndex, int firstSource, int width, TileConsumer consumer) {
     CellLayout layout = layouts.get(cellIndex);
-    int[] tile = new int[TILE_LENGTH];
     for (int vertex = 0; vertex < layout.getFirstGhost(); vertex += TILE_LENGTH) {
-      int count = Math.min(TILE_LENGTH, layout.getFirstGhost() - vertex);
-      for (int index = 0; index < count; index++) {
-        tile[index] = graph.findRow(layout, vertex + index);
+      int[] rows = new int[Math.min(TILE_LENGTH, layout.getFirstGhost() - vertex)];
+      for (int index = 0; index < rows.length; index++) {
+        rows[index] = graph.findRow(layout, vertex + index);
       }
       for (int column = 0; column < width; column++) {
         int lane = laneOfSource[firstSource + column];
-        blocks[lane / MAX_LANE_COUNT].store.copyLane(
-            lane % MAX_LANE_COUNT, tile, count, output, vertex * width + column, width);
+        consumer.acceptLane(
+            blocks[lane / MAX_LANE_COUNT].store, lane % MAX_LANE_COUNT, rows, vertex, column);
       }
     }
   }

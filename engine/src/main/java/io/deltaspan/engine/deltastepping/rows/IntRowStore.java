@@ -41,7 +41,8 @@ final class IntRowStore extends RowStore {
     for (long rest = findVectorStarts(lanes, LENGTH); rest != 0; rest &= rest - 1) {
       int lane = Long.numberOfTrailingZeros(rest);
       IntVector keys = fromArray(SPECIES, values, findIndex(row) + lane);
-      IntVector selected = keys.blend(Integer.MAX_VALUE, VectorMask.fromLong(SPECIES, ~lanes >>> lane));
+      IntVector selected =
+          keys.blend(Integer.MAX_VALUE, VectorMask.fromLong(SPECIES, ~lanes >>> lane));
       minimum = Math.min(minimum, selected.reduceLanes(MIN));
     }
     return minimum;
@@ -51,7 +52,9 @@ final class IntRowStore extends RowStore {
   long selectExactVectors(int row, long lanes) {
     long selected = 0;
     for (int lane = 0; lane < wordStride; lane += LENGTH) {
-      selected |= fromArray(SPECIES, values, findIndex(row) + lane).compare(LT, SATURATION).toLong() << lane;
+      selected |=
+          fromArray(SPECIES, values, findIndex(row) + lane).compare(LT, SATURATION).toLong()
+              << lane;
     }
     return selected & lanes;
   }

@@ -99,7 +99,9 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     return firstIndex + row * rowStride;
   }
 
-  /** Returns the first lane of each vector of {@code length} lanes that has any of {@code lanes}. */
+  /**
+   * Returns the first lane of each vector of {@code length} lanes that has any of {@code lanes}.
+   */
   static long findVectorStarts(long lanes, int length) {
     long spread = lanes;
     for (int shift = 1; shift < length; shift *= 2) {
@@ -146,10 +148,10 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     return wide;
   }
 
-  /** Copies the distances of one lane in {@code count} rows to every {@code step}th distance. */
-  public final void copyLane(int lane, int[] rows, int count, long[] output, int from, int step) {
+  /** Copies the distances of one lane in {@code rows} to every {@code step}th distance. */
+  public final void copyLane(int lane, int[] rows, long[] output, int from, int step) {
     for (int word = 0; word < wordCount; word++) {
-      for (int row = 0; row < count; row++) {
+      for (int row = 0; row < rows.length; row++) {
         long value = getElement(findIndex(rows[row]) + word * wordStride + lane);
         output[(from + row * step) * wordCount + word] = value > saturation ? UNREACHABLE : value;
       }
@@ -221,7 +223,7 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     }
     long word = 0;
     int bit = laneBits;
-      for (long rest = lanes; rest != 0; rest &= rest - 1, bit += laneBits) {
+    for (long rest = lanes; rest != 0; rest &= rest - 1, bit += laneBits) {
       long value = getElement(start + Long.numberOfTrailingZeros(rest));
       word = (word & (1L << bit) - 1) | value << bit;
       update[bit >>> 6] = word;

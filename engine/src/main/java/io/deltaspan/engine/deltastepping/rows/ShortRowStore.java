@@ -44,8 +44,10 @@ final class ShortRowStore extends RowStore {
     int minimum = Short.MAX_VALUE;
     for (long rest = findVectorStarts(lanes, LENGTH); rest != 0; rest &= rest - 1) {
       int lane = Long.numberOfTrailingZeros(rest);
-      ShortVector keys = fromArray(SPECIES, values, findIndex(row) + lane).lanewise(XOR, Short.MIN_VALUE);
-      ShortVector selected = keys.blend(Short.MAX_VALUE, VectorMask.fromLong(SPECIES, ~lanes >>> lane));
+      ShortVector keys =
+          fromArray(SPECIES, values, findIndex(row) + lane).lanewise(XOR, Short.MIN_VALUE);
+      ShortVector selected =
+          keys.blend(Short.MAX_VALUE, VectorMask.fromLong(SPECIES, ~lanes >>> lane));
       minimum = Math.min(minimum, selected.reduceLanes(MIN));
     }
     return (long) minimum - Short.MIN_VALUE;
@@ -55,7 +57,11 @@ final class ShortRowStore extends RowStore {
   long selectExactVectors(int row, long lanes) {
     long selected = 0;
     for (int lane = 0; lane < wordStride; lane += LENGTH) {
-      selected |= fromArray(SPECIES, values, findIndex(row) + lane).compare(ULT, (short) SATURATION).toLong() << lane;
+      selected |=
+          fromArray(SPECIES, values, findIndex(row) + lane)
+                  .compare(ULT, (short) SATURATION)
+                  .toLong()
+              << lane;
     }
     return selected & lanes;
   }
@@ -74,7 +80,11 @@ final class ShortRowStore extends RowStore {
         int lane = Long.numberOfTrailingZeros(rest);
         ShortVector tail = fromArray(SPECIES, rows, tailIndex + lane);
         ShortVector head = fromArray(SPECIES, rows, headIndex + lane);
-        ShortVector sum = broadcast(SPECIES, (short) SATURATION).lanewise(SUSUB, tail).lanewise(UMIN, broadcast(SPECIES, weight)).add(tail);
+        ShortVector sum =
+            broadcast(SPECIES, (short) SATURATION)
+                .lanewise(SUSUB, tail)
+                .lanewise(UMIN, broadcast(SPECIES, weight))
+                .add(tail);
         head.lanewise(UMIN, sum).intoArray(rows, headIndex + lane);
         improved |= sum.compare(ULT, head).toLong() << lane;
       }

@@ -3,9 +3,8 @@ package io.deltaspan.engine.hierarchy.query;
 import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.deltastepping.CellTable;
+import io.deltaspan.engine.deltastepping.RowTable;
 import io.deltaspan.engine.deltastepping.SearchGraph;
-import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
 import io.deltaspan.engine.deltastepping.WaveTotals;
@@ -20,6 +19,7 @@ import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceCodec;
 import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
@@ -35,13 +35,25 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Computes and stores one wave as a collective stage, if the top graph is too large to replicate.
- * It uses only the first level of the index, and searches what that leaves with distributed
- * Δ-stepping. Its parts are those of {@link IndexedWaveTasks}.
+ * Computes and stores one wave as a collective stage, if the top graph is large. It uses only the
+ * first level of the index, and searches what that leaves with a {@link RowTable}. Its parts are
+ * those of {@link IndexedWaveTasks}.
  */
 public final class CoreWaveRunner {
-  private static final double ESTIMATED_NANOS_PER_CORE_ARC = 40;
-  private static final double SEARCH_PROGRESS_SHARE = 0.7;
+  /** The cost per source of a search in lanes, and of a separate one, on a small-world core. */
+  private static final double NANOS_PER_LANE_ARC = 4;
+
+  private static final double NANOS_PER_REPLICATED_ARC = 40;
+  private static final double NANOS_PER_SWEPT_VERTEX = 3;
+
+  /** A top graph with less than one arc per this many vertices costs less than the sweeps. */
+  private static final int MAX_VERTICES_PER_TOP_ARC = 16;
+
+  /** With this many hubs, most paths through the core have few hops. */
+  private static final int MIN_SMALL_WORLD_HUB_COUNT = 32;
+
+  /** The lanes of the widest sweep. Only the memory makes a wave narrower. */
+  private static final int FULL_WIDTH = 512;
 
   /** A cell or a group, and a source. */
   private record SearchKey(int index, int source) {}
@@ -62,6 +74,7 @@ public final class CoreWaveRunner {
   /** The encoded rows of this worker's cells, for each block of sources. */
   private final Map<Integer, List<byte[]>> blocksByCell = new HashMap<>();
 
+  private final double searchProgressShare;
   private long sweptArcCount;
 
   private CoreWaveRunner(Worker worker, AssignedSnapshot snapshot, PartSource indexParts) {
@@ -72,6 +85,10 @@ public final class CoreWaveRunner {
     layout = snapshot.layout().weightFormat().toDistanceLayout();
     level = IndexSummary.load(indexParts, snapshot.layout().countCells()).levels.getFirst();
     groups = level.groups();
+    double searchNanos = estimateSearchNanos(level);
+    searchProgressShare =
+        searchNanos
+            / (searchNanos + NANOS_PER_SWEPT_VERTEX * (double) snapshot.layout().vertexCount() + 1);
     rankOfGroup = level.assignGroups(exchange.getWorkerCount());
     for (int group = 0; group < rankOfGroup.length; group++) {
       if (rankOfGroup[group] == exchange.getRank()) {
@@ -82,6 +99,27 @@ public final class CoreWaveRunner {
     }
   }
 
+  /**
+   * Returns whether this runner beats separate searches of the top graph. It does where long edges
+   * or hubs have kept that graph large: a single search then misses the cache at every arc, while
+   * all sources reach a vertex after about equally many hops (journal/row-search.md).
+   */
+  public static boolean isFasterThanReplication(SnapshotLayout layout, IndexSummary summary) {
+    IndexLevel top = summary.levels.getLast();
+    boolean isSmallWorld =
+        layout.hubCount() >= MIN_SMALL_WORLD_HUB_COUNT
+            || (top.remainingVertexCount() <= 2 * layout.boundaryVertexCount()
+                && layout.boundaryVertexCount() <= 4 * top.remainingVertexCount());
+    return isSmallWorld
+        && top.remainingArcCount() > layout.vertexCount() / MAX_VERTICES_PER_TOP_ARC
+        && estimateSearchNanos(summary.levels.getFirst())
+            < NANOS_PER_REPLICATED_ARC * (double) top.remainingArcCount();
+  }
+
+  private static double estimateSearchNanos(IndexLevel firstLevel) {
+    return NANOS_PER_LANE_ARC * (double) firstLevel.remainingArcCount();
+  }
+
   /** Collective: computes a prefix of the request's sources. */
   public static WaveOutput runWave(
       Worker worker, AssignedSnapshot snapshot, PartSource indexParts, WaveRequest request) {
@@ -90,11 +128,14 @@ public final class CoreWaveRunner {
 
   private WaveOutput runWave(WaveRequest request) {
     int width = describeCosts().chooseWidth(worker, request);
-    LevelSearch search = createSearch(width, request.delta());
-    searchUpward(Arrays.copyOf(request.sourceAddresses(), width), search);
+    long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
+    RowTable search =
+        new RowTable(
+            exchange, rankOfGroup, ownGraphs, snapshot.layout().weightFormat(), sourceAddresses);
+    searchUpward(sourceAddresses, search);
     WorkCounters work =
         search.runSearch(
-            fraction -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * fraction));
+            fraction -> worker.reportProgress("search", searchProgressShare * fraction));
     exchange.exchangeRecords(
         outbox -> ownGroups.keySet().forEach(group -> sweepGroup(outbox, search, group, width)),
         (_, records) -> {
@@ -116,36 +157,24 @@ public final class CoreWaveRunner {
             .add(WorkCounters.collectTraffic(exchange)));
   }
 
-  private LevelSearch createSearch(int width, long delta) {
-    return new LevelSearch.Top(
-        new CellTable(
-            exchange,
-            rankOfGroup,
-            ownGraphs,
-            snapshot.layout().weightFormat(),
-            width,
-            SearchOptions.withInitialDelta(delta)));
-  }
-
   private WaveWidth describeCosts() {
     List<SweepProgram> programs = ownGroups.values().stream().map(GroupIndex::program).toList();
     long vertexCount = level.remainingVertexCount() / exchange.getWorkerCount();
     return new WaveWidth(
         programs.stream().mapToLong(SweepProgram::getMemoryBytes).sum()
-            + ownGraphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum()
+            + RowTable.estimateFixedBytes(ownGraphs)
             + programs.stream().mapToLong(WaveSweeper::estimateGroupBytes).max().orElse(0),
-        ownGraphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum()
-            + 2L * Long.BYTES * layout.getWordCount() * vertexCount,
+        // The encoded rows of the cells arrive while the table is still in use.
+        RowTable.estimateBytesPerSource(ownGraphs)
+            + (long) Long.BYTES * layout.getWordCount() * vertexCount,
         programs.stream().mapToInt(SweepProgram::countInputWords).max().orElse(0),
-        ESTIMATED_NANOS_PER_CORE_ARC
-            * (double) level.remainingArcCount()
-            / exchange.getWorkerCount(),
-        BLOCK_WIDTH,
+        estimateSearchNanos(level) / exchange.getWorkerCount(),
+        FULL_WIDTH,
         BLOCK_WIDTH);
   }
 
   /** Collective: searches upward in each source's cell and group, and seeds {@code search}. */
-  private void searchUpward(long[] sourceAddresses, LevelSearch search) {
+  private void searchUpward(long[] sourceAddresses, RowTable search) {
     int wordCount = layout.getWordCount();
     exchange.exchangeRecords(
         outbox -> {
@@ -171,7 +200,7 @@ public final class CoreWaveRunner {
                     Objects.requireNonNull(ownGroups.get(group)),
                     cell - groups.firstMembers()[group],
                     DistanceCodec.readDistances(records, wordCount));
-            upward.addSeeds(layout, search, source, group);
+            search.addSeeds(source, group, upward.coreDistances());
             groupSearches.put(new SearchKey(group, source), upward.dropCoreDistances());
           }
         });
@@ -189,7 +218,7 @@ public final class CoreWaveRunner {
   }
 
   /** Sends the rows of the group's cells, and writes its part. */
-  private void sweepGroup(Exchange.Outbox outbox, LevelSearch search, int group, int width) {
+  private void sweepGroup(Exchange.Outbox outbox, RowTable search, int group, int width) {
     GroupIndex index = Objects.requireNonNull(ownGroups.get(group));
     List<byte[]> columns = new ArrayList<>();
     for (int first = 0; first < width; first += BLOCK_WIDTH) {
@@ -199,7 +228,7 @@ public final class CoreWaveRunner {
           WaveSweeper.getInstance(layout)
               .sweepGroup(
                   index,
-                  rows -> search.takeBlock(group, firstSource, rows),
+                  rows -> search.copyRows(group, firstSource, rows.getWidth(), rows.getArray()),
                   listSearches(groupSearches, group, first, Math.min(width, first + BLOCK_WIDTH)),
                   true);
       int cell = groups.firstMembers()[group];
@@ -230,7 +259,7 @@ public final class CoreWaveRunner {
       sweptArcCount += (long) program.inArcs().getArcCount() * width;
       worker.reportProgress(
           "sweep",
-          SEARCH_PROGRESS_SHARE + (1 - SEARCH_PROGRESS_SHARE) * cellTotals.size() / cells.length);
+          1 - (1 - searchProgressShare) * (cells.length - cellTotals.size()) / cells.length);
     }
     WaveTotals totals = new WaveTotals(snapshot.layout().weightFormat(), width);
     SweepTotals.addEncoded(width, cellTotals).addTo(totals);

@@ -49,7 +49,7 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
   private static final int ROW_MEMORY_DIVISOR = 2;
 
   /**
-   * Returns whether nodes can search copies of the top graph. If not, a wave needs the {@link
+   * Returns whether nodes should search copies of the top graph. If not, a wave needs the {@link
    * CoreWaveRunner}.
    */
   public static boolean canReplicateTop(
@@ -67,7 +67,8 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
         top.remainingVertexCount()
             * layout.weightFormat().toDistanceLayout().getWordCount()
             * LevelDataflow.SEARCH_BYTES_PER_WORD;
-    return top.remainingBytes() <= maxBytes
+    return !CoreWaveRunner.isFasterThanReplication(layout, summary)
+        && top.remainingBytes() <= maxBytes
         && (double) (MERGE_MEMORY_FACTOR * top.remainingBytes()) / (double) nodeMemoryBytes
                 + (double) searchBytes / (double) workerMemoryBytes
             <= 1;

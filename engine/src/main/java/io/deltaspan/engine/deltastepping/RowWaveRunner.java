@@ -1,0 +1,99 @@
+package io.deltaspan.engine.deltastepping;
+
+import static io.deltaspan.engine.deltastepping.rows.RowStore.MAX_LANE_COUNT;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.result.DistanceChecksum;
+import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.runtime.Worker;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Computes and stores one wave by a {@link RowTable} of the whole snapshot, which suits a graph
+ * without locality. Its parts are those of {@link WaveRunner}, with every distance stored.
+ */
+public final class RowWaveRunner {
+  private static final double ESTIMATED_NANOS_PER_ARC = 20;
+  private static final double SEARCH_PROGRESS_SHARE = 0.8;
+
+  /** The sources that are transposed in one pass over a cell's rows. */
+  private static final int MAX_COLUMN_COUNT = 16;
+
+  private RowWaveRunner() {}
+
+  /** Collective: does what {@link WaveRunner#runWave} does. */
+  public static WaveOutput runWave(Worker worker, AssignedSnapshot snapshot, WaveRequest request) {
+    Exchange exchange = worker.getExchange();
+    WeightFormat format = snapshot.layout().weightFormat();
+    DistanceLayout arithmetic = format.toDistanceLayout();
+    List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
+    int width = describeCosts(graphs).chooseWidth(worker, request);
+    // Equal addresses keep the lanes in the order of the sources, in which they are stored.
+    RowTable table = new RowTable(exchange, snapshot.rankOfCell(), graphs, format, new long[width]);
+    for (int source = 0; source < width; source++) {
+      long address = request.sourceAddresses()[source];
+      int cell = VertexAddress.getCellIndex(address);
+      if (snapshot.rankOfCell()[cell] == exchange.getRank()) {
+        table.addSeed(
+            source,
+            cell,
+            VertexAddress.getLocalIndex(address),
+            new long[arithmetic.getWordCount()]);
+      }
+    }
+    WorkCounters work =
+        table.runSearch(share -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * share));
+    WaveTotals totals = new WaveTotals(format, width);
+    long[][] columns = new long[Math.clamp(width / 4, 1, MAX_COLUMN_COUNT)][countWords(graphs)];
+    for (int index = 0; index < graphs.size(); index++) {
+      CellLayout cell = graphs.get(index).getLayout();
+      WavePart part = new WavePart(width);
+      for (int source = 0; source < width; source++) {
+        if (source % columns.length == 0) {
+          exchange.checkAborted();
+          int count = Math.min(columns.length, width - source);
+          table.copyColumns(cell.cellIndex(), source, Arrays.copyOf(columns, count));
+        }
+        long[] words = columns[source % columns.length];
+        long[] distances = arithmetic.roundDistances(words, cell.ownedCount());
+        totals.addDistances(source, distances, cell.ownedCount());
+        part.appendColumn(
+            words,
+            cell.ownedCount(),
+            arithmetic.getWordCount(),
+            DistanceChecksum.computeChecksum(distances, cell.ownedCount()),
+            WavePart.findMinimum(distances, cell.ownedCount()));
+      }
+      worker.writePart(cell.cellIndex(), part.toByteArray());
+      worker.reportProgress(
+          "store", 1 - (1 - SEARCH_PROGRESS_SHARE) * (graphs.size() - 1 - index) / graphs.size());
+    }
+    return new WaveOutput(
+        totals.collectTotals(exchange), work.add(WorkCounters.collectTraffic(exchange)));
+  }
+
+  /** Returns the words of the largest cell's distances. */
+  private static int countWords(List<SearchGraph> graphs) {
+    return graphs.stream()
+        .mapToInt(graph -> graph.wordCount * graph.getLayout().getFirstGhost())
+        .max()
+        .orElse(0);
+  }
+
+  private static WaveWidth describeCosts(List<SearchGraph> graphs) {
+    return new WaveWidth(
+        RowTable.estimateFixedBytes(graphs),
+        RowTable.estimateBytesPerSource(graphs) + (long) Long.BYTES * countWords(graphs),
+        countWords(graphs),
+        ESTIMATED_NANOS_PER_ARC * graphs.stream().mapToDouble(SearchGraph::getArcCount).sum(),
+        MAX_LANE_COUNT,
+        MAX_LANE_COUNT);
+  }
+}
