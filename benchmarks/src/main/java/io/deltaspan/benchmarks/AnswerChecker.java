@@ -99,6 +99,16 @@ final class AnswerChecker {
     forestSummary = forest.join();
   }
 
+  /** Forgets all answers, and runs the oracle for {@code depot} unless the oracles are off. */
+  void expectChangedGraph(TestGraph graph, String depot) {
+    summariesBySource.clear();
+    if (oracleSourceCount > 0) {
+      TestGraph scaled = graph.weightFormat().float64() ? graph.withExactSums() : graph;
+      var _ =
+          recordDistances(new SequentialDijkstra(scaled), scaled.weightFormat(), depot, new int[0]);
+    }
+  }
+
   private interface OracleStep<T> {
     T computeResult() throws IOException;
   }

@@ -32,6 +32,7 @@ import picocli.CommandLine.Spec;
         "Start a cluster, load a workload, time jobs, check their answers and print the counters.",
     sortOptions = false,
     subcommands = {
+      DerivationCommand.class,
       ScaleFailureCommand.class,
       NodeScalingCommand.class,
       CatalogGrowthCommand.class,
