@@ -19,7 +19,8 @@ from deltaspan.errors import (
     VerificationError,
     WaitTimeoutError,
 )
-from deltaspan.models import ClusterStatus, Job, PrunePlan, ServerExport, Snapshot
+from deltaspan.exports import ServerExport, UnfinishedExport
+from deltaspan.models import ClusterStatus, Job, PrunePlan, Snapshot
 from deltaspan.results import MstResult, ShortestPath, SsspResult
 from deltaspan.rows import Rows
 from deltaspan.tokens import DashboardToken, Identity, Token
@@ -52,6 +53,7 @@ __all__ = [
     "Token",
     "UnauthorizedError",
     "UnavailableError",
+    "UnfinishedExport",
     "VerificationError",
     "WaitTimeoutError",
 ]

@@ -15,6 +15,7 @@ from urllib.parse import quote, urlencode
 from deltaspan.config import ClientConfig
 from deltaspan.connector import Request
 from deltaspan.errors import ConflictError, InvalidInputError, NotFoundError
+from deltaspan.exports import ExportMethods
 from deltaspan.inputs import Input, list_inputs
 from deltaspan.loading import (
     Load,
@@ -34,7 +35,7 @@ from deltaspan.values import VertexIds, Weight, format_ids, format_weight, parse
 _PAGE_SIZE = 1000
 
 
-class Client(TokenMethods):
+class Client(ExportMethods, TokenMethods):
     """A thread-safe client that fails over between nodes and waits while the cluster is busy.
 
     Args:

@@ -128,28 +128,3 @@ class ClusterStatus(Model):
     lost_count: int
     misplaced_count: int
     write_refusal: str | None = None
-
-
-class CellPieces(Model):
-    cell: int
-    piece_count: int
-    http_addresses: list[str]
-    vertex_indexes: list[int] | None = None
-
-
-class ExportPlan(Model):
-    export: dict[str, Any]
-    cells: list[CellPieces]
-    piece_size_bytes: int
-    notes: list[str]
-
-
-class ServerExport(Model):
-    """A directory of part files on the nodes' shared file system."""
-
-    state: str
-    directory: str
-    part_count: int
-    finished_part_count: int
-    size_bytes: int
-    notes: list[str]

@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, TypeVar
 
 from deltaspan.connector import MAX_CONNECTION_COUNT
+from deltaspan.exports import CellPieces, ExportPlan, ServerExport
 from deltaspan.messages import translate_options
-from deltaspan.models import CellPieces, ExportPlan, ServerExport
 from deltaspan.outputs import FileFormat, infer_format, open_output
 from deltaspan.parallel import map_in_order
 from deltaspan.parts import parse_path
@@ -86,15 +86,23 @@ class Rows:
         return path
 
     def export_on_server(
-        self, name: str, *, file_format: FileFormat = "parquet", verbatim_ids: bool = False
+        self,
+        name: str,
+        *,
+        file_format: FileFormat = "parquet",
+        verbatim_ids: bool = False,
+        max_size: int | None = None,
     ) -> ServerExport:
-        """Have all nodes write part files into the directory ``name`` of their export directory."""
-        request = create_post(
-            f"{self._job_path}/server-export?wait_millis={POLL_MILLIS}",
-            {"name": name, "export": self._create_export(file_format, verbatim_ids)},
-        )
+        """Have all nodes write part files into the directory ``name`` of their export directory.
+
+        An export of more than ``max_size`` bytes, by default 256 GiB, is refused before it starts.
+        """
+        path = f"{self._job_path}/server-export?wait_millis={POLL_MILLIS}"
+        selection = self._create_export(file_format, verbatim_ids)
+        fields = {"name": name, "export": selection, "max_size_bytes": max_size}
         with self._session.create_bar("export", None, unit="part") as bar:
             for poll_count in itertools.count():
+                request = create_post(path, {**fields, "start": poll_count == 0})
                 body = self._session.transport.send_request(request)
                 export = ServerExport.model_validate_json(body)
                 if poll_count == 0:
@@ -114,21 +122,14 @@ class Rows:
         plan = ExportPlan.model_validate_json(transport.send_request(request))
         _log_notes(plan.notes)
 
-        def fetch_piece(piece: tuple[CellPieces, int]) -> T:
-            cell, index = piece
-            body = {
-                "export": plan.export,
-                "cell": cell.cell,
-                "index": index,
-                "vertex_indexes": cell.vertex_indexes,
-            }
+        def fetch_piece(piece: tuple[CellPieces, dict[str, Any]]) -> T:
+            cell, body = piece
             request = create_post(f"{self._job_path}/export-piece", body)
-            return decode_piece(
-                transport.send_request(request, cell.http_addresses, cell.cell + index)
-            )
+            rotation = cell.cell + body.get("index", 0)
+            return decode_piece(transport.send_request(request, cell.http_addresses, rotation))
 
-        pieces = ((cell, index) for cell in plan.cells for index in range(cell.piece_count))
-        piece_count = sum(cell.piece_count for cell in plan.cells)
+        pieces = plan.iter_requests()
+        piece_count = sum(1 for _ in plan.iter_requests())
         window_size = _WINDOW_BYTES // max(1, plan.piece_size_bytes)
         window_size = max(2, min(MAX_CONNECTION_COUNT, window_size))
         with self._session.create_bar("download", piece_count, unit="piece") as bar:

@@ -1,6 +1,8 @@
 package io.deltaspan.api;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param export the request for every piece; {@code vertexIndexes} replace its targets
  * @param cells the cells that the export needs, in order
- * @param pieceSizeBytes an estimate of the largest piece
+ * @param pieceSizeBytes an estimate of the largest piece or batch
  * @param notes warnings about text ids that CSV or its readers change
  */
 public record ExportPlan(
@@ -19,20 +21,55 @@ public record ExportPlan(
   /**
    * The pieces of one cell. Any node serves them; those at {@code httpAddresses} do so from local
    * disk.
+   *
+   * @param batch consecutive cells with the same number can be fetched in one request, which is far
+   *     faster. Only a table has batches
    */
   public record CellPieces(
-      int cell, int pieceCount, int @Nullable [] vertexIndexes, List<String> httpAddresses) {}
+      int cell,
+      int pieceCount,
+      int @Nullable [] vertexIndexes,
+      List<String> httpAddresses,
+      @Nullable Integer batch) {}
 
+  /** Counts the elements of {@link #streamPieces}. */
   public long countPieces() {
-    return cells.stream().mapToLong(CellPieces::pieceCount).sum();
+    return groupCells().stream()
+        .mapToLong(group -> group.getFirst().batch == null ? group.getFirst().pieceCount : 1)
+        .sum();
   }
 
+  /** Returns the requests for the whole export, with one for each batch. */
   public Stream<ExportPiece> streamPieces() {
-    return cells.stream()
-        .flatMap(
-            cell ->
-                IntStream.range(0, cell.pieceCount)
-                    .mapToObj(
-                        index -> new ExportPiece(export, cell.cell, index, cell.vertexIndexes)));
+    return groupCells().stream().flatMap(this::streamPieces);
+  }
+
+  private Stream<ExportPiece> streamPieces(List<CellPieces> group) {
+    CellPieces first = group.getFirst();
+    if (first.batch == null) {
+      return IntStream.range(0, first.pieceCount)
+          .mapToObj(index -> new ExportPiece(export, first.cell, index, first.vertexIndexes));
+    }
+    List<ExportPiece.CellTargets> batch =
+        group.stream()
+            .map(
+                cell ->
+                    new ExportPiece.CellTargets(
+                        cell.cell, Objects.requireNonNull(cell.vertexIndexes)))
+            .toList();
+    return Stream.of(ExportPiece.forBatch(export, batch));
+  }
+
+  private List<List<CellPieces>> groupCells() {
+    List<List<CellPieces>> groups = new ArrayList<>();
+    Integer previousBatch = null;
+    for (CellPieces cell : cells) {
+      if (cell.batch == null || !cell.batch.equals(previousBatch)) {
+        groups.add(new ArrayList<>());
+      }
+      groups.getLast().add(cell);
+      previousBatch = cell.batch;
+    }
+    return groups;
   }
 }

@@ -74,7 +74,7 @@ record ResultReadTimer(
   }
 
   /** Checks that the edges are consecutive, and returns their last vertex and total weight. */
-  private static Distance sumPath(ShortestPath path, boolean float64) {
+  static Distance sumPath(ShortestPath path, boolean float64) {
     String vertex = path.source();
     BigDecimal length = BigDecimal.ZERO;
     for (ShortestPath.Edge edge : path.edges()) {

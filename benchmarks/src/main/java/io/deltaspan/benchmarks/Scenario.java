@@ -6,6 +6,7 @@ import java.util.Locale;
 enum Scenario {
   DEPOTS,
   READS,
+  SKEWED_READS,
   TABLES,
   EXPORT,
   ONE_SOURCE,
@@ -28,6 +29,7 @@ enum Scenario {
   /** Whether the scenario reads the result, or needs the time, of the depot run. */
   boolean requiresDepotRun() {
     return this == READS
+        || this == SKEWED_READS
         || this == ANALYSTS
         || this == PRIORITY
         || this == CONCURRENT

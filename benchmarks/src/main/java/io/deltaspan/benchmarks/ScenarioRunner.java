@@ -80,6 +80,9 @@ final class ScenarioRunner {
       case CONCURRENT ->
           new ContentionTimer(client, checker, measurements).timeConcurrentRuns(sources);
       case READS -> createReadTimer().timePointReads();
+      case SKEWED_READS ->
+          new SkewedReadTimer(cluster::createClient, depotJobId, sources, checker, measurements)
+              .timeReads();
       case EXPORT -> createReadTimer().timeExports(sources);
       case TABLES -> createReadTimer().timeTables(sources);
       case MST ->

@@ -2,7 +2,9 @@ package io.deltaspan.cli;
 
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.api.Snapshot;
+import io.deltaspan.cli.launcher.ByteSizeConverter;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import java.nio.file.Path;
@@ -56,6 +58,14 @@ final class ExportCommand extends BaseCommand implements Runnable {
   @Nullable String serverOutput;
 
   @Option(
+      names = "--max-size",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description =
+          "Refuse a --server-output that is larger than SIZE, such as 2t (default: 256g).")
+  @Nullable Long maxSizeBytes;
+
+  @Option(
       names = "--format",
       paramLabel = "csv|parquet",
       description =
@@ -94,11 +104,13 @@ final class ExportCommand extends BaseCommand implements Runnable {
   public void run() {
     requireUsage(
         (outputFile == null) != (serverOutput == null), "pass either --output or --server-output");
+    requireUsage(maxSizeBytes == null || serverOutput != null, "--max-size needs --server-output");
     Console console = getConsole();
     ProgressListener listener = console.createProgressListener(jobId);
     if (serverOutput != null) {
-      ServerExport export =
-          createClient().exportOnServer(jobId, serverOutput, createRequest(serverOutput), listener);
+      ServerExportRequest request =
+          new ServerExportRequest(serverOutput, createRequest(serverOutput), maxSizeBytes, true);
+      ServerExport export = createClient().exportOnServer(jobId, request, listener);
       console.printResult(export, export.directory());
     } else if (outputFile != null) {
       requireUsage(

@@ -3,9 +3,6 @@ package io.deltaspan.cli;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.CsvText;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -30,14 +27,13 @@ final class PathCommand extends BaseCommand implements Runnable {
     if (path.distance() == null) {
       getConsole().printNote("note: " + query.vertex + " is unreachable from " + query.source);
     }
-    Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
-    for (var edge : path.edges()) {
-      CsvIdNote.recordExample(idNotes, edge.source(), verbatimIds);
-      CsvIdNote.recordExample(idNotes, edge.target(), verbatimIds);
-    }
-    if (!getConsole().json()) {
-      idNotes.keySet().retainAll(Set.of(CsvIdNote.ESCAPED));
-      CsvIdNote.describeExamples(idNotes).forEach(note -> getConsole().printNote("note: " + note));
+    if (!getConsole().json() && !verbatimIds) {
+      path.edges().stream()
+          .flatMap(edge -> Stream.of(edge.source(), edge.target()))
+          .filter(CsvText::needsApostrophe)
+          .findFirst()
+          .ifPresent(
+              id -> getConsole().printNote("note: " + CsvIdNote.ESCAPED.describeExample(id)));
     }
     Stream<String> rows =
         path.edges().stream()

@@ -22,11 +22,12 @@ import io.deltaspan.server.http.Route;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.server.query.DistanceQuery;
-import io.deltaspan.server.query.Exporter;
-import io.deltaspan.server.query.HolderCaller;
-import io.deltaspan.server.query.ReadLimiter;
+import io.deltaspan.server.query.ExportPlanner;
+import io.deltaspan.server.query.PieceService;
+import io.deltaspan.server.query.ReadResources;
 import io.deltaspan.server.query.ResultCatalog;
-import io.deltaspan.server.query.ServerExporter;
+import io.deltaspan.server.query.ScatterGather;
+import io.deltaspan.server.query.ServerExports;
 import io.deltaspan.server.query.VertexResolver;
 import io.deltaspan.server.step.LoadInputs;
 import io.deltaspan.server.step.NodeStepDriver;
@@ -142,15 +143,8 @@ public final class NodeServer implements AutoCloseable {
                 dataDirectory::provideSpace));
     controlPlane.complete(node.getControlPlane());
 
-    CatalogLocator locator = new CatalogLocator(node.getControlPlane(), node::getKnownNodes);
     ApiRoutes routes =
-        createRoutes(
-            config,
-            node,
-            new ArtifactReader(blobs, cache, locator),
-            new HolderCaller(endpoint, locator),
-            inputs,
-            metrics);
+        createRoutes(config, node, endpoint, blobs, cache, executor, inputs, metrics);
     startApiServer(config, credentials, routes, metrics);
     LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
   }
@@ -176,23 +170,29 @@ public final class NodeServer implements AutoCloseable {
   private ApiRoutes createRoutes(
       NodeConfig config,
       ControlNode node,
-      ArtifactReader artifacts,
-      HolderCaller caller,
+      NettyEndpoint endpoint,
+      BlobClient blobs,
+      PartCache cache,
+      TaskExecutor executor,
       LoadInputs inputs,
       NodeMetrics metrics) {
     ControlPlane control = node.getControlPlane();
-    ReadLimiter limiter = new ReadLimiter(config.threadCount(), config.memoryBytes() / 4);
-    VertexResolver resolver = new VertexResolver(caller, artifacts, limiter);
-    ResultCatalog results = new ResultCatalog(control, artifacts, resolver);
+    CatalogLocator locator = new CatalogLocator(control, node::getKnownNodes);
+    ArtifactReader artifacts = new ArtifactReader(blobs, cache, locator);
+    ScatterGather holders = new ScatterGather(endpoint, locator::findLiveAddresses);
+    ReadResources resources = closeOnShutdown(ReadResources.create(executor, config.memoryBytes()));
+    VertexResolver resolver = new VertexResolver(holders, artifacts, resources);
+    ResultCatalog results = new ResultCatalog(control, endpoint, locator, artifacts, resolver);
     metrics.observeDecodedColumns(results::getDecodedColumnCount);
-    Exporter exporter = new Exporter(results, resolver, artifacts, caller, limiter);
+    ExportPlanner planner =
+        new ExportPlanner(
+            results, resolver, locator, new PieceService(results, artifacts, holders, resources));
     ResultRoutes resultRoutes =
         new ResultRoutes(
-            new DistanceQuery(results, resolver, caller, limiter),
-            exporter,
-            new ServerExporter(
-                config.exportDirectory(), results, exporter, caller, node::getKnownNodes));
-    scheduleHourly(resultRoutes.serverExporter()::deleteAbandonedExports);
+            new DistanceQuery(results, resolver, holders, resources),
+            planner,
+            new ServerExports(config.exportDirectory(), planner, holders, node::getKnownNodes));
+    scheduleHourly(resultRoutes.serverExports()::deleteAbandonedExports);
     return new ApiRoutes(
         node,
         new JobSubmitter(control, resolver, results, inputs.imports()),

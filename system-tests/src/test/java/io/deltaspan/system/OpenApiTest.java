@@ -133,6 +133,10 @@ class OpenApiTest {
         "load",
         "{'name': 'described', 'directed': false, 'files': [{'name': 'a', 'chunks': [%s]}]}"
             .formatted(chunk));
+    runJob(
+        "derive",
+        "{'name': 'described-derived', 'base': 'described', 'files': [{'name': 'b', 'change': 'remove_edges', 'chunks': [%s]}]}"
+            .formatted(callOperation(200, "POST /v1/uploads", "2\n")));
     runJob("generate", "{'name': 'described-generated', 'model': 'transport', 'scale': 12}");
     String searchId = runJob("sssp", "{'snapshot': 'described', 'sources': ['0', '7']}");
     String search = "/v1/jobs/" + searchId;
@@ -163,6 +167,8 @@ class OpenApiTest {
     callOperation(200, "POST " + search + "/export-piece", "{'export': {}, 'cell': 0, 'index': 0}");
     callOperation(
         200, "POST " + search + "/server-export?wait_millis=60000", "{'name': 'described'}");
+    getBody("/v1/server-exports");
+    callOperation(404, "DELETE /v1/server-exports/described", "");
     getBody(search + "/path?source=0&vertex=2");
     getBody(search + "/path?source=0&vertex=8");
     callOperation(200, "POST " + forest + "/cancel", "");

@@ -1,11 +1,17 @@
 package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.UnfinishedExport;
+import io.deltaspan.common.Json;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SequentialPaths;
@@ -14,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -262,6 +269,90 @@ class ResultQueriesTest {
     cluster.run(command).requireFailure(2, "name");
   }
 
+  /** A client of the first release fetches the pieces of a table one by one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void writesTheSameTableFromBatchesAsFromPieces(String format) throws Exception {
+    List<String> targetIds =
+        new SplittableRandom(3).ints(200, 0, SIDE * SIDE).mapToObj(String::valueOf).toList();
+    String request = encodeJson(new ExportRequest(null, targetIds, null, format));
+    ExportPlan plan = Json.decode(postRequest("export-plan", request).body(), ExportPlan.class);
+    assertThat(plan.cells()).hasSize(cellCount);
+    List<byte[]> pieces = new ArrayList<>();
+    for (ExportPlan.CellPieces cell : plan.cells()) {
+      ExportPiece piece = new ExportPiece(plan.export(), cell.cell(), 0, cell.vertexIndexes());
+      pieces.add(postRequest("export-piece", encodeJson(piece)).body());
+    }
+    byte[] expected = TableFormat.parse(format).joinTables(pieces);
+
+    assertThat(plan.streamPieces()).hasSize(1);
+    String batch = encodeJson(plan.streamPieces().findFirst().orElseThrow());
+    assertThat(postRequest("export-piece", batch).body()).isEqualTo(expected);
+    assertThat(postRequest("export", request).body()).isEqualTo(expected);
+  }
+
+  private static String encodeJson(Object value) {
+    return new String(Json.encode(value), StandardCharsets.UTF_8);
+  }
+
+  @Test
+  void refusesLargeServerExportAndCancelsUnfinishedOne() throws Exception {
+    String jobId = jobs.get("indexed").jobId();
+    cluster
+        .run("export", jobId, "--server-output=large", "--max-size=1m")
+        .requireFailure(3, "would take about");
+    String request = "{'name': 'large', 'export': {'max_distance': '9'}%s}";
+    ServerExport export =
+        Json.decode(
+            postRequest("server-export?wait_millis=60000", request.formatted("")).body(),
+            ServerExport.class);
+    Path directory = Path.of(export.directory());
+    assertThat(directory.getParent().toFile().list()).noneMatch(name -> name.startsWith(".large"));
+
+    // The export becomes one whose nodes were lost just before its commit.
+    String fingerprint =
+        Json.MAPPER
+            .readTree(directory.resolve("_manifest.json").toFile())
+            .get("fingerprint")
+            .asText();
+    Files.writeString(
+        directory.resolve("_origin.json"),
+        encodeJson(Map.of("job_id", jobId, "user", "ada", "part_count", export.partCount())));
+    Path staging =
+        Files.move(directory, directory.resolveSibling(".large." + fingerprint + ".v3.partial"));
+    assertThat(cluster.run("server-export", "list", "--json").decodeJson(UnfinishedExport[].class))
+        .extracting(UnfinishedExport::name, UnfinishedExport::jobId, UnfinishedExport::sizeBytes)
+        .contains(tuple("large", jobId, export.sizeBytes()));
+
+    cluster.run("server-export", "cancel", "large").requireSuccess();
+    assertThat(postRequest("server-export", request.formatted(", 'start': false")).body())
+        .asString()
+        .contains("was cancelled");
+    assertThat(staging).doesNotExist();
+    cluster.run("server-export", "cancel", "large").requireFailure(2, "no unfinished export");
+  }
+
+  @Test
+  void notesOnlyIdsThatAreExported() {
+    String name = cluster.loadText("u,v,w\na,b,1\nb,=far,9\n007,NA,1\n", "--undirected");
+    String jobId = cluster.runJob("sssp", name, "--source=a", "--source=007").jobId();
+    Path targetsFile = cluster.writeFile("b\n");
+    assertThat(readNotes(jobId)).contains("=far", "007", "NA");
+    assertThat(readNotes(jobId, "--source=a")).contains("=far").doesNotContain("007", "NA");
+    assertThat(readNotes(jobId, "--source=a", "--max-distance=5")).doesNotContain("note");
+    assertThat(readNotes(jobId, "--targets-file", targetsFile))
+        .contains("007")
+        .doesNotContain("NA");
+    assertThat(readNotes(jobId, "--targets-file", targetsFile, "--nearest")).doesNotContain("note");
+  }
+
+  private String readNotes(String jobId, Object... filters) {
+    Stream<Object> command = Stream.of("export", jobId, "--output=-");
+    CommandResult result = cluster.run(Stream.concat(command, Stream.of(filters)).toArray());
+    result.requireSuccess();
+    return result.error().replace(jobId, "");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -277,6 +368,10 @@ class ResultQueriesTest {
         "export-piece  | {'export': {}, 'cell': 9999}",
         "export-piece  | {'export': {}, 'index': 9999}",
         "export-piece  | {'export': {}, 'vertex_indexes': [-1]}",
+        "export-piece  | {'export': {}, 'batch': []}",
+        "export-piece  | {'export': {}, 'batch': [{'cell': 0}]}",
+        "export-piece  | {'export': {}, 'batch': [{'cell': 9999, 'vertex_indexes': [0]}]}",
+        "server-export | {'name': 'no-size', 'max_size_bytes': 0}",
         "server-export | {}"
       })
   void refusesInvalidRequest(String action, String body) throws Exception {

@@ -1,5 +1,6 @@
 package io.deltaspan.tables;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,16 @@ public enum CsvIdNote {
     }
   }
 
+  /** Classifies the UTF-8 id in {@code bytes[offset, offset + length)}; most need no string. */
+  public static @Nullable CsvIdNote classifyId(
+      byte[] bytes, int offset, int length, boolean verbatim) {
+    int letter = length == 0 ? 0 : bytes[offset] | 0x20;
+    // The only null markers that begin with a letter begin with N, and have at most four.
+    return letter >= 'a' && letter <= 'z' && (letter != 'n' || length > 4)
+        ? null
+        : classifyId(new String(bytes, offset, length, StandardCharsets.UTF_8), verbatim);
+  }
+
   static @Nullable CsvIdNote classifyId(String id, boolean verbatim) {
     if (!id.isEmpty() && Character.isLetter(id.charAt(0))) {
       // Most ids need no pattern.
@@ -59,10 +70,14 @@ public enum CsvIdNote {
     return NUMBER.matcher(id).matches() && !CANONICAL_NUMBER.matcher(id).matches() ? NUMERIC : null;
   }
 
+  public String describeExample(String id) {
+    return template.replace("%s", '"' + id + '"');
+  }
+
   /** Returns the messages for the user. */
   public static List<String> describeExamples(Map<CsvIdNote, String> examples) {
     return examples.entrySet().stream()
-        .map(entry -> entry.getKey().template.replace("%s", '"' + entry.getValue() + '"'))
+        .map(entry -> entry.getKey().describeExample(entry.getValue()))
         .toList();
   }
 }

@@ -35,7 +35,7 @@ public final class CsvText {
         && bytes[offset + length - 1] != ' ';
   }
 
-  static boolean needsApostrophe(String text) {
+  public static boolean needsApostrophe(String text) {
     return FORMULA.matcher(text).matches();
   }
 

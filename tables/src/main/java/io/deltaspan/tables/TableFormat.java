@@ -3,8 +3,11 @@ package io.deltaspan.tables;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.parquet.ParquetJoiner;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,25 @@ public enum TableFormat {
 
   public TableJoiner createJoiner(OutputStream output) {
     return this == PARQUET ? new ParquetJoiner(output) : new CsvJoiner(output);
+  }
+
+  /** Returns one file with the rows of {@code tables}, of which there is at least one. */
+  public byte[] joinTables(List<byte[]> tables) {
+    if (tables.size() == 1) {
+      return tables.getFirst();
+    }
+    ByteArrayOutputStream output =
+        new ByteArrayOutputStream(tables.stream().mapToInt(table -> table.length).sum());
+    TableJoiner joiner = createJoiner(output);
+    try {
+      for (byte[] table : tables) {
+        joiner.appendTable(table);
+      }
+      joiner.finishFile();
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return output.toByteArray();
   }
 
   /** Writes {@code bytes[start, end)} in blocks, since streams copy a whole write to a buffer. */

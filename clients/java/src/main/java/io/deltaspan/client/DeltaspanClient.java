@@ -23,6 +23,7 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
+import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Json;
@@ -303,9 +304,13 @@ public final class DeltaspanClient {
   /** Has the nodes write part files in the directory {@code name} of their export directory. */
   public ServerExport exportOnServer(
       String jobId, String name, ExportRequest request, ProgressListener listener) {
-    while (true) {
-      ServerExport export =
-          advanceServerExport(jobId, new ServerExportRequest(name, request), POLL_DURATION);
+    return exportOnServer(jobId, new ServerExportRequest(name, request), listener);
+  }
+
+  public ServerExport exportOnServer(
+      String jobId, ServerExportRequest request, ProgressListener listener) {
+    for (boolean isFirst = true; ; isFirst = false) {
+      ServerExport export = advanceServerExport(jobId, request.withStart(isFirst), POLL_DURATION);
       export.notes().forEach(listener::reportNote);
       if (export.state().equals("complete")) {
         return export;
@@ -323,6 +328,16 @@ public final class DeltaspanClient {
         getJobPath(jobId) + "/server-export?wait_millis=" + timeout.toMillis(),
         request,
         ServerExport.class);
+  }
+
+  /** Returns the server-side exports that are running or interrupted. */
+  public List<UnfinishedExport> listServerExports() {
+    return List.of(get("/v1/server-exports", UnfinishedExport[].class));
+  }
+
+  /** Stops an unfinished server-side export, and deletes its parts. */
+  public void cancelServerExport(String name) {
+    sendWithoutResponse("DELETE", "/v1/server-exports/" + encode(name));
   }
 
   private ExportDownloader createDownloader(String jobId) {

@@ -48,7 +48,7 @@ class ExportDownloaderTest {
     if (exchange.getRequestURI().getPath().endsWith("-plan")) {
       List<ExportPlan.CellPieces> cells =
           IntStream.range(0, CELL_COUNT)
-              .mapToObj(cell -> new ExportPlan.CellPieces(cell, 2, null, List.of()))
+              .mapToObj(cell -> new ExportPlan.CellPieces(cell, 2, null, List.of(), null))
               .toList();
       StubNode.sendJson(exchange, 200, new ExportPlan(ALL_ROWS, cells, 1 << 20, List.of()));
       return;

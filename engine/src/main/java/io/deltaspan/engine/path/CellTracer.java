@@ -1,17 +1,16 @@
 package io.deltaspan.engine.path;
 
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,23 +25,13 @@ public final class CellTracer {
   /** Bounds the vertices that one call returns without being asked for them. */
   private static final int MAX_PREFETCH_COUNT = 4096;
 
-  private static final int MAX_NEIGHBOR_COUNT = 32;
-  private static final PartSource.Decoder<int[]> NEIGHBOR_CELLS =
-      new PartSource.Decoder<>(
-          content ->
-              Arrays.stream(Cell.decodeLayout(content).ghostAddresses())
-                  .mapToInt(VertexAddress::getCellIndex)
-                  .distinct()
-                  .toArray(),
-          neighbors -> 4L * neighbors.length);
-
   /** One source's stored distances in one cell. */
   public interface Distances {
     /** Returns the smallest distance, rounded, without decoding the cell. */
     long getMinimum();
 
-    /** Returns the unrounded distances of the owned vertices; repeated calls are cheap. */
-    long[] readDistances();
+    /** Returns the unrounded distance of an owned vertex. */
+    long[] getDistance(int localIndex);
   }
 
   private final SnapshotLayout snapshot;
@@ -66,30 +55,6 @@ public final class CellTracer {
   }
 
   /**
-   * Guesses the cell before this one on a route: the neighbor with the smallest minimum distance,
-   * if that is below the cell's own. Returns {@code cellIndex} if there is none, or the graph has
-   * no locality.
-   */
-  public static int predictPreviousCell(
-      PartSource cells, int cellIndex, IntToLongFunction minimumOfCell) {
-    int[] neighbors = cells.getDecoded(cellIndex, NEIGHBOR_CELLS);
-    int best = cellIndex;
-    for (int index = 0;
-        neighbors.length <= MAX_NEIGHBOR_COUNT && index < neighbors.length;
-        index++) {
-      if (minimumOfCell.applyAsLong(neighbors[index]) < minimumOfCell.applyAsLong(best)) {
-        best = neighbors[index];
-      }
-    }
-    return best;
-  }
-
-  /** Caches the edges that {@link #traceVertices} needs. */
-  public static void loadEdges(SnapshotLayout snapshot, PartSource cells, int cellIndex) {
-    var _ = IncomingEdges.load(cells, cellIndex, snapshot.directed(), false);
-  }
-
-  /**
    * Returns the candidates of the distinct, reached non-hub vertices at {@code localIndexes}, and
    * those of the cell's vertices to which they lead. One call thus covers a route through the cell.
    */
@@ -100,15 +65,13 @@ public final class CellTracer {
       Distances distances,
       int[] localIndexes,
       long minHubKey) {
-    IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), false);
+    IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed());
     CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubKey);
-    long[] values = distances.readDistances();
     IntArrayList queue = new IntArrayList(localIndexes);
     IntOpenHashSet queued = new IntOpenHashSet(localIndexes);
     for (int index = 0; index < queue.size(); index++) {
       int firstArc = tracer.arcs.size();
-      tracer.addCandidates(
-          queue.getInt(index), tracer.arithmetic.getDistance(values, queue.getInt(index)));
+      tracer.addCandidates(queue.getInt(index), distances.getDistance(queue.getInt(index)));
       for (PathArc arc : tracer.arcs.subList(firstArc, tracer.arcs.size())) {
         int tail = VertexAddress.getLocalIndex(arc.tail());
         if (arc.tailDistance() != null
@@ -124,7 +87,7 @@ public final class CellTracer {
 
   /**
    * Returns the cell's candidates of each of {@code hubIndexes}, which are all at {@code distance}.
-   * The cell's distances are decoded only if one of its arcs can be tight.
+   * The cell's arcs and distances are read only if {@link HubWeights} allows a tight arc.
    */
   public static List<PathArc> traceHubs(
       SnapshotLayout snapshot,
@@ -134,45 +97,52 @@ public final class CellTracer {
       int[] hubIndexes,
       long[] distance,
       long minHubKey) {
-    IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed(), true);
-    CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubKey);
-    CellLayout layout = tracer.layout;
-    int ownedHubCount = layout.ownedCount() - layout.firstHub();
-    int[] localHubs = layout.hubIndexes();
+    DistanceLayout arithmetic = snapshot.weightFormat().toDistanceLayout();
+    HubWeights weights = HubWeights.load(cells, cellIndex, snapshot.directed());
+    long minKey = arithmetic.toMinKey(distances.getMinimum());
+    CellTracer tracer = null;
     for (int hubIndex : hubIndexes) {
-      int position =
-          hubIndex % snapshot.countCells() == cellIndex
-              ? Arrays.binarySearch(localHubs, 0, ownedHubCount, hubIndex)
-              : Arrays.binarySearch(localHubs, ownedHubCount, localHubs.length, hubIndex);
-      if (position >= 0) {
-        tracer.addCandidates(layout.firstHub() + position, distance);
+      int position = weights.findPosition(hubIndex, hubIndex % snapshot.countCells() == cellIndex);
+      if (position >= 0
+          && (canBeTight(arithmetic, minKey, weights.ownedTailWeights()[position], distance)
+              || canBeTight(
+                  arithmetic, minHubKey, weights.mirrorTailWeights()[position], distance))) {
+        if (tracer == null) {
+          IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed());
+          tracer = new CellTracer(snapshot, edges, distances, minHubKey);
+        }
+        tracer.addCandidates(weights.firstHub() + position, distance);
       }
     }
-    return tracer.arcs;
+    return tracer == null ? List.of() : tracer.arcs;
+  }
+
+  private static boolean canBeTight(
+      DistanceLayout arithmetic, long minTailKey, long minWeight, long[] headDistance) {
+    return minTailKey <= headDistance[0]
+        && minWeight != WeightFormat.UNREACHABLE
+        && arithmetic.add(minTailKey, arithmetic.toKey(minWeight)) <= headDistance[0];
   }
 
   private void addCandidates(int head, long[] headDistance) {
-    long headKey = headDistance[0];
     List<PathArc> candidates = new ArrayList<>();
-    for (int index = edges.starts()[head]; index < edges.starts()[head + 1]; index++) {
-      int edge = edges.edgeIndexes()[index];
-      int tail = edges.getTail(edge, head);
-      long weight = edges.cell().weights()[edge];
-      long weightKey = arithmetic.toKey(weight);
-      if (weightKey > headKey) {
-        break;
-      }
-      if (tail == head) {
+    for (int arc = edges.firstArcs()[head];
+        arc != IncomingEdges.END && arithmetic.toKey(edges.getMinWeight(arc)) <= headDistance[0];
+        arc = edges.nextArcs()[arc]) {
+      int tail = edges.getTail(arc);
+      long weight = edges.getWeight(arc);
+      if (tail == head || weight == EdgeBatch.NO_ARC) {
         continue;
       }
       if (tail >= layout.ownedCount()) {
-        if (tail >= layout.getFirstGhost() || arithmetic.add(minHubKey, weightKey) <= headKey) {
-          candidates.add(createArc(edge, tail, head, null));
+        long minTailKey = tail >= layout.getFirstGhost() ? 0 : minHubKey;
+        if (canBeTight(arithmetic, minTailKey, weight, headDistance)) {
+          candidates.add(createArc(arc, tail, head, null));
         }
-      } else if (minKey <= headKey && arithmetic.add(minKey, weightKey) <= headKey) {
-        long[] tailDistance = arithmetic.getDistance(distances.readDistances(), tail);
+      } else if (canBeTight(arithmetic, minKey, weight, headDistance)) {
+        long[] tailDistance = distances.getDistance(tail);
         if (PathTracer.isTight(arithmetic, tailDistance, weight, headDistance)) {
-          candidates.add(createArc(edge, tail, head, tailDistance));
+          candidates.add(createArc(arc, tail, head, tailDistance));
         }
       }
     }
@@ -184,14 +154,13 @@ public final class CellTracer {
     arcs.addAll(candidates);
   }
 
-  private PathArc createArc(int edge, int tail, int head, long @Nullable [] tailDistance) {
-    Cell cell = edges.cell();
+  private PathArc createArc(int arc, int tail, int head, long @Nullable [] tailDistance) {
     return new PathArc(
         getAddress(tail),
         getAddress(head),
-        cell.edgeIds()[edge],
-        cell.weights()[edge],
-        cell.vertexIds()[tail],
+        edges.cell().edgeIds().getValue(arc / 2),
+        edges.getWeight(arc),
+        edges.cell().vertexIds().getValue(tail),
         tailDistance);
   }
 

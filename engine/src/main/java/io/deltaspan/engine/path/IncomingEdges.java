@@ -1,94 +1,87 @@
 package io.deltaspan.engine.path;
 
+import io.deltaspan.common.PackedColumn;
+import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.Cell;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.deltaspan.format.snapshot.PackedCell;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * The edges of a cell by the vertex that they enter. An undirected edge enters both of its ends.
+ * The arcs of a cell by the vertex that they enter, as linked lists over its packed rows. A route
+ * needs few of them, so no other column is unpacked, and no arc is moved (journal/point-reads.md).
+ * An <em>arc</em> is twice a row's index, plus 1 if it leads from the row's target to its source.
  *
- * @param starts per local index, its first element of {@code edgeIndexes}
- * @param edgeIndexes indexes of the edges of {@code cell}; each vertex's ascend by weight
+ * @param firstArcs per local index; a list ascends by {@link #getMinWeight}
+ * @param nextArcs per arc
  */
-record IncomingEdges(Cell cell, int[] starts, int[] edgeIndexes) {
-  private static final PartSource.Decoder<IncomingEdges> ALL_DIRECTED = createDecoder(true, false);
-  private static final PartSource.Decoder<IncomingEdges> ALL_UNDIRECTED =
-      createDecoder(false, false);
-  private static final PartSource.Decoder<IncomingEdges> HUBS_DIRECTED = createDecoder(true, true);
-  private static final PartSource.Decoder<IncomingEdges> HUBS_UNDIRECTED =
-      createDecoder(false, true);
+record IncomingEdges(PackedCell cell, int[] firstArcs, int[] nextArcs) {
+  static final int END = -1;
 
-  /**
-   * Returns a cell's edges, from the node's cache when they are there. A search at a hub reads many
-   * cells, and with {@code hubsOnly} caches only their edges at hubs.
-   */
-  static IncomingEdges load(PartSource cells, int cellIndex, boolean directed, boolean hubsOnly) {
-    PartSource.Decoder<IncomingEdges> all = directed ? ALL_DIRECTED : ALL_UNDIRECTED;
-    PartSource.Decoder<IncomingEdges> hubs = directed ? HUBS_DIRECTED : HUBS_UNDIRECTED;
-    return cells.getDecoded(cellIndex, hubsOnly ? hubs : all);
+  /** The rows that a scan unpacks at once. */
+  static final int BLOCK_LENGTH = 4096;
+
+  private static final PartSource.Decoder<IncomingEdges> DIRECTED = createDecoder(true);
+  private static final PartSource.Decoder<IncomingEdges> UNDIRECTED = createDecoder(false);
+
+  /** Returns a cell's arcs, from the node's cache when they are there. */
+  static IncomingEdges load(PartSource cells, int cellIndex, boolean directed) {
+    return cells.getDecoded(cellIndex, directed ? DIRECTED : UNDIRECTED);
   }
 
-  private static PartSource.Decoder<IncomingEdges> createDecoder(
-      boolean directed, boolean hubsOnly) {
+  private static PartSource.Decoder<IncomingEdges> createDecoder(boolean directed) {
     return new PartSource.Decoder<>(
-        content -> {
-          Cell cell = Cell.decodeArcs(content);
-          return indexEdges(hubsOnly ? selectHubEdges(cell) : cell, directed);
-        },
-        edges ->
-            edges.cell.getMemoryBytes() + 4L * edges.starts.length + 4L * edges.edgeIndexes.length);
+        content -> linkArcs(PackedCell.open(content), directed),
+        edges -> edges.cell.memoryBytes() + 4L * (edges.firstArcs.length + edges.nextArcs.length));
   }
 
-  private static Cell selectHubEdges(Cell cell) {
-    int firstHub = cell.layout().firstHub();
-    int[] sources = cell.edgeSources();
-    int[] targets = cell.edgeTargets();
-    int firstGhost = cell.layout().getFirstGhost();
-    IntArrayList selected = new IntArrayList();
-    for (int edge = 0; edge < sources.length; edge++) {
-      // A hub has no edge to a ghost, so it is the larger end of its edges.
-      int largerEnd = Math.max(sources[edge], targets[edge]);
-      if (largerEnd >= firstHub && largerEnd < firstGhost) {
-        selected.add(edge);
-      }
-    }
-    int[] edges = selected.toIntArray();
-    return new Cell(
-        cell.layout(),
-        cell.vertexIds(),
-        Arrays.stream(edges).map(edge -> sources[edge]).toArray(),
-        Arrays.stream(edges).map(edge -> targets[edge]).toArray(),
-        Arrays.stream(edges).mapToLong(edge -> cell.weights()[edge]).toArray(),
-        Arrays.stream(edges).mapToLong(edge -> cell.edgeIds()[edge]).toArray());
+  /** Returns whether a row of {@code cell} can have an arc from its target to its source. */
+  static boolean hasReverseArcs(PackedCell cell, boolean directed) {
+    return !directed || cell.arcCodes() != null;
   }
 
-  /** A stable counting sort. */
-  private static IncomingEdges indexEdges(Cell cell, boolean directed) {
-    List<int[]> headColumns =
-        directed ? List.of(cell.edgeTargets()) : List.of(cell.edgeTargets(), cell.edgeSources());
-    int[] starts = new int[cell.layout().getLocalCount() + 1];
-    for (int[] heads : headColumns) {
-      for (int head : heads) {
-        starts[head]++;
-      }
+  private static IncomingEdges linkArcs(PackedCell cell, boolean directed) {
+    int[] firstArcs = new int[cell.layout().getLocalCount()];
+    Arrays.fill(firstArcs, END);
+    IncomingEdges edges = new IncomingEdges(cell, firstArcs, new int[2 * cell.getEdgeCount()]);
+    int[] sources = new int[BLOCK_LENGTH];
+    int[] targets = new int[BLOCK_LENGTH];
+    for (int end = cell.getEdgeCount(); end > 0; ) {
+      int start = (end - 1) / BLOCK_LENGTH * BLOCK_LENGTH;
+      cell.edgeSources().unpackInts(start, end - start, sources);
+      cell.edgeTargets().unpackInts(start, end - start, targets);
+      edges.linkBlock(start, end - start, sources, targets, hasReverseArcs(cell, directed));
+      end = start;
     }
-    for (int vertex = 1; vertex < starts.length; vertex++) {
-      starts[vertex] += starts[vertex - 1];
-    }
-    int[] edgeIndexes = new int[starts[starts.length - 1]];
-    for (int edge = cell.getEdgeCount() - 1; edge >= 0; edge--) {
-      edgeIndexes[--starts[cell.edgeTargets()[edge]]] = edge;
-      if (!directed) {
-        edgeIndexes[--starts[cell.edgeSources()[edge]]] = edge;
-      }
-    }
-    return new IncomingEdges(cell, starts, edgeIndexes);
+    return edges;
   }
 
-  /** Returns the end of {@code edge} that is not {@code head}; {@code head} for a self-loop. */
-  int getTail(int edge, int head) {
-    return cell.edgeSources()[edge] ^ cell.edgeTargets()[edge] ^ head;
+  private void linkBlock(int start, int length, int[] sources, int[] targets, boolean isTwoWay) {
+    for (int index = length - 1; index >= 0; index--) {
+      int arc = 2 * (start + index);
+      nextArcs[arc] = firstArcs[targets[index]];
+      firstArcs[targets[index]] = arc;
+      if (isTwoWay) {
+        nextArcs[arc + 1] = firstArcs[sources[index]];
+        firstArcs[sources[index]] = arc + 1;
+      }
+    }
+  }
+
+  int getTail(int arc) {
+    return (int) (arc % 2 == 0 ? cell.edgeSources() : cell.edgeTargets()).getValue(arc / 2);
+  }
+
+  /** Returns the smaller weight of the arc's row. */
+  long getMinWeight(int arc) {
+    return cell.weights().getValue(arc / 2);
+  }
+
+  /** Returns {@link EdgeBatch#NO_ARC} if the row cannot be used in the arc's direction. */
+  long getWeight(int arc) {
+    PackedColumn codes = cell.arcCodes();
+    return codes == null
+        ? getMinWeight(arc)
+        : ArcCodes.decodeWeight(getMinWeight(arc), codes.getValue(arc / 2), arc % 2 == 1);
   }
 }

@@ -1,17 +1,21 @@
 package io.deltaspan.engine.path;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
-/** The cells of a snapshot with one source's distances, wherever they are stored. */
+/**
+ * The cells of a snapshot with one source's distances, wherever they are stored. Each method is one
+ * round trip, to all of its cells at once.
+ */
 public interface PathCells {
-  /** Returns the unrounded distances of the cell's owned vertices at {@code localIndexes}. */
-  CompletableFuture<long[]> readDistances(int cellIndex, int[] localIndexes);
+  /** Distinct owned vertices of one cell. */
+  record CellVertices(int cellIndex, int[] localIndexes) {}
 
-  /** Calls {@link CellTracer#traceVertices}. */
-  CompletableFuture<List<PathArc>> traceVertices(int cellIndex, int[] localIndexes, long minHubKey);
+  /** Returns the unrounded distances of each element of {@code vertices}. */
+  List<long[]> readDistances(List<CellVertices> vertices);
 
-  /** Calls {@link CellTracer#traceHubs}. */
-  CompletableFuture<List<PathArc>> traceHubs(
-      int cellIndex, int[] hubIndexes, long[] distance, long minHubKey);
+  /** Calls {@link CellTracer#traceVertices} for each element of {@code vertices}. */
+  List<PathArc> traceVertices(List<CellVertices> vertices, long minHubKey);
+
+  /** Calls {@link CellTracer#traceHubs} for all cells. */
+  List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey);
 }

@@ -2,7 +2,7 @@ package io.deltaspan.engine.path;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Futures;
+import io.deltaspan.engine.path.PathCells.CellVertices;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -13,13 +13,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +41,13 @@ import org.jspecify.annotations.Nullable;
  * inside them at once. The walk therefore costs two round trips per cell, not per edge: one for the
  * arcs, and one for the distances of tails in other cells. The arcs that enter a hub are spread
  * over all cells, which are asked in parallel. Only tight arcs are retained: in a power-law graph,
- * the other candidates of a few hundred hubs are a large share of all edges.
+ * the other candidates of a few hundred hubs are a large share of all edges. They are a cache,
+ * which the routes of one tracer share and which is dropped when it is full.
  *
  * <p>There, zero weights also join thousands of hubs in one region of equal distance. A search that
  * fills a batch of hubs therefore reads the smallest distance of any hub once, by which the cells
  * exclude most candidates, and doubles its batches while their candidates are few
- * (journal/routes.md).
+ * (journal/routes.md). An instance belongs to one thread.
  */
 public final class PathTracer {
   /**
@@ -58,8 +60,14 @@ public final class PathTracer {
   /** The hubs that one round trip asks for at first. */
   private static final int MIN_BATCH_HUB_COUNT = 16;
 
-  /** Batches grow while their candidates take less than this share of the remaining arcs. */
+  /** Batches grow while their candidates take less than this share of the arc limit. */
   private static final double BATCH_ARC_SHARE = 0.125;
+
+  /** Bounds a batch of vertices other than hubs, each of which has few arcs. */
+  private static final int ARCS_PER_BATCH_VERTEX = 64;
+
+  /** The search of a region of equal distance keeps 12 bytes per vertex, in growing lists. */
+  private static final int REGION_VERTICES_PER_ARC = 12;
 
   private static final long NOT_READ = -1;
 
@@ -68,19 +76,21 @@ public final class PathTracer {
   private final PathCells cells;
   private final long source;
   private final long maxArcCount;
+  private final long maxRegionSize;
   private final Long2ObjectOpenHashMap<List<PathArc>> tightArcsOfHead =
       new Long2ObjectOpenHashMap<>();
   private long arcCount;
   private int batchHubLimit = MIN_BATCH_HUB_COUNT;
   private long minHubKey = NOT_READ;
 
-  /** A search that needs to hold more than {@code maxArcCount} arcs is refused. */
+  /** The search takes about the memory of {@code maxArcCount} arcs; a longer route is refused. */
   public PathTracer(SnapshotLayout layout, PathCells cells, long source, long maxArcCount) {
     this.layout = layout;
     arithmetic = layout.weightFormat().toDistanceLayout();
     this.cells = cells;
     this.source = source;
     this.maxArcCount = maxArcCount;
+    maxRegionSize = REGION_VERTICES_PER_ARC * Math.min(maxArcCount, Integer.MAX_VALUE);
   }
 
   public Route traceRoute(long target) {
@@ -90,6 +100,7 @@ public final class PathTracer {
     long vertex = target;
     while (length != WeightFormat.UNREACHABLE && vertex != source) {
       reversed.addAll(findDescent(vertex, distance));
+      requireCapacity(reversed.size(), maxArcCount, "the path has more than %d edges");
       vertex = reversed.getLast().tail();
       distance = Objects.requireNonNull(reversed.getLast().tailDistance());
     }
@@ -98,28 +109,31 @@ public final class PathTracer {
 
   /** Returns the arcs, last first, from the source or from a smaller distance to {@code start}. */
   private List<PathArc> findDescent(long start, long[] distance) {
-    Long2ObjectOpenHashMap<PathArc> leavingArcs = new Long2ObjectOpenHashMap<>(2);
-    for (long[] frontier = {start}; frontier.length > 0; ) {
-      LongArrayList nextFrontier = new LongArrayList();
-      for (int index = 0; index < frontier.length; index++) {
-        while (!tightArcsOfHead.containsKey(frontier[index])) {
-          fetchBatch(frontier, index, distance);
+    LongArrayList queue = LongArrayList.of(start);
+    IntArrayList heads = IntArrayList.of(0);
+    Map<Integer, BitSet> queuedOfCell = new HashMap<>();
+    for (int index = 0; index < queue.size(); index++) {
+      List<PathArc> tightArcs = getTightArcs(queue, index, distance);
+      PathArc descending = findDescendingArc(tightArcs, distance);
+      if (descending != null) {
+        return followHeads(descending, queue, heads, index, distance);
+      }
+      for (PathArc arc : tightArcs) {
+        if (arc.tail() == source) {
+          return followHeads(arc, queue, heads, index, distance);
         }
-        List<PathArc> tightArcs = tightArcsOfHead.get(frontier[index]);
-        PathArc descending = findDescendingArc(tightArcs, distance);
-        if (descending != null) {
-          return followArcs(descending, start, leavingArcs);
-        }
-        for (PathArc arc : tightArcs) {
-          if (arc.tail() == source) {
-            return followArcs(arc, start, leavingArcs);
-          }
-          if (arc.tail() != start && leavingArcs.putIfAbsent(arc.tail(), arc) == null) {
-            nextFrontier.add(arc.tail());
-          }
+        BitSet queued =
+            queuedOfCell.computeIfAbsent(VertexAddress.getCellIndex(arc.tail()), _ -> new BitSet());
+        if (arc.tail() != start && !queued.get(VertexAddress.getLocalIndex(arc.tail()))) {
+          queued.set(VertexAddress.getLocalIndex(arc.tail()));
+          queue.add(arc.tail());
+          heads.add(index);
         }
       }
-      frontier = nextFrontier.toLongArray();
+      requireCapacity(
+          queue.size(),
+          maxRegionSize,
+          "the path crosses a region of zero-weight edges with more than %d vertices");
     }
     throw new DeltaspanException(
         ErrorCode.DATA_LOST,
@@ -127,27 +141,56 @@ public final class PathTracer {
             + layout.weightFormat().format(arithmetic.roundDistance(distance, 0)));
   }
 
-  private static List<PathArc> followArcs(
-      PathArc first, long end, Long2ObjectOpenHashMap<PathArc> leavingArcs) {
+  private static void requireCapacity(long count, long maxCount, String reason) {
+    if (count > maxCount) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          reason.formatted(maxCount) + ", the limit for this node's memory");
+    }
+  }
+
+  /**
+   * Returns the arcs, last first, from {@code first}, which enters {@code queue[index]}, to the
+   * queue's first vertex. {@code heads} has the index of the vertex that queued each.
+   */
+  private List<PathArc> followHeads(
+      PathArc first, LongArrayList queue, IntArrayList heads, int index, long[] distance) {
+    LongArrayList vertices = new LongArrayList();
+    for (int tail = index; tail != 0; tail = heads.getInt(tail)) {
+      vertices.add(queue.getLong(heads.getInt(tail)));
+    }
     List<PathArc> arcs = new ArrayList<>(List.of(first));
-    while (arcs.getLast().head() != end) {
-      arcs.add(leavingArcs.get(arcs.getLast().head()));
+    for (int step = 0; step < vertices.size(); step++) {
+      long tail = arcs.getLast().head();
+      arcs.add(
+          getTightArcs(vertices, step, distance).stream()
+              .filter(arc -> arc.tail() == tail)
+              .findFirst()
+              .orElseThrow());
     }
     return arcs.reversed();
   }
 
-  /**
-   * Fetches the missing arcs of the next vertices of {@code frontier}, from {@code start}. A grown
-   * batch that exceeds the arc limit is discarded, and the next one is smaller.
-   */
-  private void fetchBatch(long[] frontier, int start, long[] distance) {
+  /** Returns the arcs of {@code vertices[index]} by edge id. A miss also fetches the next ones. */
+  private List<PathArc> getTightArcs(LongArrayList vertices, int index, long[] distance) {
+    while (!tightArcsOfHead.containsKey(vertices.getLong(index))) {
+      fetchBatch(vertices, index, distance);
+    }
+    return tightArcsOfHead.get(vertices.getLong(index));
+  }
+
+  /** A grown batch of hubs that exceeds the arc limit is discarded, and the next one is smaller. */
+  private void fetchBatch(LongArrayList vertices, int start, long[] distance) {
     LongArrayList batch = new LongArrayList();
     int hubCount = 0;
-    for (int index = start; index < frontier.length && hubCount < batchHubLimit; index++) {
-      if (!tightArcsOfHead.containsKey(frontier[index])) {
-        batch.add(frontier[index]);
-        hubCount +=
-            HubAddresses.findHubIndex(layout, frontier[index]) == HubAddresses.NOT_A_HUB ? 0 : 1;
+    long maxSize = Math.max(MIN_BATCH_HUB_COUNT, maxArcCount / ARCS_PER_BATCH_VERTEX);
+    for (int index = start;
+        index < vertices.size() && hubCount < batchHubLimit && batch.size() - hubCount < maxSize;
+        index++) {
+      long vertex = vertices.getLong(index);
+      if (!tightArcsOfHead.containsKey(vertex)) {
+        batch.add(vertex);
+        hubCount += HubAddresses.findHubIndex(layout, vertex) == HubAddresses.NOT_A_HUB ? 0 : 1;
       }
     }
     if (hubCount == batchHubLimit && minHubKey == NOT_READ) {
@@ -155,16 +198,14 @@ public final class PathTracer {
     }
     long[] heads = batch.toLongArray();
     List<PathArc> candidates = fetchCandidates(heads, distance);
-    long remainingCount = maxArcCount - arcCount;
-    if (candidates.size() <= remainingCount) {
-      storeTightArcs(heads, distance, candidates);
-    } else if (batchHubLimit == MIN_BATCH_HUB_COUNT) {
-      throw new DeltaspanException(
-          ErrorCode.INSUFFICIENT_CAPACITY,
-          "the path search needs more than %d edges, the limit for this node's memory; the path is that long, or crosses a region of zero-weight edges of that size"
-              .formatted(maxArcCount));
+    if (arcCount + candidates.size() > maxArcCount) {
+      tightArcsOfHead.clear();
+      arcCount = 0;
     }
-    if (candidates.size() > BATCH_ARC_SHARE * (double) remainingCount) {
+    if (candidates.size() <= maxArcCount || batchHubLimit == MIN_BATCH_HUB_COUNT) {
+      storeTightArcs(heads, distance, candidates);
+    }
+    if (candidates.size() > BATCH_ARC_SHARE * (double) maxArcCount) {
       batchHubLimit = Math.max(MIN_BATCH_HUB_COUNT, batchHubLimit / 2);
     } else if (hubCount == batchHubLimit) {
       batchHubLimit *= 2;
@@ -172,12 +213,10 @@ public final class PathTracer {
   }
 
   private long readMinHubKey() {
-    Map<Integer, IntArrayList> indexesOfCell =
-        groupByCell(
-            IntStream.range(0, layout.hubCount())
-                .mapToLong(hub -> HubAddresses.getAddress(layout, hub)));
-    return requestDistances(indexesOfCell).stream()
-        .map(Futures::awaitResult)
+    LongStream hubs =
+        IntStream.range(0, layout.hubCount())
+            .mapToLong(hub -> HubAddresses.getAddress(layout, hub));
+    return cells.readDistances(groupByCell(hubs)).stream()
         .flatMapToLong(
             words ->
                 IntStream.iterate(
@@ -243,56 +282,46 @@ public final class PathTracer {
 
   private List<PathArc> fetchCandidates(long[] heads, long[] distance) {
     long hubBound = minHubKey == NOT_READ ? 0 : minHubKey;
-    List<CompletableFuture<List<PathArc>>> responses = new ArrayList<>();
-    groupByCell(
+    List<CellVertices> vertices =
+        groupByCell(
             Arrays.stream(heads)
-                .filter(head -> HubAddresses.findHubIndex(layout, head) == HubAddresses.NOT_A_HUB))
-        .forEach(
-            (cell, indexes) ->
-                responses.add(cells.traceVertices(cell, indexes.toIntArray(), hubBound)));
+                .filter(head -> HubAddresses.findHubIndex(layout, head) == HubAddresses.NOT_A_HUB));
     int[] hubIndexes =
         Arrays.stream(heads)
             .mapToInt(head -> HubAddresses.findHubIndex(layout, head))
             .filter(hubIndex -> hubIndex != HubAddresses.NOT_A_HUB)
             .toArray();
-    for (int cell = 0; hubIndexes.length > 0 && cell < layout.countCells(); cell++) {
-      responses.add(cells.traceHubs(cell, hubIndexes, distance, hubBound));
+    List<PathArc> candidates = new ArrayList<>(cells.traceVertices(vertices, hubBound));
+    if (hubIndexes.length > 0) {
+      candidates.addAll(cells.traceHubs(hubIndexes, distance, hubBound));
     }
-    return responses.stream().flatMap(response -> Futures.awaitResult(response).stream()).toList();
+    return candidates;
   }
 
-  private Long2ObjectOpenHashMap<long[]> readDistances(LongStream vertices) {
-    Map<Integer, IntArrayList> indexesOfCell =
-        groupByCell(LongOpenHashSet.toSet(vertices).longStream());
-    Iterator<CompletableFuture<long[]>> responses = requestDistances(indexesOfCell).iterator();
+  private Long2ObjectOpenHashMap<long[]> readDistances(LongStream addresses) {
+    List<CellVertices> vertices = groupByCell(LongOpenHashSet.toSet(addresses).longStream());
+    Iterator<long[]> responses = cells.readDistances(vertices).iterator();
     Long2ObjectOpenHashMap<long[]> distanceOfVertex = new Long2ObjectOpenHashMap<>();
-    indexesOfCell.forEach(
-        (cell, indexes) -> {
-          long[] distances = Futures.awaitResult(responses.next());
-          for (int index = 0; index < indexes.size(); index++) {
-            distanceOfVertex.put(
-                VertexAddress.pack(cell, indexes.getInt(index)),
-                arithmetic.getDistance(distances, index));
-          }
-        });
+    for (CellVertices cell : vertices) {
+      long[] distances = responses.next();
+      for (int index = 0; index < cell.localIndexes().length; index++) {
+        distanceOfVertex.put(
+            VertexAddress.pack(cell.cellIndex(), cell.localIndexes()[index]),
+            arithmetic.getDistance(distances, index));
+      }
+    }
     return distanceOfVertex;
   }
 
-  /** Starts one call per cell, and returns them in the order of {@code indexesOfCell}. */
-  private List<CompletableFuture<long[]>> requestDistances(
-      Map<Integer, IntArrayList> indexesOfCell) {
-    return indexesOfCell.entrySet().stream()
-        .map(cell -> cells.readDistances(cell.getKey(), cell.getValue().toIntArray()))
-        .toList();
-  }
-
-  private static Map<Integer, IntArrayList> groupByCell(LongStream addresses) {
+  private static List<CellVertices> groupByCell(LongStream addresses) {
     Map<Integer, IntArrayList> indexesOfCell = new TreeMap<>();
     addresses.forEach(
         address ->
             indexesOfCell
                 .computeIfAbsent(VertexAddress.getCellIndex(address), _ -> new IntArrayList())
                 .add(VertexAddress.getLocalIndex(address)));
-    return indexesOfCell;
+    return indexesOfCell.entrySet().stream()
+        .map(cell -> new CellVertices(cell.getKey(), cell.getValue().toIntArray()))
+        .toList();
   }
 }

@@ -23,10 +23,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,49 +73,57 @@ class PathTracerTest {
         }
 
         @Override
-        public long[] readDistances() {
+        public long[] getDistance(int localIndex) {
           decodedCells.add(cellIndex);
-          return distances[cellIndex];
+          return arithmetic.getDistance(distances[cellIndex], localIndex);
         }
       };
     }
 
     @Override
-    public CompletableFuture<long[]> readDistances(int cellIndex, int[] localIndexes) {
-      long[] values = openCell(cellIndex).readDistances();
-      return CompletableFuture.completedFuture(arithmetic.selectDistances(values, localIndexes));
+    public List<long[]> readDistances(List<CellVertices> vertices) {
+      callCount += vertices.size();
+      vertices.forEach(cell -> decodedCells.add(cell.cellIndex()));
+      return vertices.stream()
+          .map(cell -> arithmetic.selectDistances(distances[cell.cellIndex()], cell.localIndexes()))
+          .toList();
     }
 
     @Override
-    public CompletableFuture<List<PathArc>> traceVertices(
-        int cellIndex, int[] localIndexes, long minHubKey) {
+    public List<PathArc> traceVertices(List<CellVertices> vertices, long minHubKey) {
       return transferArcs(
-          CellTracer.traceVertices(
-              snapshot.layout(),
-              snapshot.parts(),
-              cellIndex,
-              openCell(cellIndex),
-              localIndexes,
-              minHubKey));
+          vertices.stream()
+              .map(
+                  cell ->
+                      CellTracer.traceVertices(
+                          snapshot.layout(),
+                          snapshot.parts(),
+                          cell.cellIndex(),
+                          openCell(cell.cellIndex()),
+                          cell.localIndexes(),
+                          minHubKey)));
     }
 
     @Override
-    public CompletableFuture<List<PathArc>> traceHubs(
-        int cellIndex, int[] hubIndexes, long[] distance, long minHubKey) {
+    public List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey) {
       return transferArcs(
-          CellTracer.traceHubs(
-              snapshot.layout(),
-              snapshot.parts(),
-              cellIndex,
-              openCell(cellIndex),
-              hubIndexes,
-              distance,
-              minHubKey));
+          IntStream.range(0, distances.length)
+              .mapToObj(
+                  cell ->
+                      CellTracer.traceHubs(
+                          snapshot.layout(),
+                          snapshot.parts(),
+                          cell,
+                          openCell(cell),
+                          hubIndexes,
+                          distance,
+                          minHubKey)));
     }
 
-    private CompletableFuture<List<PathArc>> transferArcs(List<PathArc> arcs) {
+    private List<PathArc> transferArcs(Stream<List<PathArc>> responses) {
+      List<PathArc> arcs = responses.flatMap(List::stream).toList();
       arcCount += arcs.size();
-      return CompletableFuture.completedFuture(PathArc.decodeArcs(PathArc.encodeArcs(arcs)));
+      return PathArc.decodeArcs(PathArc.encodeArcs(arcs));
     }
 
     List<Step> traceSteps(long targetId, long maxArcCount) {
@@ -230,20 +237,40 @@ class PathTracerTest {
   }
 
   @Test
-  void predictsCellsTowardsSource() {
-    OracleCells cells = createCells(createChain(1000, 1), 10, NO_HUBS, 0, 450);
-    IntToLongFunction minima = cell -> cells.openCell(cell).getMinimum();
-    assertThat(
-            IntStream.range(0, 10)
-                .map(cell -> CellTracer.predictPreviousCell(cells.snapshot.parts(), cell, minima)))
-        .containsExactly(1, 2, 3, 4, 4, 4, 5, 6, 7, 8);
-    assertThat(cells.decodedCells).isEmpty();
+  void refusesRouteOrRegionBeyondMemoryLimit() {
+    assertThatThrownBy(() -> createCells(createChain(500, 1), 3, NO_HUBS, 0, 0).traceSteps(499, 99))
+        .hasMessageContaining("more than 99 edges");
+    assertThatThrownBy(() -> createCells(createChain(500, 0), 3, NO_HUBS, 0, 0).traceSteps(499, 9))
+        .hasMessageContaining("more than 108 vertices");
   }
 
   @Test
-  void refusesSearchBeyondArcLimit() {
-    assertThatThrownBy(() -> createCells(createChain(500, 0), 3, NO_HUBS, 0, 0).traceSteps(499, 99))
-        .hasMessageContaining("more than 99 edges");
+  void crossesZeroWeightRegionWithManyTimesTheArcLimit() {
+    // The search visits all 39,600 arcs of a grid.
+    int side = 100;
+    LongStream.Builder triples = LongStream.builder();
+    for (int vertex = 0; vertex < side * side; vertex++) {
+      if (vertex % side + 1 < side) {
+        triples.add(vertex).add(vertex + 1).add(0);
+      }
+      if (vertex + side < side * side) {
+        triples.add(vertex).add(vertex + side).add(0);
+      }
+    }
+    TestGraph graph = TestGraph.fromTriples(false, triples.build().toArray());
+    assertThat(createCells(graph, 40, NO_HUBS, 0, 0).traceSteps(side * side - 1, 1000))
+        .isEqualTo(new SequentialPaths(graph, 0).listSteps(side * side - 1));
+  }
+
+  @Test
+  void sharesArcsBetweenRoutesOfOneSource() {
+    OracleCells cells = createCells(createChain(1000, 1), 10, NO_HUBS, 0, 0);
+    var addresses = cells.snapshot.addresses();
+    PathTracer tracer = new PathTracer(cells.snapshot.layout(), cells, addresses.get(0L), 10_000);
+    assertThat(tracer.traceRoute(addresses.get(999L)).arcs()).hasSize(999);
+    int arcCount = cells.arcCount;
+    assertThat(tracer.traceRoute(addresses.get(777L)).arcs()).hasSize(777);
+    assertThat(cells.arcCount).isEqualTo(arcCount);
   }
 
   @Test

@@ -2,17 +2,20 @@ package io.deltaspan.format.snapshot;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.PackedColumn;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of an encoded {@link Cell}, read in place and without their direction. It takes about a
- * third of a decoded cell's memory, and suits a single scan in edge order.
+ * The rows of an encoded {@link Cell}, read in place. It takes about a third of a decoded cell's
+ * memory, and suits a single scan in edge order.
  */
 public record PackedCell(
     CellLayout layout,
+    PackedColumn vertexIds,
     PackedColumn edgeSources,
     PackedColumn edgeTargets,
     PackedColumn weights,
     PackedColumn edgeIds,
+    @Nullable PackedColumn arcCodes,
     long memoryBytes) {
 
   public static PackedCell open(byte[] content) {
@@ -21,10 +24,12 @@ public record PackedCell(
     ByteReader edges = sections.edges();
     return new PackedCell(
         layout,
+        sections.vertexIds().getPackedView(),
         edges.getPackedView(),
         edges.getPackedView(),
         edges.getPackedView(),
         edges.getPackedView(),
+        sections.arcCodes() == null ? null : sections.arcCodes().getPackedView(),
         content.length + 4L * layout.hubIndexes().length + 8L * layout.ghostAddresses().length);
   }
 

@@ -6,6 +6,8 @@ import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Opens artifacts for reading, from the local disk or from any replica. */
@@ -41,6 +43,12 @@ public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator 
       public <T> T getDecoded(int partIndex, Decoder<T> decoder) {
         return cache.getDecoded(
             resolveBlob(new BlobId(artifactId, partIndex)), decoder, () -> readPart(partIndex));
+      }
+
+      @Override
+      public <T> T getDerived(
+          DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
+        return cache.getDerived(artifactId, key, function, sizeInBytes);
       }
 
       @Override

@@ -1,7 +1,10 @@
 package io.deltaspan.server.artifact;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.CacheLoader;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.NodeRecord;
@@ -10,19 +13,55 @@ import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
-/** Locates replicas through the catalog, with a short-lived cache of placements. */
+/**
+ * Locates replicas through the catalog. Cached placements are refreshed in the background and after
+ * a failed read, so that a read waits for the leader only if this node has never seen its artifact.
+ */
 public final class CatalogLocator implements ReplicaLocator {
+  /**
+   * What one node passes to another, which spares the leader a request from each.
+   *
+   * @param artifacts with empty tables, since most share one of {@code tables}
+   */
+  public record Placements(
+      List<ArtifactRecord> artifacts, List<PlacementTable> tables, List<NodeRecord> nodes) {}
+
+  private static final String NODES_KEY = "nodes";
 
   private final ControlPlane control;
-  private final Supplier<List<NodeRecord>> knownNodes;
-  private final Cache<Long, ArtifactRecord> artifacts =
-      Caffeine.newBuilder().maximumSize(1000).expireAfterWrite(Duration.ofSeconds(30)).build();
+  private final LoadingCache<String, Map<Integer, NodeRecord>> nodes;
+  private final LoadingCache<Long, ArtifactRecord> artifacts =
+      Caffeine.newBuilder()
+          .maximumSize(1000)
+          .refreshAfterWrite(Duration.ofSeconds(30))
+          .executor(Thread::startVirtualThread)
+          .build(
+              new CacheLoader<>() {
+                @Override
+                public ArtifactRecord load(Long artifactId) {
+                  return shareTable(control.getArtifacts(List.of(artifactId)).getFirst());
+                }
+
+                @Override
+                public ArtifactRecord reload(Long artifactId, ArtifactRecord outdated) {
+                  try {
+                    return load(artifactId);
+                  } catch (DeltaspanException _) {
+                    return outdated;
+                  }
+                }
+              });
 
   /** The latest table of each id, so that cached artifacts share one instance of it. */
   private final Cache<Long, PlacementTable> tables = Caffeine.newBuilder().weakValues().build();
@@ -33,7 +72,11 @@ public final class CatalogLocator implements ReplicaLocator {
 
   public CatalogLocator(ControlPlane control, Supplier<List<NodeRecord>> knownNodes) {
     this.control = control;
-    this.knownNodes = knownNodes;
+    nodes =
+        Caffeine.newBuilder()
+            .refreshAfterWrite(Duration.ofMillis(500))
+            .executor(Thread::startVirtualThread)
+            .build(_ -> indexNodes(knownNodes.get()));
   }
 
   @Override
@@ -44,28 +87,69 @@ public final class CatalogLocator implements ReplicaLocator {
   @Override
   public BlobId resolveBlob(BlobId part) {
     return origins
-        .get(
-            part.artifactId(),
-            id -> Optional.ofNullable(artifacts.get(id, this::fetchArtifact).origins()))
+        .get(part.artifactId(), id -> Optional.ofNullable(artifacts.get(id).origins()))
         .map(runs -> new BlobId(runs.findArtifactId(part.partIndex()), part.partIndex()))
         .orElse(part);
   }
 
-  public List<NodeRecord> findHolderRecords(BlobId id, boolean refresh) {
+  /** Returns the holders that are not known to be down. */
+  public List<NodeRecord> findLiveHolders(BlobId id) {
+    return findHolderRecords(id, false).stream()
+        .filter(holder -> holder.state() != NodeRecord.State.DOWN)
+        .toList();
+  }
+
+  public List<String> findLiveAddresses(BlobId id) {
+    return findLiveHolders(id).stream().map(holder -> holder.node().address()).toList();
+  }
+
+  private List<NodeRecord> findHolderRecords(BlobId id, boolean refresh) {
     if (refresh) {
       artifacts.invalidate(id.artifactId());
+      nodes.put(NODES_KEY, indexNodes(control.getClusterView().nodes()));
     }
-    ArtifactRecord artifact = artifacts.get(id.artifactId(), this::fetchArtifact);
-    List<NodeRecord> nodes = refresh ? control.getClusterView().nodes() : knownNodes.get();
-    return Arrays.stream(artifact.findHolderIds(id.partIndex()))
-        .boxed()
-        .flatMap(nodeId -> nodes.stream().filter(record -> record.node().id() == nodeId))
+    Map<Integer, NodeRecord> nodeOfId = nodes.get(NODES_KEY);
+    return Arrays.stream(artifacts.get(id.artifactId()).findHolderIds(id.partIndex()))
+        .mapToObj(nodeOfId::get)
+        .filter(Objects::nonNull)
         .sorted(Comparator.comparing(record -> record.state() == NodeRecord.State.DOWN))
         .toList();
   }
 
-  private ArtifactRecord fetchArtifact(long artifactId) {
-    ArtifactRecord artifact = control.getArtifacts(List.of(artifactId)).getFirst();
+  public Placements exportPlacements(List<Long> artifactIds) {
+    Map<Long, PlacementTable> tableOfId = new HashMap<>();
+    List<ArtifactRecord> records = new ArrayList<>();
+    for (ArtifactRecord artifact : artifacts.getAll(artifactIds).values()) {
+      tableOfId.merge(
+          artifact.table().id(),
+          artifact.table(),
+          (left, right) -> left.countParts() > right.countParts() ? left : right);
+      records.add(artifact.replaceTable(PlacementTable.createEmpty(artifact.table().id())));
+    }
+    return new Placements(
+        records, List.copyOf(tableOfId.values()), List.copyOf(nodes.get(NODES_KEY).values()));
+  }
+
+  /** Caches those of {@code placements} that this node lacks. */
+  public void importPlacements(Placements placements) {
+    nodes.asMap().putIfAbsent(NODES_KEY, indexNodes(placements.nodes()));
+    for (PlacementTable table : placements.tables()) {
+      for (ArtifactRecord artifact : placements.artifacts()) {
+        if (artifact.table().id() == table.id()) {
+          artifacts
+              .asMap()
+              .putIfAbsent(artifact.artifactId(), shareTable(artifact.replaceTable(table)));
+        }
+      }
+    }
+  }
+
+  private static Map<Integer, NodeRecord> indexNodes(List<NodeRecord> records) {
+    return records.stream()
+        .collect(Collectors.toMap(record -> record.node().id(), record -> record));
+  }
+
+  private ArtifactRecord shareTable(ArtifactRecord artifact) {
     return artifact.replaceTable(
         tables
             .asMap()

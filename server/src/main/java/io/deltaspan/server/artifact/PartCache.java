@@ -2,9 +2,11 @@ package io.deltaspan.server.artifact;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.common.SingleFlight;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.storage.BlobId;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The node's decoded parts. Values are softly held, so a step's allocations take precedence. */
@@ -21,6 +23,7 @@ public final class PartCache {
   }
 
   private final Cache<Key, Entry> entries;
+  private final SingleFlight<Key, Entry> loads = new SingleFlight<>();
 
   public PartCache(long capacityBytes) {
     entries =
@@ -32,17 +35,30 @@ public final class PartCache {
             .build();
   }
 
-  /** Decodes outside any lock: a part that two threads miss at once is decoded twice. */
-  @SuppressWarnings("unchecked")
+  /** Threads that miss a part at once share one decoding. */
   <T> T getDecoded(BlobId id, PartSource.Decoder<T> decoder, Supplier<byte[]> content) {
-    Key key = new Key(id.artifactId(), id.partIndex(), decoder);
-    Entry entry = entries.getIfPresent(key);
-    if (entry != null) {
-      return (T) entry.value();
-    }
-    T value = decoder.function().apply(content.get());
-    putDecoded(id, decoder, value);
-    return value;
+    return getValue(
+        new Key(id.artifactId(), id.partIndex(), decoder),
+        () -> decoder.function().apply(content.get()),
+        decoder.sizeInBytes());
+  }
+
+  <T> T getDerived(
+      long artifactId,
+      PartSource.DerivedKey<T> key,
+      Supplier<T> function,
+      ToLongFunction<T> sizeInBytes) {
+    return getValue(new Key(artifactId, NO_PART, key), function, sizeInBytes);
+  }
+
+  @SuppressWarnings("unchecked")
+  private <T> T getValue(Key key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
+    Supplier<Entry> loader =
+        () -> {
+          T value = function.get();
+          return Entry.create(value, sizeInBytes.applyAsLong(value));
+        };
+    return (T) loads.getOrLoad(entries.asMap(), key, loader).value();
   }
 
   public <T> void putDecoded(BlobId id, PartSource.Decoder<T> decoder, T value) {

@@ -11,15 +11,16 @@ import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.api.ShortestPath;
+import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.server.query.DistanceQuery;
-import io.deltaspan.server.query.Exporter;
-import io.deltaspan.server.query.ServerExporter;
+import io.deltaspan.server.query.ExportPlanner;
+import io.deltaspan.server.query.ServerExports;
 import io.deltaspan.tables.TableFormat;
 import java.util.List;
 
 /** The requests that read a job's result; see docs/results.md. */
 public record ResultRoutes(
-    DistanceQuery distances, Exporter exporter, ServerExporter serverExporter) {
+    DistanceQuery distances, ExportPlanner planner, ServerExports serverExports) {
   private static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet"};
 
   /** A path's search may take a sixteenth of the node's memory budget. */
@@ -69,12 +70,12 @@ public record ResultRoutes(
             .serveJson(
                 ExportRequest.class,
                 BodyLimit.TARGETS,
-                (request, export) -> exporter.planExport(request.getPathParameter(), export)),
+                (request, export) -> planner.planExport(request.getPathParameter(), export)),
         declare(
                 READER,
                 "POST /v1/jobs/{job_id}/export-piece",
                 "exportPiece",
-                "One piece of an export's plan, as a whole file.")
+                "One piece or batch of an export's plan, as a whole file.")
             .withContent(TABLE_TYPES)
             .serveJson(ExportPiece.class, BodyLimit.TARGETS, this::exportPiece),
         declare(
@@ -87,21 +88,43 @@ public record ResultRoutes(
                 ServerExportRequest.class,
                 BodyLimit.TARGETS,
                 (request, export) ->
-                    serverExporter.awaitExport(
-                        request.getPathParameter(), export, request.getWaitTimeout())));
+                    serverExports.awaitExport(
+                        request.getPathParameter(),
+                        export,
+                        request.getIdentity().user(),
+                        request.getWaitTimeout())),
+        declare(
+                READER,
+                "GET /v1/server-exports",
+                "listServerExports",
+                "The server-side exports that are running or interrupted, by name.")
+            .withResponse(UnfinishedExport[].class)
+            .withConcurrencyLimit(ApiRoutes.MAX_LISTING_COUNT)
+            .serve(_ -> serverExports.listExports()),
+        declare(
+                ANALYST,
+                "DELETE /v1/server-exports/{name}",
+                "cancelServerExport",
+                "Stops an unfinished server-side export, and deletes its parts.")
+            .serve(
+                request -> {
+                  serverExports.cancelExport(request.getPathParameter(), request.getIdentity());
+                  return Route.NO_CONTENT;
+                }));
   }
 
   private Route.StreamedContent exportResult(ApiRequest request, ExportRequest export) {
     String jobId = request.getPathParameter();
-    ExportPlan plan = exporter.planExport(jobId, export);
+    ExportPlan plan = planner.planExport(jobId, export);
     return new Route.StreamedContent(
-        getContentType(export), output -> exporter.writeExport(jobId, plan, output));
+        getContentType(export), output -> planner.pieces().writeExport(jobId, plan, output));
   }
 
   private Route.Content exportPiece(ApiRequest request, ExportPiece piece) {
     String jobId = request.getPathParameter();
-    request.holdReservation(exporter.reservePiece(jobId, piece));
-    return new Route.Content(getContentType(piece.export()), exporter.encodePiece(jobId, piece));
+    request.holdReservation(planner.pieces().reservePiece(jobId, piece));
+    return new Route.Content(
+        getContentType(piece.export()), planner.pieces().fetchPiece(jobId, piece));
   }
 
   private static String getContentType(ExportRequest export) {

@@ -1,163 +1,130 @@
 package io.deltaspan.server.query;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.engine.path.CellTracer;
 import io.deltaspan.engine.path.PathArc;
-import io.deltaspan.transport.rpc.RpcEndpoint;
+import io.deltaspan.server.query.ScatterGather.Service;
 import io.deltaspan.transport.rpc.RpcMethod;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of a {@link DistanceQuery}, as the node that stores the cell serves them. */
+/** The requests of a {@link DistanceQuery}, as the node that stores the cell serves them. */
 final class ColumnService {
-  /** The unrounded distances of one source in one cell. */
-  record Column(String jobId, int sourceIndex, int cellIndex) {}
+  /** The distances of one source in one cell. */
+  record Column(ResultCatalog.Reference result, int sourceIndex, int cellIndex) {}
 
-  record VertexLookup(Column column, int[] localIndexes) {}
+  /** {@code isAnswer} tells that no route will confirm the distances. */
+  record VertexLookup(Column column, int[] localIndexes, boolean isAnswer) {}
 
   record TraceLookup(Column column, int[] localIndexes, long minHubKey) {}
 
-  record HubLookup(Column column, int[] hubIndexes, long[] distance, long minHubKey) {}
+  /** Covers the cells from that of {@code column} to {@code endCell}, exclusive. */
+  record HubLookup(Column column, int endCell, int[] hubIndexes, long[] distance, long minHubKey) {}
 
   private static final RpcMethod.Codec<List<PathArc>> ARCS =
       new RpcMethod.Codec<>(PathArc::encodeArcs, PathArc::decodeArcs);
-  static final RpcMethod<VertexLookup, long[]> READ_DISTANCES =
-      RpcMethod.forJson("query.distances", VertexLookup.class, long[].class);
-  static final RpcMethod<TraceLookup, List<PathArc>> TRACE_VERTICES =
-      new RpcMethod<>("query.trace", RpcMethod.Codec.forJson(TraceLookup.class), ARCS);
-  static final RpcMethod<HubLookup, List<PathArc>> TRACE_HUBS =
-      new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), ARCS);
 
-  static final RpcMethod<Column, Integer> PREFETCH =
-      RpcMethod.forJson("query.prefetch", Column.class, Integer.class);
+  final Service<VertexLookup, long[]> distanceReading;
+  final Service<TraceLookup, List<PathArc>> vertexTracing;
+  final Service<HubLookup, List<PathArc>> hubTracing;
 
   private final ResultCatalog results;
-  private final ReadLimiter limiter;
-  private final Cache<Column, long[]> columns;
+  private final ReadResources resources;
+  private final ColumnCache columns;
 
-  ColumnService(ResultCatalog results, ReadLimiter limiter) {
+  ColumnService(ResultCatalog results, ScatterGather holders, ReadResources resources) {
     this.results = results;
-    this.limiter = limiter;
-    columns =
-        Caffeine.newBuilder()
-            .maximumWeight(limiter.getRequestBytes() / Long.BYTES)
-            .weigher((Column _, long[] distances) -> distances.length + 32)
-            .softValues()
-            .executor(Runnable::run)
-            .build();
+    this.resources = resources;
+    columns = new ColumnCache(resources.requestBytes());
+    distanceReading =
+        holders.registerService(
+            RpcMethod.forJson("query.distances", VertexLookup.class, long[].class),
+            lookup -> submitLookup(lookup.column(), result -> readDistances(result, lookup)));
+    vertexTracing =
+        holders.registerService(
+            new RpcMethod<>("query.trace", RpcMethod.Codec.forJson(TraceLookup.class), ARCS),
+            lookup -> submitLookup(lookup.column(), result -> traceVertices(result, lookup)));
+    hubTracing =
+        holders.registerService(
+            new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), ARCS),
+            lookup -> submitLookup(lookup.column(), result -> traceHubs(result, lookup)));
   }
 
-  void registerMethods(RpcEndpoint endpoint) {
-    endpoint.register(READ_DISTANCES, this::serveDistances);
-    endpoint.register(TRACE_VERTICES, this::serveVertices);
-    endpoint.register(TRACE_HUBS, this::serveHubs);
-    endpoint.register(PREFETCH, this::servePrefetch);
+  private <T> CompletableFuture<T> submitLookup(
+      Column column, Function<ResultCatalog.Result, T> reader) {
+    ResultCatalog.Result result = results.loadResult(column.result());
+    return resources
+        .lookups()
+        .submitTask(0, results.guardRead(column.result(), () -> reader.apply(result)));
   }
 
-  private long[] serveDistances(VertexLookup lookup) {
-    return serveColumn(
-        lookup.column(),
-        (result, stored) ->
-            result
-                .layout()
-                .weightFormat()
-                .toDistanceLayout()
-                .selectDistances(stored.readDistances(), lookup.localIndexes()));
+  private long[] readDistances(ResultCatalog.Result result, VertexLookup lookup) {
+    Column column = lookup.column();
+    ColumnCache.Distances distances =
+        result
+            .requireDistances()
+            .openColumn(column.cellIndex(), column.sourceIndex(), lookup.isAnswer(), columns);
+    return Arrays.stream(lookup.localIndexes())
+        .mapToObj(distances::getDistance)
+        .flatMapToLong(Arrays::stream)
+        .toArray();
   }
 
-  private List<PathArc> serveVertices(TraceLookup lookup) {
-    int cellIndex = lookup.column().cellIndex();
-    return serveColumn(
-        lookup.column(),
-        (result, stored) ->
-            CellTracer.traceVertices(
-                result.layout(),
-                result.cells(),
-                cellIndex,
-                stored,
-                lookup.localIndexes(),
-                lookup.minHubKey()));
+  private List<PathArc> traceVertices(ResultCatalog.Result result, TraceLookup lookup) {
+    Column column = lookup.column();
+    return CellTracer.traceVertices(
+        result.layout(),
+        result.cells(),
+        column.cellIndex(),
+        new StoredColumn(result.requireDistances(), column.cellIndex(), column.sourceIndex()),
+        lookup.localIndexes(),
+        lookup.minHubKey());
   }
 
-  private List<PathArc> serveHubs(HubLookup lookup) {
-    return serveColumn(
-        lookup.column(),
-        (result, stored) ->
-            CellTracer.traceHubs(
-                result.layout(),
-                result.cells(),
-                lookup.column().cellIndex(),
-                stored,
-                lookup.hubIndexes(),
-                lookup.distance(),
-                lookup.minHubKey()));
+  private List<PathArc> traceHubs(ResultCatalog.Result result, HubLookup lookup) {
+    return IntStream.range(lookup.column().cellIndex(), lookup.endCell())
+        .mapToObj(
+            cell ->
+                CellTracer.traceHubs(
+                    result.layout(),
+                    result.cells(),
+                    cell,
+                    new StoredColumn(
+                        result.requireDistances(), cell, lookup.column().sourceIndex()),
+                    lookup.hubIndexes(),
+                    lookup.distance(),
+                    lookup.minHubKey()))
+        .flatMap(List::stream)
+        .toList();
   }
 
-  /** Starts to decode the cell, and returns the one that probably precedes it on the route. */
-  private int servePrefetch(Column column) {
-    return results.readResult(
-        column.jobId(),
-        result -> {
-          DistanceResult distances = result.requireDistances();
-          int previousCell =
-              CellTracer.predictPreviousCell(
-                  result.cells(),
-                  column.cellIndex(),
-                  cell -> distances.readMinimum(cell, column.sourceIndex()));
-          // A failure is left for the search to meet, if it needs this cell.
-          var _ =
-              CompletableFuture.runAsync(
-                  () ->
-                      serveColumn(
-                          column,
-                          (_, stored) -> {
-                            CellTracer.loadEdges(
-                                result.layout(), result.cells(), column.cellIndex());
-                            return stored.readDistances();
-                          }),
-                  Thread::startVirtualThread);
-          return previousCell;
-        });
-  }
-
-  private <T> T serveColumn(
-      Column column, BiFunction<ResultCatalog.Result, CellTracer.Distances, T> reader) {
-    return results.readResult(
-        column.jobId(),
-        result ->
-            limiter.runQuery(
-                () -> reader.apply(result, new StoredColumn(result.requireDistances(), column))));
-  }
-
-  /** A column on this node, decoded on first use. */
+  /** A column on this node, opened on first use. */
   private final class StoredColumn implements CellTracer.Distances {
     private final DistanceResult result;
-    private final Column column;
-    private long @Nullable [] distances;
+    private final int cellIndex;
+    private final int sourceIndex;
+    private ColumnCache.@Nullable Distances distances;
 
-    StoredColumn(DistanceResult result, Column column) {
+    StoredColumn(DistanceResult result, int cellIndex, int sourceIndex) {
       this.result = result;
-      this.column = column;
+      this.cellIndex = cellIndex;
+      this.sourceIndex = sourceIndex;
     }
 
     @Override
     public long getMinimum() {
-      return result.readMinimum(column.cellIndex(), column.sourceIndex());
+      return result.readMinimum(cellIndex, sourceIndex);
     }
 
     @Override
-    public long[] readDistances() {
+    public long[] getDistance(int localIndex) {
       if (distances == null) {
-        distances = columns.getIfPresent(column);
+        distances = result.openColumn(cellIndex, sourceIndex, false, columns);
       }
-      if (distances == null) {
-        distances = result.readWords(column.cellIndex(), column.sourceIndex());
-        columns.put(column, distances);
-      }
-      return distances;
+      return distances.getDistance(localIndex);
     }
   }
 }

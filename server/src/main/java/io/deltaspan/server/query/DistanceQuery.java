@@ -2,9 +2,9 @@ package io.deltaspan.server.query;
 
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ShortestPath;
-import io.deltaspan.common.Futures;
 import io.deltaspan.engine.path.PathArc;
 import io.deltaspan.engine.path.PathCells;
+import io.deltaspan.engine.path.PathCells.CellVertices;
 import io.deltaspan.engine.path.PathTracer;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
@@ -13,14 +13,14 @@ import io.deltaspan.server.query.ColumnService.Column;
 import io.deltaspan.server.query.ColumnService.HubLookup;
 import io.deltaspan.server.query.ColumnService.TraceLookup;
 import io.deltaspan.server.query.ColumnService.VertexLookup;
-import io.deltaspan.transport.rpc.RpcMethod;
+import io.deltaspan.server.query.ScatterGather.Request;
+import io.deltaspan.server.query.ScatterGather.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@code distance} and {@code path} by calls to the nodes that store the cells. */
@@ -31,31 +31,35 @@ public final class DistanceQuery {
    */
   private static final int BYTES_PER_ARC = 216;
 
-  /** A route that has needed this many calls is taken to be long, and its cells are prefetched. */
-  private static final int PREFETCH_CALL_COUNT = 3;
+  /** A node's cells are cut into ranges of at most so many, which its threads share. */
+  private static final int MAX_RANGE_CELL_COUNT = 8;
 
   private final ResultCatalog results;
   private final VertexResolver resolver;
-  private final HolderCaller caller;
-  private final ReadLimiter limiter;
+  private final ScatterGather holders;
+  private final ReadResources resources;
+  private final ColumnService columns;
 
   public DistanceQuery(
-      ResultCatalog results, VertexResolver resolver, HolderCaller caller, ReadLimiter limiter) {
+      ResultCatalog results,
+      VertexResolver resolver,
+      ScatterGather holders,
+      ReadResources resources) {
     this.results = results;
     this.resolver = resolver;
-    this.caller = caller;
-    this.limiter = limiter;
-    new ColumnService(results, limiter).registerMethods(caller.getEndpoint());
+    this.holders = holders;
+    this.resources = resources;
+    columns = new ColumnService(results, holders, resources);
   }
 
   public Distance readDistance(String jobId, String source, String vertex) {
     ResultCatalog.Result result = results.openResult(jobId);
     RemoteCells cells = new RemoteCells(result, source);
-    long address =
-        resolver.resolveVertices(result.snapshot(), "vertex", List.of(vertex)).addresses()[0];
-    int[] localIndexes = {VertexAddress.getLocalIndex(address)};
-    long[] distances =
-        Futures.awaitResult(cells.readDistances(VertexAddress.getCellIndex(address), localIndexes));
+    long address = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
+    CellVertices target =
+        new CellVertices(
+            VertexAddress.getCellIndex(address), new int[] {VertexAddress.getLocalIndex(address)});
+    long[] distances = cells.readDistances(List.of(target), true).getFirst();
     long distance = result.layout().weightFormat().toDistanceLayout().roundDistance(distances, 0);
     return new Distance(source, vertex, formatDistance(result, distance));
   }
@@ -63,14 +67,13 @@ public final class DistanceQuery {
   public ShortestPath tracePath(String jobId, String source, String vertex) {
     ResultCatalog.Result result = results.openResult(jobId);
     RemoteCells cells = new RemoteCells(result, source);
-    long target =
-        resolver.resolveVertices(result.snapshot(), "vertex", List.of(vertex)).addresses()[0];
+    long target = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[cells.sourceIndex];
     WeightFormat format = result.layout().weightFormat();
     DistanceLayout arithmetic = format.toDistanceLayout();
     long arcBytes = BYTES_PER_ARC + (long) Long.BYTES * arithmetic.getWordCount();
     PathTracer.Route route =
-        new PathTracer(result.layout(), cells, sourceAddress, limiter.getRequestBytes() / arcBytes)
+        new PathTracer(result.layout(), cells, sourceAddress, resources.requestBytes() / arcBytes)
             .traceRoute(target);
     List<PathArc> arcs = route.arcs();
     List<String> tails = nameTails(result, arcs);
@@ -110,8 +113,6 @@ public final class DistanceQuery {
   private final class RemoteCells implements PathCells {
     final int sourceIndex;
     private final ResultCatalog.Result result;
-    private final Set<Integer> prefetchedCells = ConcurrentHashMap.newKeySet();
-    private int traceCount;
 
     RemoteCells(ResultCatalog.Result result, String source) {
       this.result = result;
@@ -119,47 +120,64 @@ public final class DistanceQuery {
     }
 
     @Override
-    public CompletableFuture<long[]> readDistances(int cellIndex, int[] localIndexes) {
-      return callCell(
-          cellIndex,
-          ColumnService.READ_DISTANCES,
-          column -> new VertexLookup(column, localIndexes));
+    public List<long[]> readDistances(List<CellVertices> vertices) {
+      return readDistances(vertices, false);
+    }
+
+    List<long[]> readDistances(List<CellVertices> vertices, boolean isAnswer) {
+      return callCells(
+          columns.distanceReading,
+          vertices,
+          (column, localIndexes) -> new VertexLookup(column, localIndexes, isAnswer));
     }
 
     @Override
-    public CompletableFuture<List<PathArc>> traceVertices(
-        int cellIndex, int[] localIndexes, long minHubKey) {
-      if (++traceCount >= PREFETCH_CALL_COUNT) {
-        prefetchRoute(cellIndex);
-      }
-      return callCell(
-          cellIndex,
-          ColumnService.TRACE_VERTICES,
-          column -> new TraceLookup(column, localIndexes, minHubKey));
-    }
-
-    /** Runs ahead of the search, so that the cells of a route are decoded in parallel. */
-    private void prefetchRoute(int cellIndex) {
-      if (prefetchedCells.add(cellIndex)) {
-        var _ =
-            callCell(cellIndex, ColumnService.PREFETCH, column -> column)
-                .thenAccept(this::prefetchRoute);
-      }
+    public List<PathArc> traceVertices(List<CellVertices> vertices, long minHubKey) {
+      return callCells(
+              columns.vertexTracing,
+              vertices,
+              (column, localIndexes) -> new TraceLookup(column, localIndexes, minHubKey))
+          .stream()
+          .flatMap(List::stream)
+          .toList();
     }
 
     @Override
-    public CompletableFuture<List<PathArc>> traceHubs(
-        int cellIndex, int[] hubIndexes, long[] distance, long minHubKey) {
-      return callCell(
-          cellIndex,
-          ColumnService.TRACE_HUBS,
-          column -> new HubLookup(column, hubIndexes, distance, minHubKey));
+    public List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey) {
+      List<Optional<String>> firstHolders =
+          IntStream.range(0, result.layout().countCells())
+              .mapToObj(cell -> holders.findFirstHolder(result.getBlobId(cell)))
+              .toList();
+      int[] starts = ScatterGather.cutRuns(firstHolders, MAX_RANGE_CELL_COUNT);
+      List<Request<HubLookup>> requests = new ArrayList<>();
+      for (int run = 0; run + 1 < starts.length; run++) {
+        HubLookup lookup =
+            new HubLookup(
+                createColumn(starts[run]), starts[run + 1], hubIndexes, distance, minHubKey);
+        requests.add(new Request<>(result.getBlobId(starts[run]), lookup));
+      }
+      return holders.gatherResponses(Workload.LOOKUP, columns.hubTracing, requests).stream()
+          .flatMap(List::stream)
+          .toList();
     }
 
-    private <Q, R> CompletableFuture<R> callCell(
-        int cellIndex, RpcMethod<Q, R> method, Function<Column, Q> request) {
-      Column column = new Column(result.job().jobId(), sourceIndex, cellIndex);
-      return caller.callHolder(result.getBlobId(cellIndex), method, request.apply(column));
+    private <Q, R> List<R> callCells(
+        ScatterGather.Service<Q, R> service,
+        List<CellVertices> vertices,
+        BiFunction<Column, int[], Q> lookup) {
+      List<Request<Q>> requests =
+          vertices.stream()
+              .map(
+                  cell ->
+                      new Request<>(
+                          result.getBlobId(cell.cellIndex()),
+                          lookup.apply(createColumn(cell.cellIndex()), cell.localIndexes())))
+              .toList();
+      return holders.gatherResponses(Workload.LOOKUP, service, requests);
+    }
+
+    private Column createColumn(int cellIndex) {
+      return new Column(results.createReference(result), sourceIndex, cellIndex);
     }
   }
 }

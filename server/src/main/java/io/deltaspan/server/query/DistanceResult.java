@@ -34,6 +34,7 @@ public final class DistanceResult {
   private final SsspSpec spec;
   private final DistanceLayout arithmetic;
   private final NavigableMap<Integer, StoredWave> waveOfFirstSource = new TreeMap<>();
+  private final Map<String, Integer> indexOfName = new HashMap<>();
   private final List<SourceTotals> totals;
   private final long maxDistance;
   private final LongAdder decodedColumnCount;
@@ -48,6 +49,7 @@ public final class DistanceResult {
     jobId = job.jobId();
     arithmetic = layout.weightFormat().toDistanceLayout();
     spec = SsspSpec.decode(job);
+    spec.sourceNames().forEach(name -> indexOfName.put(name, indexOfName.size()));
     totals = SsspDetail.listSourceTotals(job);
     maxDistance = totals.stream().mapToLong(SourceTotals::maxDistance).max().orElse(0);
     int firstSource = 0;
@@ -71,8 +73,6 @@ public final class DistanceResult {
     if (sources == null || sources.isEmpty()) {
       return IntStream.range(0, totals.size()).toArray();
     }
-    Map<String, Integer> indexOfName = new HashMap<>();
-    spec.sourceNames().forEach(name -> indexOfName.put(name, indexOfName.size()));
     BitSet indexes = new BitSet();
     for (String source : sources) {
       Integer index = indexOfName.get(source);
@@ -96,16 +96,7 @@ public final class DistanceResult {
     return wave.getValue().readMinima(cellIndex)[sourceIndex - wave.getKey()];
   }
 
-  /** Returns the distances of the cell's owned vertices, after checking their stored minimum. */
-  public long[] readDistances(int cellIndex, int sourceIndex) {
-    Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
-    decodedColumnCount.increment();
-    long[] distances = wave.getValue().readDistances(cellIndex, sourceIndex - wave.getKey());
-    verifyMinimum(distances, cellIndex, sourceIndex);
-    return distances;
-  }
-
-  /** Returns the same distances unrounded, in the snapshot's {@link DistanceLayout}. */
+  /** Returns the unrounded distances of the cell's owned vertices, after checking their minimum. */
   public long[] readWords(int cellIndex, int sourceIndex) {
     Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
     decodedColumnCount.increment();
@@ -115,6 +106,19 @@ public final class DistanceResult {
         cellIndex,
         sourceIndex);
     return words;
+  }
+
+  /** See {@link StoredWave#openColumn}. */
+  ColumnCache.Distances openColumn(
+      int cellIndex, int sourceIndex, boolean isAnswer, ColumnCache cache) {
+    Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
+    return wave.getValue()
+        .openColumn(
+            cellIndex,
+            sourceIndex - wave.getKey(),
+            isAnswer,
+            cache,
+            () -> readWords(cellIndex, sourceIndex));
   }
 
   private void verifyMinimum(long[] distances, int cellIndex, int sourceIndex) {
@@ -138,25 +142,81 @@ public final class DistanceResult {
       long limit,
       ObjIntConsumer<long[]> consumer) {
     int batchLimit = getBatchLimit(localIndexes.length);
-    for (int start = 0; start < sourceIndexes.length; ) {
-      Map.Entry<Integer, StoredWave> wave = findWave(sourceIndexes[start]);
+    for (int start = 0; start < sourceIndexes.length; start += batchLimit) {
       int[] batch =
-          Arrays.stream(sourceIndexes, start, sourceIndexes.length)
-              .map(index -> index - wave.getKey())
-              .takeWhile(source -> source < wave.getValue().getSourceCount())
-              .limit(batchLimit)
-              .toArray();
-      long[] minima = wave.getValue().readMinima(cellIndex);
-      int[] inRange = Arrays.stream(batch).filter(source -> minima[source] <= limit).toArray();
-      decodedColumnCount.add(inRange.length);
-      long[][] rows = wave.getValue().readDistances(cellIndex, inRange, localIndexes);
-      int row = 0;
-      for (int source : batch) {
-        consumer.accept(
-            minima[source] <= limit ? rows[row++] : createUnreached(localIndexes.length),
-            sourceIndexes[start++]);
+          Arrays.copyOfRange(
+              sourceIndexes, start, Math.min(sourceIndexes.length, start + batchLimit));
+      long[][] table = readTables(new int[] {cellIndex}, List.of(localIndexes), batch, limit)[0];
+      for (int row = 0; row < batch.length; row++) {
+        consumer.accept(table[row], batch[row]);
       }
     }
+  }
+
+  /** Like {@link #readTable} for several cells; returns the distances by cell and source. */
+  long[][][] readTables(
+      int[] cellIndexes, List<int[]> localIndexes, int[] sourceIndexes, long limit) {
+    long[][][] tables = new long[cellIndexes.length][sourceIndexes.length][];
+    for (int member = 0; member < tables.length; member++) {
+      Arrays.fill(tables[member], createUnreached(localIndexes.get(member).length));
+    }
+    waveOfFirstSource.forEach(
+        (firstSource, wave) -> {
+          int[] sources = selectWaveSources(sourceIndexes, firstSource, wave);
+          if (sources.length == 0) {
+            return;
+          }
+          List<long[]> minima = Arrays.stream(cellIndexes).mapToObj(wave::readMinima).toList();
+          int[] inRange =
+              Arrays.stream(sources)
+                  .filter(source -> minima.stream().anyMatch(cell -> cell[source] <= limit))
+                  .toArray();
+          decodedColumnCount.add((long) inRange.length * cellIndexes.length);
+          long[][][] words = wave.readTables(cellIndexes, localIndexes, inRange);
+          for (int member = 0; member < tables.length; member++) {
+            for (int row = 0; row < inRange.length; row++) {
+              tables[member][Arrays.binarySearch(sourceIndexes, firstSource + inRange[row])] =
+                  arithmetic.roundDistances(words[member][row], localIndexes.get(member).length);
+            }
+          }
+        });
+    return tables;
+  }
+
+  /**
+   * Returns those of the ascending {@code sourceIndexes} that may be nearest to a cell's vertex.
+   */
+  int[] selectNearestCandidates(int cellIndex, int[] sourceIndexes) {
+    return waveOfFirstSource.entrySet().stream()
+        .flatMapToInt(
+            wave -> {
+              int[] sources = selectWaveSources(sourceIndexes, wave.getKey(), wave.getValue());
+              return Arrays.stream(
+                      wave.getValue().selectNearestCandidates(cellIndex, sources, maxDistance))
+                  .map(source -> wave.getKey() + source);
+            })
+        .toArray();
+  }
+
+  /** Returns those of {@code sourceIndexes} that are in the wave, as indexes within it. */
+  private static int[] selectWaveSources(int[] sourceIndexes, int firstSource, StoredWave wave) {
+    return Arrays.stream(sourceIndexes)
+        .map(index -> index - firstSource)
+        .filter(source -> source >= 0 && source < wave.getSourceCount())
+        .toArray();
+  }
+
+  /** Returns a number that is equal for the cells that {@link #readTables} should read together. */
+  int findGroup(int cellIndex) {
+    return findWave(0).getValue().findGroup(cellIndex);
+  }
+
+  /** Returns the artifacts of the waves and of their indexes. */
+  List<Long> listArtifactIds() {
+    return waveOfFirstSource.values().stream()
+        .flatMap(wave -> wave.listArtifactIds().stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the number of sources whose distances to so many vertices are read together. */

@@ -1,10 +1,12 @@
 package io.deltaspan.server.query;
 
+import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FileModes;
 import io.deltaspan.common.Json;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -18,9 +20,11 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -33,23 +37,31 @@ import java.util.stream.Stream;
  */
 record ExportDirectory(Path root, String name, String fingerprint) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+  static final String PART_PREFIX = "part-";
   private static final String MANIFEST_NAME = "_manifest.json";
+  private static final String ORIGIN_NAME = "_origin.json";
   private static final String MARKER_NAME = "_SUCCESS";
   private static final int FORMAT_VERSION = 1;
   private static final Pattern STAGING_NAME =
       Pattern.compile(
-          "\\."
+          "\\.(?<name>"
               + NAME.pattern()
-              + "\\.[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}(\\.v\\d+)?\\.partial");
+              + ")\\.(?<fingerprint>[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})(\\.v\\d+)?\\.partial");
 
   /** Changes with the cuts or the bytes of parts, so that a release never resumes another's. */
-  private static final String STAGING_SUFFIX = ".v2.partial";
+  private static final String STAGING_SUFFIX = ".v3.partial";
 
   /** An unfinished export can be resumed for this long after its last write. */
   static final Duration STAGING_RETENTION = Duration.ofHours(24);
 
   /** The content of {@code _manifest.json}; {@code parts} are in the order of the export's rows. */
   record Manifest(int formatVersion, String jobId, String fingerprint, List<Part> parts) {}
+
+  /** An export that has written nothing for this long is listed as interrupted. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(1);
+
+  /** The content of {@code _origin.json}, which only the staging directory has. */
+  record Origin(String jobId, String user, long startedAtMillis, int partCount) {}
 
   record Part(String name, long sizeBytes) {}
 
@@ -91,13 +103,76 @@ record ExportDirectory(Path root, String name, String fingerprint) {
         ErrorCode.CONFLICT, getPath() + " already exists with other content; choose another name");
   }
 
-  void createStaging() throws IOException {
+  /** Returns false before the export starts, and after it was committed or cancelled. */
+  boolean isStaged() {
+    return Files.isDirectory(getStagingPath());
+  }
+
+  /** Keeps the origin of an export that is resumed. */
+  void createStaging(Origin origin) throws IOException {
     boolean hasRoot = Files.isDirectory(root);
     DurableFiles.createDirectories(getStagingPath());
     FileModes.applyInheritedUmask(getStagingPath());
     if (!hasRoot) {
       FileModes.applyInheritedUmask(root);
     }
+    var _ = writePart(ORIGIN_NAME, output -> output.write(Json.encode(origin)));
+  }
+
+  /** Returns the exports in {@code root} that have a staging directory, by name. */
+  static List<ExportDirectory> listStaged(Path root) throws IOException {
+    return listFiles(root).stream()
+        .map(staging -> staging.toFile().getName())
+        .filter(fileName -> fileName.endsWith(STAGING_SUFFIX))
+        .sorted()
+        .map(STAGING_NAME::matcher)
+        .filter(Matcher::matches)
+        .map(match -> new ExportDirectory(root, match.group("name"), match.group("fingerprint")))
+        .toList();
+  }
+
+  /** Returns nothing if the export is being started, committed or deleted. */
+  Optional<UnfinishedExport> describeStaging() throws IOException {
+    try {
+      Path staging = getStagingPath();
+      Origin origin = Json.decode(Files.readAllBytes(staging.resolve(ORIGIN_NAME)), Origin.class);
+      Instant updatedAt = Files.getLastModifiedTime(staging).toInstant();
+      LongSummaryStatistics sizes = measureStagedParts();
+      return Optional.of(
+          new UnfinishedExport(
+              name,
+              updatedAt.plus(MAX_IDLE_TIME).isAfter(Instant.now()) ? "running" : "interrupted",
+              origin.jobId(),
+              origin.user(),
+              Instant.ofEpochMilli(origin.startedAtMillis()).toString(),
+              origin.partCount(),
+              (int) sizes.getCount(),
+              sizes.getSum()));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  LongSummaryStatistics measureStagedParts() throws IOException {
+    return (isStaged() ? listFiles(getStagingPath()) : List.<Path>of())
+        .stream()
+            .map(Path::toFile)
+            .filter(file -> file.getName().startsWith(PART_PREFIX))
+            .mapToLong(File::length)
+            .summaryStatistics();
+  }
+
+  /** Has the listing show a failed export as interrupted at once. */
+  void markInterrupted() {
+    var _ =
+        getStagingPath()
+            .toFile()
+            .setLastModified(Instant.now().minus(MAX_IDLE_TIME).toEpochMilli());
+  }
+
+  /** Deletes the staged parts. The writers on all nodes then fail. */
+  void deleteStaging() throws IOException {
+    deleteStaging(root, getStagingPath());
   }
 
   /**
@@ -131,14 +206,18 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     }
   }
 
-  /** Writes a part unless an earlier attempt has. */
-  Part writePart(String partName, ContentWriter writer) throws IOException {
-    if (!Files.isDirectory(getStagingPath())) {
+  void requireStaged() {
+    if (!isStaged()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           "a node cannot see %s; the export directory must be one file system that all nodes share"
               .formatted(getStagingPath()));
     }
+  }
+
+  /** Writes a part unless an earlier attempt has. */
+  Part writePart(String partName, ContentWriter writer) throws IOException {
+    requireStaged();
     Path file = getStagingPath().resolve(partName);
     if (!Files.exists(file)) {
       writeFile(partName, writer);
@@ -161,6 +240,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     writeFile(MANIFEST_NAME, output -> output.write(manifest));
     writeFile(MARKER_NAME, _ -> {});
     deleteFiles(staging, file -> file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX));
+    Files.deleteIfExists(staging.resolve(ORIGIN_NAME));
     DurableFiles.syncDirectory(staging);
     Files.move(staging, getPath(), StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncDirectory(root);

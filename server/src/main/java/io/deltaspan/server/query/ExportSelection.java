@@ -5,10 +5,15 @@ import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.edges.EndpointColumns;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated export.
@@ -28,6 +33,8 @@ record ExportSelection(
 
   /** The longest 64-bit integer, and the longest double of ordinary magnitude, as text. */
   static final int MAX_NUMBER_BYTES = 20;
+
+  private static final int SWEEP_BYTES = 16 << 20;
 
   static ExportSelection parse(ResultCatalog.Result result, ExportRequest request) {
     TableFormat format = TableFormat.parse(request.format());
@@ -52,6 +59,57 @@ record ExportSelection(
             : UserValues.parseDistance(
                 "max_distance", request.maxDistance(), result.layout().weightFormat());
     return new ExportSelection(result, format, verbatimIds, sourceIndexes, maxDistance, nearest);
+  }
+
+  /** Also checks the cells and vertices of {@code piece}, which a client has sent. */
+  static ExportSelection parsePiece(ResultCatalog.Result result, ExportPiece piece) {
+    requireValid(piece.export() != null, "a piece needs the plan's export");
+    requireValid(piece.export().targets() == null, "a piece takes vertex_indexes, not targets");
+    if (piece.batch() == null) {
+      checkCell(result, piece.cell(), piece.vertexIndexes());
+    } else {
+      requireValid(
+          !piece.batch().isEmpty() && piece.batch().size() <= result.layout().countCells(),
+          "a batch has from one to all of the snapshot's cells");
+      for (ExportPiece.CellTargets cell : piece.batch()) {
+        requireValid(cell.vertexIndexes() != null, "each cell of a batch needs vertex_indexes");
+        checkCell(result, cell.cell(), cell.vertexIndexes());
+      }
+    }
+    return parse(result, piece.export());
+  }
+
+  private static void checkCell(ResultCatalog.Result result, int cell, int @Nullable [] targets) {
+    requireValid(
+        cell >= 0 && cell < result.layout().countCells(), "the snapshot has no cell " + cell);
+    if (targets != null) {
+      int ownedCount = result.layout().cellVertexCounts()[cell];
+      requireValid(result.distances() != null, "a forest has no targets");
+      requireValid(
+          targets.length <= ownedCount
+              && Arrays.stream(targets).allMatch(index -> index >= 0 && index < ownedCount),
+          "vertex_indexes must be those of the plan's cell " + cell);
+    }
+  }
+
+  static void requireValid(boolean condition, String message) {
+    if (!condition) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+    }
+  }
+
+  /** Returns an example of each kind of id, among the selected sources, that CSV changes. */
+  Map<CsvIdNote, String> findSourceNotes() {
+    Map<CsvIdNote, String> examples = new EnumMap<>(CsvIdNote.class);
+    List<String> names = result.requireDistances().getSpec().sourceNames();
+    for (int source : sourceIndexes) {
+      CsvIdNote.recordExample(examples, names.get(source), verbatimIds);
+    }
+    return examples;
+  }
+
+  int findMaxSourceBytes() {
+    return Arrays.stream(sourceIndexes).map(this::getSourceBytes).max().orElse(0);
   }
 
   /** Returns the sources that have a vertex within the limit in the cell, without decoding it. */
@@ -79,18 +137,31 @@ record ExportSelection(
             : length + weights.decimalCount() + 1);
   }
 
-  /** Bounds the CSV of a cell's selected vertices without reading their ids. */
-  long computeCellBound(ExportPiece piece) {
-    if (result.distances() == null) {
-      return Integer.MAX_VALUE;
+  /** Bounds the rows of distances in all pieces of the cell or batch that {@code piece} names. */
+  long countRows(ExportPiece piece) {
+    long vertexCount;
+    if (piece.batch() != null) {
+      vertexCount = piece.batch().stream().mapToLong(cell -> cell.vertexIndexes().length).sum();
+    } else if (piece.vertexIndexes() != null) {
+      vertexCount = piece.vertexIndexes().length;
+    } else {
+      vertexCount = result.layout().cellVertexCounts()[piece.cell()];
     }
-    int[] targets = piece.vertexIndexes();
-    int vertexCount =
-        targets == null ? result.layout().cellVertexCounts()[piece.cell()] : targets.length;
+    return vertexCount * (nearest ? 1 : sourceIndexes.length);
+  }
+
+  /** Bounds an encoded piece or batch without reading its ids. */
+  long estimatePieceBytes(ExportPiece piece) {
+    if (result.distances() == null) {
+      return estimatePieceBytes(PieceCuts.MAX_PIECE_BYTES);
+    }
     int idBytes = result.names() == null ? MAX_NUMBER_BYTES : EndpointColumns.MAX_NAME_BYTES;
-    return (long) vertexCount
-        * (nearest ? 1 : sourceIndexes.length)
-        * (2 * idBytes + getDistanceBytes());
+    return estimatePieceBytes(countRows(piece) * (2 * idBytes + getDistanceBytes()));
+  }
+
+  /** An encoder holds its piece in a growing buffer and then copies it; the sweeps need rows. */
+  long estimateTaskBytes(ExportPiece piece) {
+    return estimatePieceBytes(piece) * 5 / 2 + SWEEP_BYTES;
   }
 
   /** Returns the memory of an encoded piece whose rows take at most {@code csvBytes} as CSV. */

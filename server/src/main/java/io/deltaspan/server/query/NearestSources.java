@@ -8,10 +8,11 @@ import java.util.List;
 /**
  * The nearest source of each of a cell's vertices; of equally near ones, the job's earliest.
  *
- * <p>Sources are read in the order of their smallest distance in the cell. A vertex is settled once
- * that exceeds its distance to its nearest source so far, since no later source can win or tie. A
- * cell therefore decodes only the sources around it. A vertex that no source reaches is never
- * settled; the remaining sources are then swept in full SIMD batches, for those vertices alone.
+ * <p>The index excludes most sources. The others are read in the order of their smallest distance
+ * in the cell. A vertex is settled once that exceeds its distance to its nearest source so far,
+ * since no later source can win or tie. A cell therefore decodes only the sources around it. A
+ * vertex that no source reaches is never settled; the remaining sources are then swept in full SIMD
+ * batches, for those vertices alone.
  *
  * @param sourceIndexes {@link #NO_SOURCE} where no source is within the limit
  */
@@ -26,7 +27,10 @@ record NearestSources(int[] sourceIndexes, long[] distances) {
   static NearestSources compute(
       DistanceResult result, int cellIndex, int[] sources, int[] vertices, long limit) {
     List<Candidate> candidates =
-        Arrays.stream(sources)
+        Arrays.stream(
+                vertices.length == 0
+                    ? vertices
+                    : result.selectNearestCandidates(cellIndex, sources))
             .mapToObj(source -> new Candidate(source, result.readMinimum(cellIndex, source)))
             .sorted(Comparator.comparingLong(Candidate::minDistance))
             .toList();

@@ -85,6 +85,10 @@ final class PieceCuts {
     return new Runs(starts.toIntArray(), maxBytes);
   }
 
+  Rows getRows() {
+    return rows;
+  }
+
   int countPieces() {
     return sourceRuns.count() * itemRuns.count();
   }

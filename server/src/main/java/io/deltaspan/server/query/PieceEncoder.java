@@ -1,8 +1,6 @@
 package io.deltaspan.server.query;
 
 import io.deltaspan.api.ExportPiece;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
@@ -21,11 +19,16 @@ import io.deltaspan.tables.parquet.ParquetRowWriter;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,6 +47,11 @@ final class PieceEncoder {
     void addId(RowWriter rows, int index);
   }
 
+  /** Passes each source of {@code selected}, with its distances to the items, to the consumer. */
+  private interface TableReader {
+    void readTable(PieceCuts.Rows selected, ObjIntConsumer<long[]> consumer);
+  }
+
   private final ExportSelection selection;
   private final ResultCatalog.Result result;
   private final ArtifactReader artifacts;
@@ -52,26 +60,80 @@ final class PieceEncoder {
   /** Whether the request has targets, which get their rows even where they are unreachable. */
   private final boolean hasTargets;
 
-  PieceEncoder(ResultCatalog.Result result, ArtifactReader artifacts, ExportPiece piece) {
-    this.result = result;
+  /** {@code piece} is not a batch, and {@code selection} has checked it. */
+  PieceEncoder(ExportSelection selection, ArtifactReader artifacts, ExportPiece piece) {
+    this.selection = selection;
     this.artifacts = artifacts;
     this.piece = piece;
+    result = selection.result();
     hasTargets = piece.vertexIndexes() != null;
-    requireValid(piece.export() != null, "a piece needs the plan's export");
-    requireValid(piece.export().targets() == null, "a piece takes vertex_indexes, not targets");
-    requireValid(
-        piece.cell() >= 0 && piece.cell() < result.layout().countCells(),
-        "the snapshot has no cell " + piece.cell());
-    selection = ExportSelection.parse(result, piece.export());
   }
 
-  /** Bounds the encoded piece without reading the cell. */
-  long estimateBytes() {
-    return selection.estimatePieceBytes(selection.computeCellBound(piece));
+  /** Returns all pieces of the cells of {@code batch} as one file, and sweeps their group once. */
+  static byte[] encodeBatch(
+      ExportSelection selection, ArtifactReader artifacts, ExportPiece batch, long maxRowBytes) {
+    List<PieceEncoder> encoders =
+        Objects.requireNonNull(batch.batch()).stream()
+            .map(cell -> new ExportPiece(batch.export(), cell.cell(), 0, cell.vertexIndexes()))
+            .map(piece -> new PieceEncoder(selection, artifacts, piece))
+            .toList();
+    long maxIdBytes = maxRowBytes - selection.findMaxSourceBytes() - selection.getDistanceBytes();
+    for (PieceEncoder encoder : encoders) {
+      ExportSelection.requireValid(
+          Arrays.stream(encoder.listVertices())
+              .map(encoder.measureVertexIds())
+              .allMatch(idBytes -> idBytes <= maxIdBytes),
+          "the batch is larger than those of the plan");
+    }
+    int[] sources = selection.nearest() ? new int[0] : selection.sourceIndexes();
+    long[][][] tables =
+        selection
+            .result()
+            .requireDistances()
+            .readTables(
+                encoders.stream().mapToInt(encoder -> encoder.piece.cell()).toArray(),
+                encoders.stream().map(PieceEncoder::listVertices).toList(),
+                sources,
+                selection.maxDistance());
+    List<byte[]> files = new ArrayList<>();
+    for (int member = 0; member < tables.length; member++) {
+      long[][] table = tables[member];
+      TableReader reader =
+          (selected, consumer) -> {
+            for (int source : selected.sources()) {
+              consumer.accept(table[Arrays.binarySearch(sources, source)], source);
+            }
+          };
+      PieceEncoder encoder = encoders.get(member);
+      PieceCuts cuts = encoder.cutRows();
+      for (int index = 0; index < Math.max(1, cuts.countPieces()); index++) {
+        files.add(encoder.encodeRows(cuts.selectPiece(index), reader));
+      }
+    }
+    return selection.format().joinTables(files);
+  }
+
+  byte[] encodePiece() {
+    return encodeRows(cutRows().selectPiece(piece.index()), this::readTable);
+  }
+
+  private void readTable(PieceCuts.Rows selected, ObjIntConsumer<long[]> consumer) {
+    result
+        .requireDistances()
+        .readTable(
+            piece.cell(), selected.sources(), selected.items(), selection.maxDistance(), consumer);
+  }
+
+  PieceService.CellSize measureCell() {
+    PieceCuts cuts = cutRows();
+    return new PieceService.CellSize(
+        cuts.countPieces(),
+        cuts.getMaxPieceBytes(),
+        cuts.countPieces() == 0 ? Map.of() : findIdNotes(cuts.getRows()));
   }
 
   /** Cuts all selected rows of the piece's cell. */
-  PieceCuts cutRows() {
+  private PieceCuts cutRows() {
     if (result.distances() == null) {
       return cutForest();
     }
@@ -87,27 +149,61 @@ final class PieceEncoder {
         selection.nearest());
   }
 
-  /** Returns an example of each kind of id, among the cell's selected ones, that CSV changes. */
-  Map<CsvIdNote, String> findIdNotes() {
+  /**
+   * Returns an example of each kind of id that CSV changes, among those in the cell's rows. Every
+   * source is also a vertex of an export without targets, and the planner classifies the ids of a
+   * table, except for its nearest sources.
+   */
+  private Map<CsvIdNote, String> findIdNotes(PieceCuts.Rows rows) {
     Map<CsvIdNote, String> examples = new EnumMap<>(CsvIdNote.class);
-    if (result.names() == null || selection.format() != TableFormat.CSV) {
+    VertexResolver.NameSource nameSource = result.names();
+    if (nameSource == null || selection.format() != TableFormat.CSV) {
       return examples;
     }
-    VertexNames names = result.names().getNames(piece.cell());
-    for (int vertex : listVertices()) {
-      String name =
-          new String(
-              names.bytes(),
-              names.offsets()[vertex],
-              names.getLength(vertex),
-              StandardCharsets.UTF_8);
-      CsvIdNote.recordExample(examples, name, selection.verbatimIds());
-    }
-    for (int source : selection.sourceIndexes()) {
-      String name = result.requireDistances().getSpec().sourceNames().get(source);
-      CsvIdNote.recordExample(examples, name, selection.verbatimIds());
+    VertexNames names = nameSource.getNames(piece.cell());
+    IntPredicate hasNote =
+        vertex ->
+            CsvIdNote.classifyId(
+                    names.bytes(),
+                    names.offsets()[vertex],
+                    names.getLength(vertex),
+                    selection.verbatimIds())
+                != null;
+    IntConsumer recordVertex =
+        vertex -> CsvIdNote.recordExample(examples, names.getName(vertex), selection.verbatimIds());
+    if (result.distances() == null) {
+      if (IntStream.range(0, names.offsets().length - 1).anyMatch(hasNote)) {
+        Cell cell = result.cells().getDecoded(piece.cell(), PartSource.CELL_ROWS);
+        Arrays.stream(rows.items())
+            .flatMap(edge -> IntStream.of(cell.edgeSources()[edge], cell.edgeTargets()[edge]))
+            .filter(hasNote)
+            .forEach(recordVertex);
+      }
+    } else if (!hasTargets) {
+      int[] vertices = Arrays.stream(rows.items()).filter(hasNote).toArray();
+      int[] nearest = findNearest(new PieceCuts.Rows(rows.sources(), vertices)).sourceIndexes();
+      IntStream.range(0, vertices.length)
+          .filter(index -> nearest[index] != NearestSources.NO_SOURCE)
+          .map(index -> vertices[index])
+          .forEach(recordVertex);
+    } else if (selection.nearest()) {
+      List<String> sourceNames = result.requireDistances().getSpec().sourceNames();
+      Arrays.stream(findNearest(rows).sourceIndexes())
+          .filter(source -> source != NearestSources.NO_SOURCE)
+          .distinct()
+          .mapToObj(sourceNames::get)
+          .forEach(name -> CsvIdNote.recordExample(examples, name, selection.verbatimIds()));
     }
     return examples;
+  }
+
+  private NearestSources findNearest(PieceCuts.Rows rows) {
+    return NearestSources.compute(
+        result.requireDistances(),
+        piece.cell(),
+        rows.sources(),
+        rows.items(),
+        selection.maxDistance());
   }
 
   private IntUnaryOperator measureVertexIds() {
@@ -122,8 +218,7 @@ final class PieceEncoder {
 
   /** Takes the cell's longest id for every endpoint, which saves decoding its edges. */
   private PieceCuts cutForest() {
-    requireValid(!hasTargets, "a forest has no targets");
-    PartSource forest = artifacts.openArtifact(result.getBlobId(piece.cell()).artifactId());
+    PartSource forest = artifacts.openArtifact(result.job().steps().getFirst().artifactId());
     int[] edges = ForestPart.decode(forest.readPart(piece.cell())).stream().toArray();
     VertexResolver.NameSource names = result.names();
     int idBytes =
@@ -134,18 +229,18 @@ final class PieceEncoder {
     return new PieceCuts(new PieceCuts.Rows(new int[0], edges), _ -> 0, _ -> rowBytes, true);
   }
 
-  byte[] encodePiece() {
+  private byte[] encodeRows(PieceCuts.Rows selected, TableReader reader) {
     List<ParquetColumn> columns = listColumns();
     if (selection.format() == TableFormat.PARQUET) {
       ParquetRowWriter rows = new ParquetRowWriter(columns);
-      writeRows(rows);
+      writeRows(rows, selected, reader);
       return rows.finishFile();
     }
     FastByteArrayOutputStream output = new FastByteArrayOutputStream();
     CsvRowWriter rows =
         new CsvRowWriter(output, result.layout().weightFormat(), ',', selection.verbatimIds());
     rows.writeHeader(columns.stream().map(ParquetColumn::name).collect(Collectors.joining(",")));
-    writeRows(rows);
+    writeRows(rows, selected, reader);
     rows.flush();
     return Arrays.copyOf(output.array, output.length);
   }
@@ -173,8 +268,7 @@ final class PieceEncoder {
         ParquetColumn.forWeights("weight", format, weightBound, false));
   }
 
-  private void writeRows(RowWriter rows) {
-    PieceCuts.Rows selected = cutRows().selectPiece(piece.index());
+  private void writeRows(RowWriter rows, PieceCuts.Rows selected, TableReader reader) {
     DistanceResult distances = result.distances();
     if (distances == null) {
       writeForest(rows, selected.items());
@@ -189,16 +283,10 @@ final class PieceEncoder {
         createVertexWriter(() -> result.cells().getDecoded(piece.cell(), OWNED_IDS));
     IdWriter sourceIds = createSourceWriter(distances.getSpec(), sources);
     if (selection.nearest()) {
-      NearestSources nearest =
-          NearestSources.compute(
-              distances, piece.cell(), sources, vertices, selection.maxDistance());
-      writeNearest(rows, nearest, vertices, sourceIds, vertexIds);
+      writeNearest(rows, findNearest(selected), vertices, sourceIds, vertexIds);
     } else {
-      distances.readTable(
-          piece.cell(),
-          sources,
-          vertices,
-          selection.maxDistance(),
+      reader.readTable(
+          selected,
           (values, source) -> writeSource(rows, source, values, vertices, sourceIds, vertexIds));
     }
   }
@@ -284,24 +372,9 @@ final class PieceEncoder {
   }
 
   private int[] listVertices() {
-    int[] indexes = piece.vertexIndexes();
-    if (indexes == null) {
-      return IntStream.range(0, getOwnedCount()).toArray();
-    }
-    requireValid(
-        indexes.length <= getOwnedCount()
-            && Arrays.stream(indexes).allMatch(index -> index >= 0 && index < getOwnedCount()),
-        "vertex_indexes must be those of the plan's cell " + piece.cell());
-    return indexes;
-  }
-
-  private int getOwnedCount() {
-    return result.layout().cellVertexCounts()[piece.cell()];
-  }
-
-  private static void requireValid(boolean condition, String message) {
-    if (!condition) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
-    }
+    int[] targets = piece.vertexIndexes();
+    return targets != null
+        ? targets
+        : IntStream.range(0, result.layout().cellVertexCounts()[piece.cell()]).toArray();
   }
 }

@@ -4,6 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
+import io.deltaspan.common.SingleFlight;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
@@ -13,16 +17,27 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.server.artifact.CatalogLocator;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the results of complete jobs. */
+/**
+ * Opens the results of complete jobs. The node that gets a request asks the leader; the holders
+ * that it calls ask that node, since hundreds of them would queue at the leader.
+ */
 public final class ResultCatalog {
   /**
    * A complete job and its snapshot.
@@ -54,10 +69,26 @@ public final class ResultCatalog {
     }
   }
 
+  /** Names a result in a call, with the node that has checked it and can describe it. */
+  record Reference(String jobId, String address) {}
+
+  private record Description(
+      JobRecord job, SnapshotRecord snapshot, CatalogLocator.Placements placements) {}
+
+  private static final RpcMethod<String, byte[]> DESCRIBE =
+      new RpcMethod<>(
+          "query.describe", RpcMethod.Codec.forJson(String.class), RpcMethod.Codec.BYTES);
+  private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Results never change, so a known one is read without a leader that does not answer by then. */
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(1);
+
   /** Deflated; decoded details take up to ten times as much. */
   private static final int MAX_CACHED_DETAIL_BYTES = 4 << 20;
 
   private final ControlPlane control;
+  private final RpcEndpoint endpoint;
+  private final CatalogLocator locator;
   private final ArtifactReader artifacts;
   private final VertexResolver resolver;
   private final LongAdder decodedColumnCount = new LongAdder();
@@ -77,10 +108,25 @@ public final class ResultCatalog {
           .expireAfterAccess(Duration.ofMinutes(10))
           .build();
 
-  public ResultCatalog(ControlPlane control, ArtifactReader artifacts, VertexResolver resolver) {
+  private final SingleFlight<String, Result> loads = new SingleFlight<>();
+  private final Cache<String, byte[]> descriptions =
+      Caffeine.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofSeconds(10)).build();
+
+  /** The check that a read has stopped waiting for, until the leader answers again. */
+  private volatile @Nullable CompletableFuture<Void> lateCheck;
+
+  public ResultCatalog(
+      ControlPlane control,
+      RpcEndpoint endpoint,
+      CatalogLocator locator,
+      ArtifactReader artifacts,
+      VertexResolver resolver) {
     this.control = control;
+    this.endpoint = endpoint;
+    this.locator = locator;
     this.artifacts = artifacts;
     this.resolver = resolver;
+    endpoint.register(DESCRIBE, jobId -> descriptions.get(jobId, this::encodeDescription));
   }
 
   /** Returns how often this node has decoded the distances of one source in one cell for a read. */
@@ -92,6 +138,42 @@ public final class ResultCatalog {
    * Returns the job's result after checking with the leader that it is complete and not deleted.
    */
   public Result openResult(String jobId) {
+    Result cached = results.getIfPresent(jobId);
+    if (cached == null) {
+      return loadResult(jobId);
+    }
+    checkKnownJob(jobId);
+    return cached;
+  }
+
+  private void checkKnownJob(String jobId) {
+    CompletableFuture<Void> previous = lateCheck;
+    if (previous != null && !previous.isDone()) {
+      return;
+    }
+    CompletableFuture<Void> check =
+        CompletableFuture.runAsync(() -> checkJob(jobId), Thread::startVirtualThread);
+    boolean isLeaderSilent = previous != null && isUnanswered(previous, Duration.ZERO);
+    if (isLeaderSilent
+        || isUnanswered(check, LEADER_TIMEOUT.multipliedBy(endpoint.getTimeoutScale()))) {
+      lateCheck = check;
+    } else {
+      lateCheck = null;
+      Futures.awaitResult(check);
+    }
+  }
+
+  private static boolean isUnanswered(CompletableFuture<Void> check, Duration timeout) {
+    return check
+        .handle(
+            (_, failure) ->
+                failure != null
+                    && DeltaspanException.from(failure).getCode() == ErrorCode.UNAVAILABLE)
+        .completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+  }
+
+  private void checkJob(String jobId) {
     JobStatus job = control.getJobStatus(jobId);
     JobKind kind = job.kind();
     if (kind != JobKind.SSSP && kind != JobKind.MST) {
@@ -103,12 +185,63 @@ public final class ResultCatalog {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, "job " + jobId + " is " + state + " and has no result");
     }
-    return results.get(
-        jobId, _ -> ReadLimiter.runWithPermit(decoders, () -> createResult(control.getJob(jobId))));
   }
 
-  private Result createResult(JobRecord job) {
-    SnapshotRecord snapshot = control.getSnapshot(job.request().snapshotName());
+  /** Like {@link #openResult}, for a later part of a request; it checks only an unknown job. */
+  Result loadResult(String jobId) {
+    return loads.getOrLoad(results.asMap(), jobId, () -> fetchResult(jobId));
+  }
+
+  Reference createReference(Result result) {
+    return new Reference(result.job().jobId(), endpoint.getAddress());
+  }
+
+  Result loadResult(Reference reference) {
+    if (reference.address().equals(endpoint.getAddress())) {
+      return loadResult(reference.jobId());
+    }
+    return loads.getOrLoad(
+        results.asMap(),
+        reference.jobId(),
+        () -> {
+          byte[] content =
+              Futures.awaitResult(
+                  endpoint.call(
+                      reference.address(), DESCRIBE, reference.jobId(), DESCRIBE_TIMEOUT));
+          Description description =
+              Json.decode(content, PackedJson.class).unpack(Description.class);
+          locator.importPlacements(description.placements());
+          return createResult(description.job(), description.snapshot());
+        });
+  }
+
+  private byte[] encodeDescription(String jobId) {
+    // Waiting for a load here could wait for the caller's, if that node is asked in turn.
+    Result result =
+        Objects.requireNonNullElseGet(results.getIfPresent(jobId), () -> fetchResult(jobId));
+    List<Long> artifactIds = new ArrayList<>(List.of(result.snapshot().load().artifactId()));
+    artifactIds.addAll(
+        result.distances() == null
+            ? List.of(result.job().steps().getFirst().artifactId())
+            : result.distances().listArtifactIds());
+    return Json.encode(
+        PackedJson.pack(
+            new Description(
+                result.job(), result.snapshot(), locator.exportPlacements(artifactIds))));
+  }
+
+  private Result fetchResult(String jobId) {
+    checkJob(jobId);
+    decoders.acquireUninterruptibly();
+    try {
+      JobRecord job = control.getJob(jobId);
+      return createResult(job, control.getSnapshot(job.request().snapshotName()));
+    } finally {
+      decoders.release();
+    }
+  }
+
+  private Result createResult(JobRecord job, SnapshotRecord snapshot) {
     if (snapshot.load().artifactId() != job.request().snapshotArtifactId()) {
       throw new DeltaspanException(ErrorCode.NOT_FOUND, "job " + job.jobId() + " was deleted");
     }
@@ -124,19 +257,17 @@ public final class ResultCatalog {
             : null);
   }
 
-  /**
-   * Reads the result of a job that the caller has checked, without asking the leader again. If its
-   * blobs are missing because the job was deleted since, the failure says so.
-   */
-  <T> T readResult(String jobId, Function<Result, T> reader) {
-    Result cached = results.getIfPresent(jobId);
-    try {
-      return reader.apply(cached != null ? cached : openResult(jobId));
-    } catch (DeltaspanException failure) {
-      if (failure.getCode() == ErrorCode.DATA_LOST) {
-        var _ = openResult(jobId);
+  /** If {@code read} finds blobs missing because the job was deleted, its failure says so. */
+  <T> Supplier<T> guardRead(Reference reference, Supplier<T> read) {
+    return () -> {
+      try {
+        return read.get();
+      } catch (DeltaspanException failure) {
+        if (failure.getCode() == ErrorCode.DATA_LOST) {
+          checkJob(reference.jobId());
+        }
+        throw failure;
       }
-      throw failure;
-    }
+    };
   }
 }

@@ -4,21 +4,37 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.engine.deltastepping.WaveReader;
+import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.query.IndexedWaveReader;
+import io.deltaspan.engine.hierarchy.query.LazySweep;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.StepOutput;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The distances of one wave, in either encoding. Sources are indexes within the wave. */
 final class StoredWave {
+  /** Fewer sources take one narrow pass of the cell, which is as fast as the filter. */
+  private static final int MIN_FILTERED_SOURCE_COUNT = 8;
+
   private final PartSource parts;
   private final Cache<Integer, long[]> minimaOfCell =
       Caffeine.newBuilder().softValues().executor(Runnable::run).build();
+  private final Set<Integer> verifiedCells = ConcurrentHashMap.newKeySet();
   private final int sourceCount;
+  private final SnapshotLayout layout;
+  private final List<Long> artifactIds;
+  private final PartSource indexParts;
   private final WaveReader plainReader;
   private final @Nullable IndexedWaveReader indexedReader;
 
@@ -29,15 +45,16 @@ final class StoredWave {
       SnapshotLayout layout) {
     SsspDetail detail = StepOutput.decodeDetail(step, SsspDetail.class);
     sourceCount = detail.wave().sources().size();
+    this.layout = layout;
+    artifactIds =
+        Stream.of(step.artifactId(), detail.indexArtifactId()).filter(id -> id != 0).toList();
+    indexParts = artifacts.openArtifact(detail.indexArtifactId());
     parts = artifacts.openArtifact(step.artifactId());
     plainReader = new WaveReader(parts, artifacts.openArtifact(snapshotArtifactId), layout);
     indexedReader =
         detail.indexArtifactId() == 0
             ? null
-            : new IndexedWaveReader(
-                parts,
-                artifacts.openArtifact(detail.indexArtifactId()),
-                layout.weightFormat().toDistanceLayout());
+            : new IndexedWaveReader(parts, indexParts, layout.weightFormat().toDistanceLayout());
   }
 
   /** Returns each source's smallest distance in the cell. */
@@ -49,10 +66,19 @@ final class StoredWave {
     return sourceCount;
   }
 
-  long[] readDistances(int cellIndex, int source) {
-    return indexedReader != null
-        ? indexedReader.readDistances(cellIndex, source)
-        : plainReader.readDistances(cellIndex, source);
+  List<Long> listArtifactIds() {
+    return artifactIds;
+  }
+
+  /** Returns the cell's group in the index; without one, each cell is a group. */
+  int findGroup(int cellIndex) {
+    return indexedReader == null
+        ? cellIndex
+        : IndexSummary.load(indexParts, layout.countCells())
+            .levels
+            .getFirst()
+            .groups()
+            .findGroup(cellIndex);
   }
 
   long[] readWords(int cellIndex, int source) {
@@ -62,19 +88,86 @@ final class StoredWave {
   }
 
   /**
-   * Returns, for each of {@code sources}, its distances to the vertices at {@code localIndexes}.
+   * Returns one source's distances in a cell. With the index they are computed on demand, which
+   * yields no checksum. A route confirms them by its edges; for an answer, {@code wholeReader}
+   * verifies the cell's decoding once on each node.
    */
-  long[][] readDistances(int cellIndex, int[] sources, int[] localIndexes) {
-    if (indexedReader != null && sources.length > 1) {
-      return indexedReader.readDistances(cellIndex, sources, localIndexes);
+  ColumnCache.Distances openColumn(
+      int cellIndex,
+      int source,
+      boolean isAnswer,
+      ColumnCache cache,
+      Supplier<long[]> wholeReader) {
+    long artifactId = artifactIds.getFirst();
+    IndexedWaveReader reader = indexedReader;
+    ColumnCache.Key key = new ColumnCache.Key(artifactId, cellIndex, source);
+    if (reader == null) {
+      return cache.getValue(
+          key,
+          () -> {
+            long[] words = wholeReader.get();
+            return new ColumnCache.Entry<>(wrapWords(words), 8L * words.length);
+          });
     }
-    long[][] rows = new long[sources.length][localIndexes.length];
-    for (int row = 0; row < sources.length; row++) {
-      long[] distances = readDistances(cellIndex, sources[row]);
-      for (int index = 0; index < localIndexes.length; index++) {
-        rows[row][index] = distances[localIndexes[index]];
+    if (isAnswer && !verifiedCells.contains(cellIndex)) {
+      long[] words = wholeReader.get();
+      verifiedCells.add(cellIndex);
+      return wrapWords(words);
+    }
+    LazySweep cell =
+        cache.getValue(
+            key,
+            () -> {
+              LazySweep group =
+                  cache.getValue(
+                      new ColumnCache.Key(artifactId, ~findGroup(cellIndex), source),
+                      () -> createEntry(reader.openGroup(cellIndex, source)));
+              return createEntry(reader.openCell(cellIndex, source, group));
+            });
+    return cell::getDistance;
+  }
+
+  private static ColumnCache.Entry<LazySweep> createEntry(LazySweep sweep) {
+    return new ColumnCache.Entry<>(sweep, sweep.getMaxMemoryBytes());
+  }
+
+  private ColumnCache.Distances wrapWords(long[] words) {
+    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
+    return localIndex -> arithmetic.getDistance(words, localIndex);
+  }
+
+  /** See {@link IndexedWaveReader#readTables}; the cells may be of several groups. */
+  long[][][] readTables(int[] cellIndexes, List<int[]> localIndexes, int[] sources) {
+    long[][][] tables = new long[cellIndexes.length][sources.length][];
+    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
+    for (int start = 0, end = 1; start < tables.length && sources.length > 0; end++) {
+      if (end < tables.length && findGroup(cellIndexes[end]) == findGroup(cellIndexes[start])) {
+        continue;
       }
+      if (indexedReader != null) {
+        int[] cells = Arrays.copyOfRange(cellIndexes, start, end);
+        long[][][] group =
+            indexedReader.readTables(cells, localIndexes.subList(start, end), sources);
+        System.arraycopy(group, 0, tables, start, group.length);
+      } else {
+        for (int member = start; member < end; member++) {
+          for (int row = 0; row < sources.length; row++) {
+            tables[member][row] =
+                arithmetic.selectDistances(
+                    plainReader.readWords(cellIndexes[member], sources[row]),
+                    localIndexes.get(member));
+          }
+        }
+      }
+      start = end;
     }
-    return rows;
+    return tables;
+  }
+
+  /** See {@link IndexedWaveReader#selectNearestCandidates}. */
+  int[] selectNearestCandidates(int cellIndex, int[] sources, long maxDistance) {
+    return indexedReader == null || sources.length < MIN_FILTERED_SOURCE_COUNT
+        ? sources
+        : indexedReader.selectNearestCandidates(cellIndex, sources, maxDistance);
   }
 }

@@ -1,8 +1,9 @@
 package io.deltaspan.server.query;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.DirectoryShard;
@@ -20,7 +21,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
@@ -75,49 +75,58 @@ public final class VertexResolver {
       new PartSource.Decoder<>(VertexNames::decode, VertexNames::getMemoryBytes);
   private static final int MAX_NAMED_IDS = 10;
 
-  // One call has at most so many values, and the calls in progress at most so many together.
+  /** The requests to more parts, each of which may be read from disk, are not a mere lookup. */
+  private static final int MAX_LOOKUP_COUNT = 1024;
+
+  // One request has at most so many values, and the requests in progress at most so many together.
   private static final int MAX_CALL_SIZE = 4096;
   private static final int MAX_PENDING_VALUE_COUNT = 16 * MAX_CALL_SIZE;
 
-  private final HolderCaller caller;
+  private final ScatterGather holders;
   private final ArtifactReader artifacts;
-  private final ReadLimiter limiter;
+  private final ScatterGather.Service<Lookup, long[]> resolving;
+  private final ScatterGather.Service<Lookup, String[]> nameReading;
 
-  public VertexResolver(HolderCaller caller, ArtifactReader artifacts, ReadLimiter limiter) {
-    this.limiter = limiter;
-    this.caller = caller;
+  /** By the snapshot's artifact. A detail has two numbers per cell, so it is slow to decode. */
+  private final Cache<Long, LoadDetail> details = Caffeine.newBuilder().maximumSize(16).build();
+
+  public VertexResolver(ScatterGather holders, ArtifactReader artifacts, ReadResources resources) {
+    this.holders = holders;
     this.artifacts = artifacts;
-    caller
-        .getEndpoint()
-        .register(
-            RESOLVE,
-            lookup -> {
-              PartSource parts = artifacts.openArtifact(lookup.part().artifactId());
-              return Arrays.stream(lookup.values())
-                  .map(
-                      limiter.runQuery(
-                          () ->
-                              DirectoryShard.openLookup(
-                                  parts, lookup.part().partIndex(), lookup.overlayPart())))
-                  .toArray();
-            });
-    caller
-        .getEndpoint()
-        .register(
-            READ_NAMES,
-            lookup -> {
-              VertexNames names = readPart(lookup.part(), NAMES);
-              return Arrays.stream(lookup.values())
-                  .mapToObj(address -> names.getName(VertexAddress.getLocalIndex(address)))
-                  .toArray(String[]::new);
-            });
+    resolving =
+        holders.registerService(
+            RESOLVE, lookup -> resources.lookups().submitTask(0, () -> findAddresses(lookup)));
+    nameReading =
+        holders.registerService(
+            READ_NAMES, lookup -> resources.lookups().submitTask(0, () -> findNames(lookup)));
+  }
+
+  private long[] findAddresses(Lookup lookup) {
+    PartSource parts = artifacts.openArtifact(lookup.part().artifactId());
+    return Arrays.stream(lookup.values())
+        .map(DirectoryShard.openLookup(parts, lookup.part().partIndex(), lookup.overlayPart()))
+        .toArray();
+  }
+
+  private String[] findNames(Lookup lookup) {
+    VertexNames names =
+        artifacts
+            .openArtifact(lookup.part().artifactId())
+            .getDecoded(lookup.part().partIndex(), NAMES);
+    return Arrays.stream(lookup.values())
+        .mapToObj(address -> names.getName(VertexAddress.getLocalIndex(address)))
+        .toArray(String[]::new);
+  }
+
+  private LoadDetail decodeDetail(SnapshotRecord snapshot) {
+    return details.get(snapshot.load().artifactId(), _ -> LoadDetail.decode(snapshot));
   }
 
   /**
    * Returns the snapshot's text ids, or null if {@code Cell.vertexIds} holds the ids themselves.
    */
   public @Nullable NameSource openNames(SnapshotRecord snapshot) {
-    TextIds textIds = LoadDetail.decode(snapshot).textIds();
+    TextIds textIds = decodeDetail(snapshot).textIds();
     return textIds == null
         ? null
         : new NameSource(artifacts.openArtifact(snapshot.load().artifactId()), textIds);
@@ -134,11 +143,11 @@ public final class VertexResolver {
 
   /** Returns the address of each of {@code texts}, and keeps no object per id while it runs. */
   long[] resolveAddresses(SnapshotRecord snapshot, String role, List<String> texts) {
-    LoadDetail detail = LoadDetail.decode(snapshot);
+    LoadDetail detail = decodeDetail(snapshot);
     long[] addresses = computeKeys(snapshot, role, texts);
     callHolders(
         snapshot,
-        RESOLVE,
+        resolving,
         addresses,
         detail.layout()::getDirectoryPart,
         (found, position, index) -> addresses[index] = found[position]);
@@ -157,8 +166,8 @@ public final class VertexResolver {
     return addresses;
   }
 
-  private static long[] computeKeys(SnapshotRecord snapshot, String role, List<String> texts) {
-    TextIds textIds = LoadDetail.decode(snapshot).textIds();
+  private long[] computeKeys(SnapshotRecord snapshot, String role, List<String> texts) {
+    TextIds textIds = decodeDetail(snapshot).textIds();
     return texts.stream()
         .mapToLong(
             text -> textIds == null ? UserValues.parseId(role, text) : textIds.computeKey(text))
@@ -177,23 +186,16 @@ public final class VertexResolver {
       SnapshotRecord snapshot, TextIds textIds, long[] addresses, ResponseSink<String[]> sink) {
     callHolders(
         snapshot,
-        READ_NAMES,
+        nameReading,
         addresses,
         address -> textIds.firstPart() + VertexAddress.getCellIndex(address),
         sink);
   }
 
-  private <T> T readPart(BlobId part, PartSource.Decoder<T> decoder) {
-    return limiter.runQuery(
-        () -> artifacts.openArtifact(part.artifactId()).getDecoded(part.partIndex(), decoder));
-  }
-
-  /**
-   * Looks up {@code values} by concurrent calls of {@code method} on the holders of their parts.
-   */
+  /** Looks up {@code values} by requests to {@code service} on the holders of their parts. */
   private <T> void callHolders(
       SnapshotRecord snapshot,
-      RpcMethod<Lookup, T> method,
+      ScatterGather.Service<Lookup, T> service,
       long[] values,
       LongToIntFunction partOfValue,
       ResponseSink<T> sink) {
@@ -209,23 +211,33 @@ public final class VertexResolver {
       }
       batch.add(index);
     }
-    int overlayPart = LoadDetail.decodeLayout(snapshot).directoryOverlayPart();
-    Iterator<IntArrayList> answeredBatches = batches.iterator();
-    OrderedWindow.runCalls(
-        batches.iterator(),
-        MAX_PENDING_VALUE_COUNT / batches.stream().mapToInt(List::size).max().orElse(1),
-        batch -> {
-          long[] batchValues = batch.intStream().mapToLong(index -> values[index]).toArray();
-          BlobId part =
-              new BlobId(snapshot.load().artifactId(), partOfValue.applyAsInt(batchValues[0]));
-          return caller.callHolder(part, method, new Lookup(part, batchValues, overlayPart));
-        },
-        response -> {
-          IntArrayList batch = answeredBatches.next();
-          for (int position = 0; position < batch.size(); position++) {
-            sink.acceptValue(response, position, batch.getInt(position));
-          }
-        });
+    int overlayPart = decodeDetail(snapshot).layout().directoryOverlayPart();
+    for (int start = 0; start < batches.size(); ) {
+      List<ScatterGather.Request<Lookup>> requests = new ArrayList<>();
+      for (int valueCount = 0;
+          start + requests.size() < batches.size() && valueCount < MAX_PENDING_VALUE_COUNT; ) {
+        long[] batchValues =
+            batches
+                .get(start + requests.size())
+                .intStream()
+                .mapToLong(index -> values[index])
+                .toArray();
+        BlobId part =
+            new BlobId(snapshot.load().artifactId(), partOfValue.applyAsInt(batchValues[0]));
+        requests.add(new ScatterGather.Request<>(part, new Lookup(part, batchValues, overlayPart)));
+        valueCount += batchValues.length;
+      }
+      ScatterGather.Workload workload =
+          batches.size() <= MAX_LOOKUP_COUNT
+              ? ScatterGather.Workload.LOOKUP
+              : ScatterGather.Workload.TABLE;
+      for (T response : holders.gatherResponses(workload, service, requests)) {
+        IntArrayList batch = batches.get(start++);
+        for (int position = 0; position < batch.size(); position++) {
+          sink.acceptValue(response, position, batch.getInt(position));
+        }
+      }
+    }
   }
 
   private static void requireKnown(

@@ -3,6 +3,7 @@ package io.deltaspan.server.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.api.UnfinishedExport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ class ExportDirectoryTest {
 
   private static ExportDirectory.Part writePart(ExportDirectory directory, String name)
       throws IOException {
-    directory.createStaging();
+    directory.createStaging(new ExportDirectory.Origin("job", "ada", 0, 2));
     return directory.writePart(name, output -> output.write(new byte[10]));
   }
 
@@ -49,6 +50,23 @@ class ExportDirectoryTest {
     // A second node that ran the same export removes its staging directory.
     directory.commitParts("job", List.of(writePart(directory, "part-0")));
     assertThat(root.toFile().list()).containsExactly("monday");
+  }
+
+  @Test
+  void listsProgressUntilExportIsCancelled() throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "v1.2", new UUID(1, 2).toString());
+    writePart(directory, "part-0");
+    assertThat(ExportDirectory.listStaged(root)).containsExactly(directory);
+    assertThat(directory.describeStaging())
+        .contains(
+            new UnfinishedExport(
+                "v1.2", "running", "job", "ada", "1970-01-01T00:00:00Z", 2, 1, 10));
+    directory.markInterrupted();
+    assertThat(directory.describeStaging().orElseThrow().state()).isEqualTo("interrupted");
+
+    directory.deleteStaging();
+    assertThatThrownBy(() -> directory.writePart("part-1", _ -> {})).hasMessageContaining("see");
+    assertThat(root).isEmptyDirectory();
   }
 
   @Test

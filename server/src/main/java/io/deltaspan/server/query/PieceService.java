@@ -1,0 +1,197 @@
+package io.deltaspan.server.query;
+
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.OrderedWindow;
+import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.server.query.ScatterGather.Request;
+import io.deltaspan.server.query.ScatterGather.Workload;
+import io.deltaspan.tables.CsvIdNote;
+import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.TableJoiner;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Has the holders of an export's cells measure and encode its pieces. */
+public final class PieceService {
+  /** The pieces of one cell, and the largest one's size as CSV. */
+  record CellSize(int pieceCount, long maxPieceBytes, Map<CsvIdNote, String> idNotes) {}
+
+  /**
+   * A piece, or the cells of a batch that are in one group of the index.
+   *
+   * @param maxRowBytes keeps the whole batch, which a client may have made up, within a piece's
+   *     size
+   */
+  private record Task(ResultCatalog.Reference result, ExportPiece piece, long maxRowBytes) {}
+
+  private record TaskKey(int group, Optional<String> firstHolder) {}
+
+  private static final int MAX_WINDOW_SIZE = 64;
+
+  /** Bounds the duration of a task, and its open writers. */
+  private static final int MAX_TASK_CELL_COUNT = 32;
+
+  private final ResultCatalog results;
+  private final ArtifactReader artifacts;
+  private final ScatterGather holders;
+  private final ReadResources resources;
+  private final ScatterGather.Service<Task, byte[]> encoding;
+  private final ScatterGather.Service<Task, CellSize> measuring;
+
+  public PieceService(
+      ResultCatalog results,
+      ArtifactReader artifacts,
+      ScatterGather holders,
+      ReadResources resources) {
+    this.results = results;
+    this.artifacts = artifacts;
+    this.holders = holders;
+    this.resources = resources;
+    RpcMethod.Codec<Task> codec = RpcMethod.Codec.forJson(Task.class);
+    encoding =
+        holders.registerService(
+            new RpcMethod<>("export.encode", codec, RpcMethod.Codec.BYTES), this::submitEncoding);
+    measuring =
+        holders.registerService(
+            new RpcMethod<>("export.measure", codec, RpcMethod.Codec.forJson(CellSize.class)),
+            this::submitMeasurement);
+  }
+
+  private CompletableFuture<byte[]> submitEncoding(Task task) {
+    ExportSelection selection = parseTask(task);
+    ExportPiece piece = task.piece();
+    List<ExportPiece.CellTargets> batch = piece.batch();
+    return (batch == null ? resources.exports() : resources.tables())
+        .submitTask(
+            selection.estimateTaskBytes(piece),
+            results.guardRead(
+                task.result(),
+                () ->
+                    batch == null
+                        ? new PieceEncoder(selection, artifacts, piece).encodePiece()
+                        : PieceEncoder.encodeBatch(
+                            selection, artifacts, piece, task.maxRowBytes())));
+  }
+
+  private CompletableFuture<CellSize> submitMeasurement(Task task) {
+    PieceEncoder encoder = new PieceEncoder(parseTask(task), artifacts, task.piece());
+    return resources.tables().submitTask(0, results.guardRead(task.result(), encoder::measureCell));
+  }
+
+  private ExportSelection parseTask(Task task) {
+    return ExportSelection.parsePiece(results.loadResult(task.result()), task.piece());
+  }
+
+  /** Returns the size of the cell of each of {@code firstPieces}. */
+  List<CellSize> measureCells(ResultCatalog.Result result, List<ExportPiece> firstPieces) {
+    List<CellSize> sizes = new ArrayList<>();
+    while (sizes.size() < firstPieces.size()) {
+      int count =
+          resources.fitWindow(
+              estimateCallBytes(firstPieces.getFirst().export()),
+              firstPieces.size() - sizes.size());
+      List<Request<Task>> requests =
+          firstPieces.subList(sizes.size(), sizes.size() + count).stream()
+              .map(piece -> createRequest(result, piece, 0))
+              .toList();
+      sizes.addAll(holders.gatherResponses(Workload.TABLE, measuring, requests));
+    }
+    return sizes;
+  }
+
+  /** Every call of an export repeats its list of sources. */
+  private static long estimateCallBytes(ExportRequest export) {
+    return 4L * Json.encode(export).length;
+  }
+
+  /** Checks a client's piece, and reserves the memory in which it waits for that client. */
+  public MemoryPool.Reservation reservePiece(String jobId, ExportPiece piece) {
+    ExportSelection selection = ExportSelection.parsePiece(results.loadResult(jobId), piece);
+    return resources.reserveResponse(selection.estimatePieceBytes(piece));
+  }
+
+  /** Returns a piece that {@link #reservePiece} has checked, as a whole file. */
+  public byte[] fetchPiece(String jobId, ExportPiece piece) {
+    Workload workload = piece.batch() == null ? Workload.BULK : Workload.TABLE;
+    return TableFormat.parse(piece.export().format())
+        .joinTables(
+            holders.gatherResponses(
+                workload, encoding, cutTasks(results.loadResult(jobId), piece)));
+  }
+
+  /** Streams a whole export, and writes nothing until its first piece is encoded. */
+  public void writeExport(String jobId, ExportPlan plan, OutputStream output) throws IOException {
+    ResultCatalog.Result result = results.loadResult(jobId);
+    long callBytes = plan.pieceSizeBytes() + estimateCallBytes(plan.export());
+    int windowSize = resources.fitWindow(callBytes, Math.min(plan.countPieces(), MAX_WINDOW_SIZE));
+    TableJoiner joiner = TableFormat.parse(plan.export().format()).createJoiner(output);
+    try (MemoryPool.Reservation _ = resources.reserveResponse(windowSize * callBytes)) {
+      gatherPieces(result, plan.streamPieces().iterator(), windowSize, joiner::appendTable);
+      joiner.finishFile();
+    }
+  }
+
+  /** Passes the tables of {@code pieces} to {@code sink}, in order. */
+  void gatherPieces(
+      ResultCatalog.Result result,
+      Iterator<ExportPiece> pieces,
+      int windowSize,
+      OrderedWindow.Sink<byte[]> sink)
+      throws IOException {
+    ScatterGather.Read bulkRead = holders.startRead(Workload.BULK);
+    ScatterGather.Read tableRead = holders.startRead(Workload.TABLE);
+    OrderedWindow.runTasks(
+        pieces,
+        () -> windowSize,
+        piece ->
+            (piece.batch() == null ? bulkRead : tableRead)
+                .scatterRequests(encoding, cutTasks(result, piece)),
+        tables -> {
+          for (byte[] table : tables) {
+            sink.acceptResult(table);
+          }
+        });
+  }
+
+  /** Cuts a batch where its cells' group or first holder changes. */
+  private List<Request<Task>> cutTasks(ResultCatalog.Result result, ExportPiece piece) {
+    List<ExportPiece.CellTargets> cells = piece.batch();
+    if (cells == null) {
+      return List.of(createRequest(result, piece, 0));
+    }
+    long rowCount = ExportSelection.parse(result, piece.export()).countRows(piece);
+    long maxRowBytes = PieceCuts.MAX_PIECE_BYTES / Math.max(1, rowCount);
+    List<TaskKey> keys =
+        cells.stream()
+            .map(
+                cell ->
+                    new TaskKey(
+                        result.requireDistances().findGroup(cell.cell()),
+                        holders.findFirstHolder(result.getBlobId(cell.cell()))))
+            .toList();
+    int[] starts = ScatterGather.cutRuns(keys, MAX_TASK_CELL_COUNT);
+    return IntStream.range(0, starts.length - 1)
+        .mapToObj(run -> cells.subList(starts[run], starts[run + 1]))
+        .map(run -> createRequest(result, ExportPiece.forBatch(piece.export(), run), maxRowBytes))
+        .toList();
+  }
+
+  private Request<Task> createRequest(
+      ResultCatalog.Result result, ExportPiece piece, long maxRowBytes) {
+    return new Request<>(
+        result.getBlobId(piece.cell()),
+        new Task(results.createReference(result), piece, maxRowBytes));
+  }
+}

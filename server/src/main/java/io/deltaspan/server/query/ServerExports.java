@@ -1,0 +1,288 @@
+package io.deltaspan.server.query;
+
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.api.Identity;
+import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.ServerExportRequest;
+import io.deltaspan.api.UnfinishedExport;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.SingleFlight;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.server.auth.Authenticator;
+import io.deltaspan.server.query.ExportRun.PartCall;
+import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.TableJoiner;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Server-side exports: the node that gets the request has the holders of each cell write part files
+ * to the shared export directory. Those files are the only durable state, so any node resumes,
+ * lists and cancels an export.
+ */
+public final class ServerExports {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerExports.class);
+  private static final long DEFAULT_MAX_SIZE_BYTES = 256L << 30;
+
+  /** How long a failed run waits for the next poll; a later request resumes the export. */
+  private static final Duration FAILURE_RETENTION = Duration.ofMinutes(1);
+
+  private final @Nullable Path root;
+  private final ExportPlanner planner;
+  private final ResultCatalog results;
+  private final PieceService pieces;
+  private final ScatterGather holders;
+  private final Supplier<List<NodeRecord>> knownNodes;
+  private final ScatterGather.Service<PartCall, ExportDirectory.Part> partWriting;
+  private final Map<ExportDirectory, ExportRun> runs = new ConcurrentHashMap<>();
+  private final SingleFlight<ExportDirectory, ExportRun> starts = new SingleFlight<>();
+
+  /** Without a {@code root} directory, every export is refused. */
+  public ServerExports(
+      @Nullable Path root,
+      ExportPlanner planner,
+      ScatterGather holders,
+      Supplier<List<NodeRecord>> knownNodes) {
+    this.root = root;
+    this.planner = planner;
+    this.holders = holders;
+    this.knownNodes = knownNodes;
+    results = planner.results();
+    pieces = planner.pieces();
+    partWriting =
+        holders.registerService(
+            RpcMethod.forJson("export.write-part", PartCall.class, ExportDirectory.Part.class),
+            call ->
+                CompletableFuture.supplyAsync(() -> writePart(call), ServerExports::startThread));
+  }
+
+  /** A writer waits for tasks and for the disk, so it is not a task itself. */
+  private static void startThread(Runnable writer) {
+    Thread.ofPlatform().name("export").daemon().start(writer);
+  }
+
+  /** Deletes what unfinished exports have left in the export directory, once it has expired. */
+  public void deleteAbandonedExports() {
+    try {
+      if (root != null && Files.isDirectory(root)) {
+        ExportDirectory.deleteAbandonedStaging(root);
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      LOG.warn("cannot delete the abandoned exports in {}", root, failure);
+    }
+  }
+
+  public List<UnfinishedExport> listExports() throws IOException {
+    List<UnfinishedExport> exports = new ArrayList<>();
+    for (ExportDirectory directory : listStaged()) {
+      directory.describeStaging().ifPresent(exports::add);
+    }
+    return exports;
+  }
+
+  /** Stops the unfinished exports with this name, and deletes their parts. */
+  public void cancelExport(String name, Identity identity) throws IOException {
+    boolean isFound = false;
+    for (ExportDirectory directory : listStaged()) {
+      Optional<UnfinishedExport> export =
+          directory.name().equals(name) ? directory.describeStaging() : Optional.empty();
+      if (export.isPresent()) {
+        Authenticator.checkOwner(identity, "the export " + name, export.get()::user);
+        directory.deleteStaging();
+        LOG.info("{} cancelled the export to {}", identity.user(), directory.getPath());
+        isFound = true;
+      }
+    }
+    if (!isFound) {
+      throw new DeltaspanException(
+          ErrorCode.NOT_FOUND, "no unfinished export has the name '" + name + "'");
+    }
+  }
+
+  private List<ExportDirectory> listStaged() throws IOException {
+    return root != null && Files.isDirectory(root) ? ExportDirectory.listStaged(root) : List.of();
+  }
+
+  /** Starts or resumes the export unless it is running, and waits for at most {@code timeout}. */
+  public ServerExport awaitExport(
+      String jobId, ServerExportRequest request, String user, Duration timeout) {
+    ResultCatalog.Result result = results.openResult(jobId);
+    ExportRequest export =
+        Objects.requireNonNullElse(request.export(), new ExportRequest(null, null, null, null));
+    List<Object> identity = List.of(jobId, result.job().submittedAtMillis(), export);
+    ExportDirectory directory =
+        openDirectory(request.name(), UUID.nameUUIDFromBytes(Json.encode(identity)).toString());
+    long maxSizeBytes = Objects.requireNonNullElse(request.maxSizeBytes(), DEFAULT_MAX_SIZE_BYTES);
+    ExportSelection.requireValid(maxSizeBytes > 0, "max_size_bytes must be positive");
+    try {
+      // In this order, an export that another thread starts or commits never looks cancelled.
+      ExportRun earlier = runs.get(directory);
+      boolean isStaged = directory.isStaged();
+      Optional<ExportDirectory.Manifest> manifest = directory.findManifest();
+      List<String> notes = List.of();
+      if (manifest.isEmpty()) {
+        boolean wasDeleted = earlier != null && earlier.completion.state() == Future.State.SUCCESS;
+        boolean wasCancelled = earlier != null && !isStaged && !wasDeleted;
+        if (wasDeleted || wasCancelled) {
+          runs.remove(directory, earlier);
+        }
+        if (!isStaged && !Objects.requireNonNullElse(request.start(), !wasCancelled)) {
+          throw describeCancellation(directory);
+        }
+        ExportRun run =
+            starts.getOrLoad(
+                runs, directory, () -> startRun(result, export, directory, user, maxSizeBytes));
+        notes = run.describeProgress().notes();
+        if (!awaitRun(directory, run, timeout)) {
+          return run.describeProgress();
+        }
+        manifest = directory.findManifest();
+      }
+      List<ExportDirectory.Part> parts = manifest.orElseThrow().parts();
+      long sizeBytes = parts.stream().mapToLong(ExportDirectory.Part::sizeBytes).sum();
+      return new ServerExport(
+          "complete", directory.getPath().toString(), parts.size(), parts.size(), sizeBytes, notes);
+    } catch (IOException failure) {
+      throw describeFailure(directory, failure);
+    }
+  }
+
+  /** Returns whether the export is complete. A failure is thrown once; the next request resumes. */
+  private boolean awaitRun(ExportDirectory directory, ExportRun run, Duration timeout)
+      throws IOException {
+    try {
+      run.completion.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException _) {
+      return false;
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw DeltaspanException.from(interruption);
+    } catch (ExecutionException failure) {
+      runs.remove(directory, run);
+      boolean isStaged = directory.isStaged();
+      // The run also fails when another node completes the same export first.
+      if (directory.findManifest().isEmpty()) {
+        throw isStaged ? DeltaspanException.from(failure) : describeCancellation(directory);
+      }
+    }
+    return true;
+  }
+
+  private ExportRun startRun(
+      ResultCatalog.Result result,
+      ExportRequest export,
+      ExportDirectory directory,
+      String user,
+      long maxSizeBytes) {
+    ExportRun run =
+        new ExportRun(
+            result,
+            results.createReference(result),
+            directory,
+            planner.planExport(result, export),
+            maxSizeBytes);
+    try {
+      run.checkEstimatedSize(pieces);
+      directory.createStaging(
+          new ExportDirectory.Origin(
+              result.job().jobId(), user, System.currentTimeMillis(), run.countParts()));
+    } catch (IOException failure) {
+      throw describeFailure(directory, failure);
+    }
+    startThread(() -> executeRun(directory, run));
+    return run;
+  }
+
+  private void executeRun(ExportDirectory directory, ExportRun run) {
+    try {
+      // Two parts per thread, so that a node encodes one while it syncs another.
+      int windowSize = 2 * knownNodes.get().stream().mapToInt(NodeRecord::threadCount).sum();
+      ScatterGather.Read read = holders.startRead(ScatterGather.Workload.BULK);
+      run.writeParts(windowSize, requests -> read.scatterRequests(partWriting, requests));
+      run.completion.complete(null);
+    } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+      LOG.warn("the export to {} ended: {}", directory.getPath(), failure.toString());
+      directory.markInterrupted();
+      run.completion.completeExceptionally(
+          failure instanceof IOException cause ? describeFailure(directory, cause) : failure);
+    }
+    CompletableFuture.delayedExecutor(FAILURE_RETENTION.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> runs.remove(directory, run));
+  }
+
+  private ExportDirectory.Part writePart(PartCall call) {
+    ExportDirectory directory = openDirectory(call.name(), call.fingerprint());
+    ResultCatalog.Result result = results.loadResult(call.result());
+    TableFormat format = TableFormat.parse(call.firstPiece().export().format());
+    String partName =
+        String.format(
+            Locale.ROOT,
+            "%s%07d.%s",
+            ExportDirectory.PART_PREFIX,
+            call.partIndex(),
+            format.getExtension());
+    try (MemoryPool.Reservation _ = pieces.reservePiece(call.result().jobId(), call.firstPiece())) {
+      return directory.writePart(
+          partName,
+          output -> {
+            TableJoiner joiner = format.createJoiner(output);
+            pieces.gatherPieces(
+                result,
+                call.iteratePieces(),
+                1,
+                table -> {
+                  directory.requireStaged();
+                  joiner.appendTable(table);
+                });
+            joiner.finishFile();
+          });
+    } catch (IOException failure) {
+      throw describeFailure(directory, failure);
+    }
+  }
+
+  private ExportDirectory openDirectory(String name, String fingerprint) {
+    if (root == null) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "node %s has no export directory; start every node with --export-dir"
+              .formatted(holders.getAddress()));
+    }
+    return new ExportDirectory(root, name, fingerprint);
+  }
+
+  private static DeltaspanException describeCancellation(ExportDirectory directory) {
+    return new DeltaspanException(
+        ErrorCode.CANCELLED, "the export " + directory.name() + " was cancelled");
+  }
+
+  private static DeltaspanException describeFailure(
+      ExportDirectory directory, IOException failure) {
+    return new DeltaspanException(
+        ErrorCode.INTERNAL, "cannot write " + directory.getPath() + ": " + failure, failure);
+  }
+}
