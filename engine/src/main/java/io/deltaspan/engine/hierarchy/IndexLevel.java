@@ -4,7 +4,6 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.CellGroups;
-import java.util.stream.IntStream;
 
 /**
  * One level of groups in an index.
@@ -26,16 +25,9 @@ public record IndexLevel(
     return firstPart + groups.countGroups();
   }
 
-  GroupOwners assignGroups(int level, int workerCount) {
-    return GroupOwners.assignGroups(level, groups.countGroups(), groupArcCounts, workerCount);
-  }
-
   /** Returns the worker of each group, for a collective stage. */
   public int[] assignGroups(int workerCount) {
-    GroupOwners owners = assignGroups(0, workerCount);
-    return IntStream.range(0, groups.countGroups())
-        .map(group -> owners.getRank(group, 0))
-        .toArray();
+    return GroupAssigner.assignGroups(0, groups.countGroups(), groupArcCounts, workerCount);
   }
 
   public GroupIndex loadGroup(PartSource indexParts, int group) {

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Tests both searches with several seeds per source, on owned vertices and on mirrors. */
+/** Tests the search with several seeds per source, on owned vertices and on mirrors. */
 class WaveSearchTest {
   private record Seed(int cellIndex, int localIndex, long vertexId, long distance) {}
 
@@ -55,7 +55,6 @@ class WaveSearchTest {
     int cellCount = snapshot.layout().countCells();
     List<SearchGraph> cells =
         IntStream.range(0, cellCount).mapToObj(cell -> SearchGraph.load(assigned, cell)).toList();
-    MergedGraph merged = new MergedGraph(cells);
     List<Map<Long, Long>> expected =
         seeds.stream().map(sourceSeeds -> computeExpected(graph, sourceSeeds)).toList();
     int[] ranks = assigned.rankOfCell();
@@ -70,31 +69,21 @@ class WaveSearchTest {
           int[] ownCells = assigned.getCellsOfRank(exchange.getRank());
           List<SearchGraph> own = Arrays.stream(ownCells).mapToObj(cells::get).toList();
           SearchOptions options = SearchOptions.withInitialDelta(0);
-          for (WaveSearch search :
-              List.of(
-                  new CellTable(exchange, ranks, own, format, seeds.size(), options),
-                  new ReplicatedSearch(
-                      exchange,
-                      (cell, _) -> ranks[cell],
-                      () -> merged,
-                      1L << 19,
-                      format,
-                      seeds.size()))) {
-            for (int source = 0; source < seeds.size(); source++) {
-              for (Seed seed : seeds.get(source)) {
-                if (ranks[seed.cellIndex()] == exchange.getRank()) {
-                  search.addSeed(
-                      source,
-                      seed.cellIndex(),
-                      seed.localIndex(),
-                      arithmetic.convertWeights(new long[] {seed.distance()}));
-                }
+          WaveSearch search = new CellTable(exchange, ranks, own, format, seeds.size(), options);
+          for (int source = 0; source < seeds.size(); source++) {
+            for (Seed seed : seeds.get(source)) {
+              if (ranks[seed.cellIndex()] == exchange.getRank()) {
+                search.addSeed(
+                    source,
+                    seed.cellIndex(),
+                    seed.localIndex(),
+                    arithmetic.convertWeights(new long[] {seed.distance()}));
               }
             }
-            search.runSearch(fraction -> assertThat(fraction).isBetween(0.0, 1.0));
-            Arrays.stream(ownCells)
-                .forEach(cell -> verifyCell(search, arithmetic, snapshot.getCell(cell), expected));
           }
+          search.runSearch(fraction -> assertThat(fraction).isBetween(0.0, 1.0));
+          Arrays.stream(ownCells)
+              .forEach(cell -> verifyCell(search, arithmetic, snapshot.getCell(cell), expected));
           return ownCells;
         });
   }

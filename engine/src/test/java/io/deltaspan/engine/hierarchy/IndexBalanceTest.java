@@ -9,7 +9,7 @@ import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
-import io.deltaspan.engine.hierarchy.query.IndexedWaveRunner;
+import io.deltaspan.engine.hierarchy.query.CoreWaveRunner;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
@@ -18,7 +18,7 @@ import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
 import org.junit.jupiter.api.Test;
 
-/** Asserts the work counters of an indexed depot run on a small transport graph. */
+/** Asserts the work counters of a collective indexed run on a small transport graph. */
 class IndexBalanceTest {
   private static final int WORKER_COUNT = 8;
   private static final int SOURCE_COUNT = 128;
@@ -50,7 +50,7 @@ class IndexBalanceTest {
                 WORKER_COUNT,
                 0,
                 new MemoryArtifact(),
-                worker -> IndexedWaveRunner.runWave(worker, snapshot, index, request))
+                worker -> CoreWaveRunner.runWave(worker, snapshot, index, request))
             .getFirst();
     assertThat(output.sources()).hasSize(SOURCE_COUNT);
     return output.counters();

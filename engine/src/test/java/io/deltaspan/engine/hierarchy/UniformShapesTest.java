@@ -80,13 +80,14 @@ class UniformShapesTest {
   void spreadsConsecutiveLargeGroupsOverWorkers() {
     long[] arcCounts =
         IntStream.range(0, 16).mapToLong(group -> group / 4 == 1 ? 1000 : 10 + group).toArray();
-    GroupOwners skewed = GroupOwners.assignGroups(0, 16, arcCounts, 4);
-    assertThat(IntStream.range(4, 8).map(group -> skewed.getRank(group, 0)))
+    int[] skewed = GroupAssigner.assignGroups(0, 16, arcCounts, 4);
+    assertThat(IntStream.range(4, 8).map(group -> skewed[group]))
         .containsExactlyInAnyOrder(0, 1, 2, 3);
 
     Arrays.setAll(arcCounts, group -> 100 + group);
-    GroupOwners even = GroupOwners.assignGroups(0, 16, arcCounts, 4);
-    assertThat(even.listGroups(1, 1)).containsExactly(4, 5, 6, 7);
+    int[] even = GroupAssigner.assignGroups(0, 16, arcCounts, 4);
+    assertThat(IntStream.range(0, 16).filter(group -> even[group] == 1))
+        .containsExactly(4, 5, 6, 7);
   }
 
   private static TestGraph generateShape(String model, int scale, long seed) {

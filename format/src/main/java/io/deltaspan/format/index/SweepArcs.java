@@ -2,6 +2,8 @@ package io.deltaspan.format.index;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The arcs between each position of a {@link SweepProgram} and earlier positions or mirrors, in
@@ -25,6 +27,8 @@ public final class SweepArcs {
 
   /** The exact weights, or an empty array if {@link #arcs} holds them all. */
   private final long[] wideWeights;
+
+  private volatile int @Nullable [] minMirrorWeights;
 
   public SweepArcs(int[] starts, int[] slots, long[] weights) {
     this(starts, slots, weights, 1);
@@ -61,6 +65,33 @@ public final class SweepArcs {
   /** Returns the words of all weights, not copied. Requires {@link #wordCount} above 1. */
   public long[] getWeightWords() {
     return wideWeights;
+  }
+
+  /**
+   * Returns, for each mirror, the smallest clamped weight of its arcs, or {@code
+   * Integer.MAX_VALUE}. The result is cached, since the mirrors' slots are the same in every call.
+   */
+  public int[] getMinWeights(int firstMirror, int endMirror) {
+    int[] minima = minMirrorWeights;
+    if (minima == null) {
+      minima = new int[endMirror - firstMirror];
+      Arrays.fill(minima, Integer.MAX_VALUE);
+      for (int index = 0; index < arcs.length && minima.length > 0; index += 2) {
+        int mirror = arcs[index] - firstMirror;
+        if (Integer.compareUnsigned(mirror, minima.length) < 0) {
+          minima[mirror] = Math.min(minima[mirror], arcs[index + 1]);
+        }
+      }
+      minMirrorWeights = minima;
+    }
+    return minima;
+  }
+
+  void copyWeight(int arc, long[] output, int outputIndex) {
+    output[outputIndex * wordCount] = getWeight(arc);
+    for (int word = 1; word < wordCount; word++) {
+      output[outputIndex * wordCount + word] = wideWeights[arc * wordCount + word];
+    }
   }
 
   long getMemoryBytes() {

@@ -3,6 +3,7 @@ package io.deltaspan.format.index;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which a sweep (PHAST; Delling, Goldberg, Nowatzyk and Werneck, 2011) computes a
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
  * @param slots the slot of each position
  * @param inArcs the arcs that enter each position, for the sweep
  * @param outArcs the arcs that leave it, for the upward search; {@code inArcs} if undirected
+ * @param entry a faster sweep for sources outside the cell
  */
 public record SweepProgram(
     int ownedCoreCount,
@@ -28,10 +30,30 @@ public record SweepProgram(
     int[] localIndexes,
     int[] slots,
     SweepArcs inArcs,
-    SweepArcs outArcs) {
+    SweepArcs outArcs,
+    @Nullable EntryProgram entry) {
 
   /** The positions of a block have distinct slots. Part of the stored format. */
   public static final int BLOCK_LENGTH = 64;
+
+  private static final int DIRECTED_FLAG = 1;
+  private static final int ENTRY_FLAG = 2;
+
+  public SweepProgram(
+      int ownedCoreCount,
+      int inputCount,
+      int slotCount,
+      int[] localIndexes,
+      int[] slots,
+      SweepArcs inArcs,
+      SweepArcs outArcs) {
+    this(ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs, null);
+  }
+
+  public SweepProgram withEntry(EntryProgram newEntry) {
+    return new SweepProgram(
+        ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs, newEntry);
+  }
 
   public int getPositionCount() {
     return slots.length;
@@ -45,12 +67,18 @@ public record SweepProgram(
   public long getMemoryBytes() {
     return 8L * slots.length
         + inArcs.getMemoryBytes()
-        + (isDirected() ? outArcs.getMemoryBytes() : 0);
+        + (isDirected() ? outArcs.getMemoryBytes() : 0)
+        + (entry == null ? 0 : entry.getMemoryBytes());
   }
 
   @SuppressWarnings("ReferenceEquality")
   public boolean isDirected() {
     return inArcs != outArcs;
+  }
+
+  /** Returns a program for sweeps only, with the same positions and slots. */
+  public SweepProgram replaceArcs(SweepArcs arcs) {
+    return new SweepProgram(ownedCoreCount, inputCount, slotCount, localIndexes, slots, arcs, arcs);
   }
 
   /** Returns the core index of a core vertex's position; mirrors follow the last position. */
@@ -69,7 +97,7 @@ public record SweepProgram(
 
   public void write(ByteWriter output) {
     output
-        .putByte(isDirected() ? 1 : 0)
+        .putByte((isDirected() ? DIRECTED_FLAG : 0) | (entry == null ? 0 : ENTRY_FLAG))
         .putInt(ownedCoreCount)
         .putInt(inputCount)
         .putInt(slotCount);
@@ -78,18 +106,23 @@ public record SweepProgram(
     if (isDirected()) {
       outArcs.write(output);
     }
+    if (entry != null) {
+      entry.write(output);
+    }
   }
 
   public static SweepProgram read(ByteReader input, int wordCount) {
-    boolean directed = input.getByte() != 0;
+    int flags = input.getByte();
     int ownedCoreCount = input.getInt();
     int inputCount = input.getInt();
     int slotCount = input.getInt();
     int[] localIndexes = input.getPackedInts();
     int[] slots = input.getPackedInts();
     SweepArcs inArcs = SweepArcs.read(input, wordCount);
-    SweepArcs outArcs = directed ? SweepArcs.read(input, wordCount) : inArcs;
-    return new SweepProgram(
-        ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs);
+    SweepArcs outArcs = (flags & DIRECTED_FLAG) != 0 ? SweepArcs.read(input, wordCount) : inArcs;
+    SweepProgram whole =
+        new SweepProgram(
+            ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs);
+    return (flags & ENTRY_FLAG) == 0 ? whole : whole.withEntry(EntryProgram.read(input, whole));
   }
 }

@@ -23,8 +23,11 @@ final class IndexProgram implements StepProgram, IndexCache {
   private final StepContext context;
   private final BaseIndex base;
 
-  IndexProgram(StepContext context) {
+  IndexProgram(StepContext context, WarmUpMarkers warmUps) {
     snapshot = context.assignSnapshot();
+    if (IndexBuilder.isWorthBuilding(snapshot.layout())) {
+      warmUps.startWarmUp(snapshot.layout(), context.getReadableNodes().size());
+    }
     interleavedSnapshot = context.assignSnapshot(CellAssigner.Order.INTERLEAVED);
     cache = context.getReader().cache();
     artifactId = context.getOutputArtifactId();

@@ -2,8 +2,11 @@ package io.deltaspan.server.step;
 
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.TaskProgram;
+import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.runtime.PriorityGate;
 import io.deltaspan.runtime.TaskExecutor;
@@ -40,6 +43,7 @@ public final class NodeStepDriver implements StepDriver {
   private final PartCache cache;
   private final LoadInputs loadInputs;
   private final NodeMetrics metrics;
+  private final WarmUpMarkers warmUps;
   private final Map<StepExecution, JobRecord> running = new ConcurrentHashMap<>();
   private final ExecutorService threads =
       new ThreadPoolExecutor(
@@ -67,6 +71,26 @@ public final class NodeStepDriver implements StepDriver {
     this.metrics = metrics;
     this.cache = cache;
     this.loadInputs = loadInputs;
+    warmUps = new WarmUpMarkers(config.dataDirectory());
+    warmUps.resumeWarmUps();
+  }
+
+  @Override
+  public boolean mayPlanTasks(JobRecord job) {
+    return job.request().kind() == JobKind.SSSP && job.request().usesIndex();
+  }
+
+  @Override
+  public StagePlan planStage(StepAssignment draft) {
+    return draft.job().request().kind() == JobKind.SSSP
+        ? IndexedWaveProgram.planStage(new StepContext(draft, blobs, cache), draft)
+        : draft.plan();
+  }
+
+  @Override
+  public TaskProgram openTasks(StepAssignment assignment) {
+    retireStaleConnections(assignment.participants());
+    return new IndexedWaveProgram(new StepContext(assignment, blobs, cache), assignment.plan());
   }
 
   @Override
@@ -169,7 +193,7 @@ public final class NodeStepDriver implements StepDriver {
       case SSSP -> new SsspProgram(context);
       case MST -> new MstProgram(context);
       case VERIFY -> new VerifyProgram(context);
-      case INDEX -> new IndexProgram(context);
+      case INDEX -> new IndexProgram(context, warmUps);
     };
   }
 }

@@ -5,7 +5,7 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
 import io.deltaspan.engine.deltastepping.WaveRunner;
-import io.deltaspan.engine.hierarchy.query.IndexedWaveRunner;
+import io.deltaspan.engine.hierarchy.query.CoreWaveRunner;
 import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.artifact.ArtifactReader;
@@ -15,7 +15,10 @@ import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.StepOutput;
 import java.util.Arrays;
 
-/** Computes the next wave of a job's sources, with the index as soon as there is one. */
+/**
+ * Computes the next wave of a job's sources as a collective step: without an index, or with one
+ * whose top graph is too large for the {@link IndexedWaveProgram}.
+ */
 final class SsspProgram implements StepProgram {
   private final AssignedSnapshot snapshot;
   private final AssignedSnapshot interleavedSnapshot;
@@ -33,11 +36,11 @@ final class SsspProgram implements StepProgram {
     indexMissing = !spec.noIndex() && IndexState.lacksIndex(context.getSnapshot());
     interleavedSnapshot =
         indexArtifactId == 0 ? context.assignSnapshot(CellAssigner.Order.INTERLEAVED) : snapshot;
-    int doneCount = SsspDetail.listSourceTotals(job).size();
-    long[] remaining =
-        Arrays.copyOfRange(spec.sourceAddresses(), doneCount, spec.sourceAddresses().length);
+    long[] remaining = listRemainingSources(job);
     SsspDetail previous =
-        doneCount == 0 ? null : StepOutput.decodeDetail(job.steps().getLast(), SsspDetail.class);
+        remaining.length == spec.sourceAddresses().length
+            ? null
+            : StepOutput.decodeDetail(job.steps().getLast(), SsspDetail.class);
     request =
         previous == null || previous.indexArtifactId() != indexArtifactId
             ? new WaveRequest(remaining, spec.delta(), null, 0)
@@ -45,12 +48,17 @@ final class SsspProgram implements StepProgram {
                 remaining, spec.delta(), previous.wave(), job.steps().getLast().durationMillis());
   }
 
+  static long[] listRemainingSources(JobRecord job) {
+    long[] addresses = SsspSpec.decode(job).sourceAddresses();
+    return Arrays.copyOfRange(addresses, SsspDetail.listSourceTotals(job).size(), addresses.length);
+  }
+
   @Override
   public Outcome runWorker(Worker worker) {
     WaveOutput wave =
         indexArtifactId == 0
             ? runPlainWave(worker)
-            : IndexedWaveRunner.runWave(
+            : CoreWaveRunner.runWave(
                 worker, snapshot, artifacts.openArtifact(indexArtifactId), request);
     boolean lastStep = wave.sources().size() == request.sourceAddresses().length;
     return new Outcome(

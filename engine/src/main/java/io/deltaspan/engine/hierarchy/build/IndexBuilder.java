@@ -4,7 +4,7 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.deltastepping.GhostValues;
 import io.deltaspan.engine.deltastepping.SearchGraph;
 import io.deltaspan.engine.hierarchy.CoreCell;
-import io.deltaspan.engine.hierarchy.GroupOwners;
+import io.deltaspan.engine.hierarchy.GroupAssigner;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Builds a snapshot's index in levels. Each cell is contracted alone, which leaves the <em>core
@@ -230,15 +231,18 @@ public final class IndexBuilder {
   private BuiltLevel contractLevel(
       List<CoreCell> cores, CellGroups groups, int level, int firstPart) {
     long[] groupArcCounts = countGroupArcs(cores, groups);
-    GroupOwners owners =
-        GroupOwners.assignGroups(
+    int[] rankOfGroup =
+        GroupAssigner.assignGroups(
             level, groups.countGroups(), groupArcCounts, exchange.getWorkerCount());
     int[] rankOfMember = new int[groups.countMembers()];
-    Arrays.setAll(rankOfMember, member -> owners.getRank(groups.findGroup(member), 0));
+    Arrays.setAll(rankOfMember, member -> rankOfGroup[groups.findGroup(member)]);
     SortedMap<Integer, CoreCell> members = sendCores(cores, rankOfMember);
     Map<Integer, long[]> addressesByMember = new HashMap<>();
     List<GroupMerger> mergers = new ArrayList<>();
-    for (int group : owners.listGroups(exchange.getRank(), 1)) {
+    for (int group :
+        IntStream.range(0, rankOfGroup.length)
+            .filter(index -> rankOfGroup[index] == exchange.getRank())
+            .toArray()) {
       int[] firstMembers = groups.firstMembers();
       mergers.add(
           new GroupMerger(

@@ -70,6 +70,10 @@ public record PartBuilder(SnapshotLayout layout, BaseIndex base, Runnable checkA
     if (pruned != null) {
       pruned.restoreIndexes(index.program().localIndexes());
     }
+    index =
+        new CellIndex(
+            index.core(),
+            EntryCompiler.addEntryProgram(index.program(), index.core(), checkAborted));
     BuiltPart built =
         new BuiltPart(digest, inputEdgeCount, index.program().inArcs().getArcCount(), index.core());
     CellIndex.Part decoded = new CellIndex.Part(layout.countCells(), index.program());

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import io.deltaspan.engine.hierarchy.GroupOwners;
 import io.deltaspan.engine.hierarchy.simd.LaneSweep;
 import io.deltaspan.engine.hierarchy.simd.OffsetLaneSweep;
 import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
@@ -18,10 +17,6 @@ import org.jspecify.annotations.Nullable;
  * of words and then the scalar sweep. An instance belongs to one thread.
  */
 public final class CellSweeper {
-  /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
-  private static final boolean HAS_VECTOR_INTRINSICS =
-      !System.getProperty("java.vm.info", "").contains("emulated-client");
-
   /** Wide rows may take this fraction of a worker's memory, as no estimate includes them. */
   private static final int WIDE_MEMORY_DIVISOR = 8;
 
@@ -32,11 +27,11 @@ public final class CellSweeper {
 
   public CellSweeper(DistanceLayout layout) {
     this.layout = layout;
-    laneSweeps = HAS_VECTOR_INTRINSICS ? createLaneSweeps(layout) : List.of();
+    laneSweeps = LaneSweep.HAS_INTRINSICS ? createLaneSweeps(layout) : List.of();
     narrowedSweep =
-        HAS_VECTOR_INTRINSICS && layout.getWordCount() > 2 ? new NarrowedSweep(layout) : null;
+        LaneSweep.HAS_INTRINSICS && layout.getWordCount() > 2 ? new NarrowedSweep(layout) : null;
     tripleSweep =
-        HAS_VECTOR_INTRINSICS && TripleLaneSweep.isApplicable(layout)
+        LaneSweep.HAS_INTRINSICS && TripleLaneSweep.isApplicable(layout)
             ? new TripleLaneSweep(layout)
             : null;
   }
@@ -54,22 +49,22 @@ public final class CellSweeper {
 
   /** Returns how many sources one call should sweep: a multiple of the block width. */
   public static int choosePassWidth(SweepProgram program, long memoryBudgetBytes) {
-    if (!HAS_VECTOR_INTRINSICS || program.inArcs().wordCount > 1) {
-      return GroupOwners.BLOCK_WIDTH;
+    if (!LaneSweep.HAS_INTRINSICS || program.inArcs().wordCount > 1) {
+      return DistanceRows.BLOCK_WIDTH;
     }
     long inputBytes =
         memoryBudgetBytes / WIDE_MEMORY_DIVISOR
             - (long) OffsetLaneSweep.WIDE_ROW_BYTES * program.slotCount();
     long width = inputBytes / Long.BYTES / Math.max(1, program.inputCount());
     return Math.max(
-        GroupOwners.BLOCK_WIDTH,
+        DistanceRows.BLOCK_WIDTH,
         Integer.highestOneBit(Math.clamp(width, 1, OffsetLaneSweep.MAX_LANE_COUNT)));
   }
 
   /** Returns an upper bound on the bytes that sweeps of {@code program} allocate. */
   public static long estimateBytes(SweepProgram program) {
     return program.inArcs().wordCount
-            * ((long) Long.BYTES * GroupOwners.BLOCK_WIDTH * program.slotCount()
+            * ((long) Long.BYTES * DistanceRows.BLOCK_WIDTH * program.slotCount()
                 + 8L * program.getPositionCount())
         + (program.inArcs().wordCount > 1
             ? (long) TripleLaneSweep.ROW_BYTES * program.slotCount()

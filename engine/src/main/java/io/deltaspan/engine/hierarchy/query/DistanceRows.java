@@ -13,6 +13,9 @@ public final class DistanceRows {
   /** The sources that a group of the first level sweeps together. */
   public static final int BLOCK_WIDTH = 64;
 
+  /** Rows of 512 bytes use few sets of the first-level cache, which hold this many. */
+  private static final int TILE_ROW_COUNT = 48;
+
   private final DistanceLayout layout;
   private long[] distances = new long[0];
   private int rowCount;
@@ -65,6 +68,27 @@ public final class DistanceRows {
       layout.copyDistance(distances, row * width + source, column, row);
     }
     return column;
+  }
+
+  /** Returns consecutive columns. Those of one cache line cost little more than one. */
+  long[][] copyColumns(int firstSource, int count) {
+    int wordCount = getWordCount();
+    long[][] columns = new long[count][rowCount * wordCount];
+    for (int firstRow = 0; firstRow < rowCount; firstRow += TILE_ROW_COUNT) {
+      int endRow = Math.min(rowCount, firstRow + TILE_ROW_COUNT);
+      for (int word = 0; word < count * wordCount; word++) {
+        copyWords(firstSource * wordCount + word, firstRow, endRow, columns[word / wordCount]);
+      }
+    }
+    return columns;
+  }
+
+  private void copyWords(int wordInRow, int firstRow, int endRow, long[] column) {
+    int wordCount = getWordCount();
+    int word = wordInRow % wordCount;
+    for (int row = firstRow; row < endRow; row++) {
+      column[row * wordCount + word] = distances[row * width * wordCount + wordInRow];
+    }
   }
 
   /** Copies the rows of {@code origin} from {@code firstRow} on to the end of these rows. */

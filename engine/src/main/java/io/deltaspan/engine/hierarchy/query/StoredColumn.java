@@ -18,7 +18,10 @@ final class StoredColumn {
     int firstPosition = input.coreDistances().length;
     UpwardSearch search = input.upwardSearch();
     int length = search.distances().length;
-    long[] column = Arrays.copyOf(input.coreDistances(), firstPosition + 2 * length);
+    long[] column =
+        length == 0
+            ? input.coreDistances()
+            : Arrays.copyOf(input.coreDistances(), firstPosition + 2 * length);
     for (int index = 0; index < search.positions().length; index++) {
       column[firstPosition + index * wordCount] = search.positions()[index];
     }

@@ -5,10 +5,13 @@ import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.index.EntryProgram;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.WavePart;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -21,6 +24,11 @@ import java.util.stream.IntStream;
 final class WaveSweeper {
   /** The buffers take tens of MiB, which would otherwise be allocated and cleared for each cell. */
   private static final ThreadLocal<SoftReference<WaveSweeper>> INSTANCES = new ThreadLocal<>();
+
+  /** With more sources inside a cell, repeating them costs more than its entry program saves. */
+  private static final int MIN_SOURCES_PER_INSIDE_SOURCE = 4;
+
+  private static final int COLUMNS_PER_COPY = 16;
 
   private final DistanceLayout layout;
   private final CellSweeper sweeper;
@@ -83,9 +91,14 @@ final class WaveSweeper {
     }
     if (isStored) {
       WavePart part = new WavePart(width);
-      for (int source = 0; source < width; source++) {
-        SweepInput input = new SweepInput(coreRows.copyColumn(source), searches.get(source));
-        StoredColumn.appendColumn(layout, part, input, summaries.get(source));
+      for (int first = 0; first < width; first += COLUMNS_PER_COPY) {
+        int source = first;
+        for (long[] column :
+            coreRows.copyColumns(first, Math.min(COLUMNS_PER_COPY, width - first))) {
+          StoredColumn.appendColumn(
+              layout, part, new SweepInput(column, searches.get(source)), summaries.get(source));
+          source++;
+        }
       }
       outputs.add(part.toByteArray());
     }
@@ -104,27 +117,69 @@ final class WaveSweeper {
       List<UpwardSearch> searches,
       long memoryBudgetBytes,
       Runnable checkCancelled) {
-    int passWidth = CellSweeper.choosePassWidth(program, memoryBudgetBytes);
-    WavePart part = new WavePart(searches.size());
-    SweepTotals totals = new SweepTotals(searches.size());
-    for (int first = 0; first < searches.size(); first += passWidth) {
+    SweepSummary[] summaries =
+        summarizeCell(program, blocks, searches, memoryBudgetBytes, checkCancelled);
+    WavePart part = new WavePart(summaries.length);
+    SweepTotals totals = new SweepTotals(summaries.length);
+    for (int source = 0; source < summaries.length; source++) {
+      SweepSummary summary = summaries[source];
+      totals.addSummary(source, summary.reachedCount(), summary.maxDistance(), summary.sum());
+      StoredColumn.appendColumn(
+          layout, part, new SweepInput(new long[0], searches.get(source)), summary);
+    }
+    return part.toByteArray(totals.encode());
+  }
+
+  /** With an entry program, the few sources inside the cell are repeated in a pass of their own. */
+  private SweepSummary[] summarizeCell(
+      SweepProgram program,
+      List<byte[]> blocks,
+      List<UpwardSearch> searches,
+      long memoryBudgetBytes,
+      Runnable checkCancelled) {
+    int sourceCount = searches.size();
+    int[] insideSources =
+        IntStream.range(0, sourceCount)
+            .filter(source -> searches.get(source).positions().length > 0)
+            .toArray();
+    EntryProgram entry =
+        insideSources.length <= sourceCount / MIN_SOURCES_PER_INSIDE_SOURCE
+            ? program.entry()
+            : null;
+    SweepProgram sweep = entry == null ? program : entry.program();
+    List<UpwardSearch> seeds =
+        entry == null ? searches : Collections.nCopies(sourceCount, UpwardSearch.EMPTY);
+    int[] repeatedSources = entry == null ? new int[0] : insideSources;
+    DistanceRows repeatedRows = new DistanceRows(layout);
+    repeatedRows.resize(program.inputCount(), repeatedSources.length);
+    List<SweepSummary> summaries = new ArrayList<>();
+    int passWidth = CellSweeper.choosePassWidth(sweep, memoryBudgetBytes);
+    for (int first = 0, index = 0; first < sourceCount; first += passWidth) {
       checkCancelled.run();
-      int end = Math.min(searches.size(), first + passWidth);
+      int end = Math.min(sourceCount, first + passWidth);
       coreRows.resize(program.inputCount(), end - first);
       RowCodec.decodeBlocks(
           blocks.subList(first / BLOCK_WIDTH, Math.ceilDiv(end, BLOCK_WIDTH)),
           BLOCK_WIDTH,
           coreRows);
-      List<SweepSummary> summaries =
-          sweeper.sweepRows(
-              program, coreRows, searches.subList(first, end), new int[0], targetRows);
-      for (int source = first; source < end; source++) {
-        SweepSummary summary = summaries.get(source - first);
-        totals.addSummary(source, summary.reachedCount(), summary.maxDistance(), summary.sum());
-        StoredColumn.appendColumn(
-            layout, part, new SweepInput(new long[0], searches.get(source)), summary);
+      summaries.addAll(
+          sweeper.sweepRows(sweep, coreRows, seeds.subList(first, end), new int[0], targetRows));
+      for (; index < repeatedSources.length && repeatedSources[index] < end; index++) {
+        repeatedRows.setColumn(index, coreRows.copyColumn(repeatedSources[index] - first));
       }
     }
-    return part.toByteArray(totals.encode());
+    if (repeatedSources.length > 0) {
+      List<SweepSummary> repeated =
+          sweeper.sweepRows(
+              program,
+              repeatedRows,
+              Arrays.stream(repeatedSources).mapToObj(searches::get).toList(),
+              new int[0],
+              targetRows);
+      for (int index = 0; index < repeatedSources.length; index++) {
+        summaries.set(repeatedSources[index], repeated.get(index));
+      }
+    }
+    return summaries.toArray(SweepSummary[]::new);
   }
 }

@@ -28,7 +28,7 @@ public final class IntLaneSweep extends OffsetLaneSweep {
 
   private static final int LENGTH = SPECIES.length();
   static final int NARROW_LENGTH = NARROW_VECTOR_COUNT * LENGTH;
-  private static final int WIDE_LENGTH = WIDE_VECTOR_COUNT * LENGTH;
+  static final int WIDE_LENGTH = WIDE_VECTOR_COUNT * LENGTH;
   private static final int WIDE_STRIDE = WIDE_ROW_BYTES / Integer.BYTES;
 
   private static final int INFINITY_SHIFT = 30;
@@ -75,6 +75,33 @@ public final class IntLaneSweep extends OffsetLaneSweep {
     }
     Arrays.fill(offsetSums, 0);
     Arrays.fill(minOffsets, INFINITY);
+  }
+
+  /** Prepares wide rows in which lane i has the distance 0 at input {@code firstInput + i} only. */
+  void startFromInputs(SweepProgram program, int firstInput) {
+    rowStride = WIDE_STRIDE;
+    int length = FIRST_INDEX + (program.slotCount() + 1) * WIDE_STRIDE;
+    offsets = IntArrays.ensureCapacity(offsets, length, 0);
+    Arrays.fill(offsets, 0, FIRST_INDEX + program.inputCount() * WIDE_STRIDE, INFINITY);
+    Arrays.fill(offsets, length - WIDE_STRIDE, length, INFINITY);
+    // Surplus lanes repeat the last input, so that the vector width affects no selection.
+    for (int lane = 0; lane < WIDE_LENGTH; lane++) {
+      setOffset(Math.min(firstInput + lane, program.inputCount() - 1), lane, 0);
+    }
+  }
+
+  /** Returns whether, in any lane of two wide rows, tail minus head is at most {@code limit}. */
+  boolean hasDifferenceUpTo(int tailSlot, int headSlot, int limit) {
+    int tail = FIRST_INDEX + tailSlot * WIDE_STRIDE;
+    int head = FIRST_INDEX + headSlot * WIDE_STRIDE;
+    IntVector minimum = IntVector.broadcast(SPECIES, INFINITY);
+    for (int lane = 0; lane < WIDE_LENGTH; lane += LENGTH) {
+      minimum =
+          fromArray(SPECIES, offsets, tail + lane)
+              .sub(fromArray(SPECIES, offsets, head + lane))
+              .min(minimum);
+    }
+    return TYPE.cast(minimum).compare(VectorOperators.LE, limit).anyTrue();
   }
 
   @Override

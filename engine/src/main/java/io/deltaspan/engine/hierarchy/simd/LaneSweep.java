@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The vector loops cover one block each. They are short and called often, so the JIT compiler
  * reaches them early, and a block's distances are summarized while they are in the cache.
  */
-public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep, TripleLaneSweep {
+public abstract sealed class LaneSweep permits OffsetLaneSweep, WordLaneSweep {
   /** Tests set this property to run the kernels of other processors, emulated if necessary. */
   static final String VECTOR_BITS_PROPERTY = "deltaspan.vectorBits";
 
@@ -33,6 +33,8 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep, T
   static final int MIN_SOURCE_COUNT = 3;
 
   private static final long[] UNREACHABLE_WORDS = {UNREACHABLE, 0};
+
+  private final SeedQueue seeds = new SeedQueue();
 
   /** Returns the pending sources that may fit in a lane, ascending. */
   int[] selectSources(SweepTask task) {
@@ -98,11 +100,11 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep, T
   private boolean runProgram(SweepTask task, int[] sources) {
     SweepProgram program = task.program();
     int[] targets = task.targetPositions();
-    SeedQueue seeds = new SeedQueue(task, sources);
+    seeds.loadSeeds(task, sources);
     int target = 0;
     for (int from = 0; from < program.getPositionCount(); from += SweepProgram.BLOCK_LENGTH) {
       int to = Math.min(program.getPositionCount(), from + SweepProgram.BLOCK_LENGTH);
-      relaxBlock(program, Math.max(from, program.ownedCoreCount()), to, seeds);
+      relaxBlock(program, Math.max(from, program.ownedCoreCount()), to);
       if (!summarizePositions(program, from, to)) {
         return false;
       }
@@ -113,11 +115,11 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, PairLaneSweep, T
     return true;
   }
 
-  private void relaxBlock(SweepProgram program, int from, int to, SeedQueue seeds) {
+  private void relaxBlock(SweepProgram program, int from, int to) {
     int infinitySlot = program.slotCount();
     int seedSlot = infinitySlot + 1;
     int start = from;
-    for (int position = from; position < to; position++) {
+    for (int position = from; position < to && !seeds.isEmpty(); position++) {
       int firstLane = seeds.getFirstLane(position);
       if (firstLane != SeedQueue.NONE) {
         relaxPositions(program, start, position, infinitySlot);

@@ -6,7 +6,6 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import static jdk.incubator.vector.DoubleVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.LT;
 
-import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.SweepSummary;
 import io.deltaspan.engine.hierarchy.query.SweepTask;
 import io.deltaspan.format.DistanceLayout;
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A larger sum may be inexact, but loses to every sum below 2^52. A lane is therefore accepted
  * if its largest distance is below 2^52 (journal/exact-sweep.md).
  */
-public final class PairLaneSweep extends LaneSweep {
+public final class PairLaneSweep extends WordLaneSweep {
   private static final VectorSpecies<Double> SPECIES = VectorSpecies.of(double.class, SHAPE);
   private static final VectorSpecies<Long> LONG_SPECIES = VectorSpecies.of(long.class, SHAPE);
 
@@ -71,8 +70,12 @@ public final class PairLaneSweep extends LaneSweep {
   /** The value of 1 in a high. */
   private final double highUnit;
 
+  /** Of the current pass: all lanes, or one vector for few sources. */
+  private int laneCount;
+
   private double[] pairs = new double[0];
   private final int[] vertexKeys = new int[SweepProgram.BLOCK_LENGTH];
+  private final int[] rowOffsets = new int[SweepProgram.BLOCK_LENGTH];
   private final long[] reachedCounts = new long[LANE_COUNT];
   private final long[] minDistances = new long[LANE_COUNT];
   private final long[] maxDistances = new long[LANE_COUNT];
@@ -102,9 +105,10 @@ public final class PairLaneSweep extends LaneSweep {
 
   @Override
   void prepareLanes(SweepTask task, int[] sources, int slotCount) {
+    laneCount = sources.length <= LENGTH ? LENGTH : LANE_COUNT;
     pairs =
         DoubleArrays.ensureCapacity(
-            pairs, FIRST_INDEX + Math.multiplyExact(slotCount, ROW_LENGTH), 0);
+            pairs, FIRST_INDEX + Math.multiplyExact(slotCount, 2 * laneCount), 0);
     for (long[] summary :
         List.of(reachedCounts, maxDistances, checksums, topSums, highSums, lowSums)) {
       Arrays.fill(summary, 0);
@@ -112,8 +116,8 @@ public final class PairLaneSweep extends LaneSweep {
     Arrays.fill(minDistances, UNREACHABLE);
   }
 
-  private static int locateHigh(int slot, int lane) {
-    return FIRST_INDEX + slot * ROW_LENGTH + lane + (lane & -LENGTH);
+  private int locateHigh(int slot, int lane) {
+    return FIRST_INDEX + slot * 2 * laneCount + lane + (lane & -LENGTH);
   }
 
   @Override
@@ -126,20 +130,7 @@ public final class PairLaneSweep extends LaneSweep {
   }
 
   @Override
-  void loadRow(DistanceRows coreRows, int slot, int[] sources) {
-    for (int lane = 0; lane < sources.length; lane++) {
-      loadDistance(slot, lane, coreRows.getArray(), slot * coreRows.getWidth() + sources[lane]);
-    }
-  }
-
-  @Override
-  void storeRow(int slot, DistanceRows targetRows, int row, int[] sources) {
-    for (int lane = 0; lane < sources.length; lane++) {
-      storeDistance(slot, lane, targetRows.getArray(), row * targetRows.getWidth() + sources[lane]);
-    }
-  }
-
-  private void storeDistance(int slot, int lane, long[] output, int index) {
+  void storeDistance(int slot, int lane, long[] output, int index) {
     int high = locateHigh(slot, lane);
     boolean isReached = pairs[high] < Double.POSITIVE_INFINITY;
     long low = isReached ? (long) (pairs[high + LENGTH] / LOW_UNIT) : 0;
@@ -147,9 +138,43 @@ public final class PairLaneSweep extends LaneSweep {
     output[2 * index + 1] = low & WORD_MASK;
   }
 
-  /** Has no helper methods, since the JIT compiler boxes vectors if it does not inline one. */
   @Override
   void relaxPositions(SweepProgram program, int from, int to, int initialSlot) {
+    if (laneCount == LENGTH) {
+      relaxNarrowRows(program, from, to, initialSlot);
+    } else {
+      relaxWideRows(program, from, to, initialSlot);
+    }
+  }
+
+  private void relaxNarrowRows(SweepProgram program, int from, int to, int initialSlot) {
+    double[] rows = pairs;
+    int[] starts = program.inArcs().starts;
+    int[] arcs = program.inArcs().arcs;
+    long[] weights = program.inArcs().getWeightWords();
+    for (int position = from; position < to; position++) {
+      int row = FIRST_INDEX + initialSlot * 2 * LENGTH;
+      DoubleVector minHigh = fromArray(SPECIES, rows, row);
+      DoubleVector minLow = fromArray(SPECIES, rows, row + LENGTH);
+      int end = 2 * starts[position + 1];
+      for (int index = 2 * starts[position]; index < end; index += 2) {
+        row = FIRST_INDEX + arcs[index] * 2 * LENGTH;
+        DoubleVector high = fromArray(SPECIES, rows, row).add((double) weights[index]);
+        DoubleVector low =
+            fromArray(SPECIES, rows, row + LENGTH).add((double) weights[index + 1] * LOW_UNIT);
+        VectorMask<Double> isLess = high.sub(minHigh).compare(LT, TYPE.cast(minLow).sub(low));
+        minHigh = TYPE.cast(minHigh).blend(high, isLess);
+        minLow = TYPE.cast(minLow).blend(low, isLess);
+      }
+      row = FIRST_INDEX + program.slots()[position] * 2 * LENGTH;
+      DoubleVector carry = TYPE.cast(minLow).add(CARRY_BIAS).sub(CARRY_BIAS);
+      carry.add(minHigh).intoArray(rows, row);
+      TYPE.cast(minLow).sub(carry).intoArray(rows, row + LENGTH);
+    }
+  }
+
+  /** Has no helper methods, since the JIT compiler boxes vectors if it does not inline one. */
+  private void relaxWideRows(SweepProgram program, int from, int to, int initialSlot) {
     double[] rows = pairs;
     int[] starts = program.inArcs().starts;
     int[] arcs = program.inArcs().arcs;
@@ -266,9 +291,10 @@ public final class PairLaneSweep extends LaneSweep {
     int[] localIndexes = program.localIndexes();
     for (int position = from; position < to; position++) {
       vertexKeys[position - from] = DistanceChecksum.getVertexKey(localIndexes[position]);
+      rowOffsets[position - from] = program.slots()[position] * 2 * laneCount;
     }
-    for (int lane = 0; lane < LANE_COUNT; lane += LENGTH) {
-      summarizeVector(program.slots(), from, to, lane);
+    for (int lane = 0; lane < laneCount; lane += LENGTH) {
+      summarizeVector(from, to, lane);
     }
     if (to % FLUSH_INTERVAL == 0 || to == localIndexes.length) {
       flushSums((to - 1) % FLUSH_INTERVAL + 1);
@@ -276,7 +302,7 @@ public final class PairLaneSweep extends LaneSweep {
     return true;
   }
 
-  private void summarizeVector(int[] slots, int from, int to, int lane) {
+  private void summarizeVector(int from, int to, int lane) {
     double[] rows = pairs;
     int firstIndex = locateHigh(0, lane);
     DoubleVector zero = DoubleVector.zero(SPECIES);
@@ -292,7 +318,7 @@ public final class PairLaneSweep extends LaneSweep {
     LongVector highSum = LongVector.fromArray(LONG_SPECIES, highSums, lane);
     LongVector lowSum = LongVector.fromArray(LONG_SPECIES, lowSums, lane);
     for (int position = from; position < to; position++) {
-      int index = firstIndex + slots[position] * ROW_LENGTH;
+      int index = firstIndex + rowOffsets[position - from];
       DoubleVector storedHigh = fromArray(SPECIES, rows, index);
       DoubleVector storedSum = storedHigh.add(fromArray(SPECIES, rows, index + LENGTH));
       VectorMask<Double> isReached = storedHigh.compare(LT, infinity);
@@ -322,7 +348,7 @@ public final class PairLaneSweep extends LaneSweep {
    * Removes the biases of {@code positionCount} positions from the sums, and moves their carries.
    */
   private void flushSums(int positionCount) {
-    for (int lane = 0; lane < LANE_COUNT; lane++) {
+    for (int lane = 0; lane < laneCount; lane++) {
       long low = lowSums[lane] - positionCount * Double.doubleToRawLongBits(LOW_BIAS);
       long high =
           highSums[lane] - positionCount * Double.doubleToRawLongBits(LIMIT) + (low >> WORD_BITS);

@@ -2,6 +2,7 @@ package io.deltaspan.engine.hierarchy.simd;
 
 import io.deltaspan.engine.hierarchy.query.SweepTask;
 import io.deltaspan.engine.hierarchy.query.UpwardSearch;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -11,25 +12,37 @@ import java.util.Arrays;
 final class SeedQueue {
   static final int NONE = -1;
 
-  private final UpwardSearch[] searches;
+  private UpwardSearch[] searches = new UpwardSearch[0];
 
   /** By lane: the index of its next seed in its search, whose positions descend. */
-  private final int[] indexes;
+  private int[] indexes = new int[0];
 
-  private final int[] firstLanes;
-  private final int[] nextLanes;
+  private int[] firstLanes = new int[0];
+  private int[] nextLanes = new int[0];
+  private boolean isEmpty;
 
-  SeedQueue(SweepTask task, int[] sources) {
+  /** Replaces the content with the seeds of a pass. */
+  void loadSeeds(SweepTask task, int[] sources) {
+    isEmpty =
+        Arrays.stream(sources)
+            .allMatch(source -> task.upwardSearches().get(source).positions().length == 0);
+    if (isEmpty) {
+      return;
+    }
     searches = new UpwardSearch[sources.length];
     indexes = new int[sources.length];
     nextLanes = new int[sources.length];
-    firstLanes = new int[task.program().getPositionCount()];
-    Arrays.fill(firstLanes, NONE);
+    firstLanes = IntArrays.grow(firstLanes, task.program().getPositionCount(), 0);
+    Arrays.fill(firstLanes, 0, task.program().getPositionCount(), NONE);
     for (int lane = 0; lane < sources.length; lane++) {
       searches[lane] = task.upwardSearches().get(sources[lane]);
       indexes[lane] = searches[lane].positions().length;
       advanceLane(lane);
     }
+  }
+
+  boolean isEmpty() {
+    return isEmpty;
   }
 
   int getFirstLane(int position) {

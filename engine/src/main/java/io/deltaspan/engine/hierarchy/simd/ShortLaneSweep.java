@@ -154,20 +154,10 @@ public final class ShortLaneSweep extends OffsetLaneSweep {
   private boolean computeShifts(SweepProgram program) {
     int inputCount = program.inputCount();
     shifts = new int[inputCount + 1];
-    if (inputCount > ownedCoreCount) {
-      Arrays.fill(shifts, ownedCoreCount, inputCount, UNUSED);
-      lowerShifts(program.inArcs().arcs, ownedCoreCount, inputCount - ownedCoreCount);
-    }
+    int[] minWeights = program.inArcs().getMinWeights(ownedCoreCount, inputCount);
+    System.arraycopy(minWeights, 0, shifts, ownedCoreCount, minWeights.length);
     return Arrays.stream(shifts)
         .allMatch(shift -> shift == UNUSED || shift <= SweepArcs.MAX_NARROW_WEIGHT - INFINITY);
-  }
-
-  private void lowerShifts(int[] arcs, int firstMirror, int mirrorCount) {
-    for (int index = 0; index < arcs.length; index += 2) {
-      if (Integer.compareUnsigned(arcs[index] - firstMirror, mirrorCount) < 0) {
-        shifts[arcs[index]] = Math.min(shifts[arcs[index]], arcs[index + 1]);
-      }
-    }
   }
 
   private long shiftDistance(int slot, long distance) {

@@ -7,7 +7,6 @@ import static jdk.incubator.vector.LongVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.LT;
 
-import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.SweepSummary;
 import io.deltaspan.engine.hierarchy.query.SweepTask;
 import io.deltaspan.format.DistanceLayout;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * distance as three integer words, of which the last is zero in a layout of two. Only a vertex
  * needs a carry. Rounding and summaries are scalar (journal/exact-sums.md).
  */
-public final class TripleLaneSweep extends LaneSweep {
+public final class TripleLaneSweep extends WordLaneSweep {
   private static final VectorSpecies<Long> SPECIES = SHAPE.withLanes(long.class);
 
   /** Prevents boxing, as in {@link IntLaneSweep}. */
@@ -92,25 +91,12 @@ public final class TripleLaneSweep extends LaneSweep {
     }
   }
 
-  private void storeDistance(int slot, int lane, long[] output, int index) {
+  @Override
+  void storeDistance(int slot, int lane, long[] output, int index) {
     int offset = slot * ROW_LENGTH + lane;
     output[index * wordCount] = words[offset] == INFINITY ? UNREACHABLE : words[offset];
     for (int word = 1; word < wordCount; word++) {
       output[index * wordCount + word] = words[offset + word * LANE_COUNT];
-    }
-  }
-
-  @Override
-  void loadRow(DistanceRows coreRows, int slot, int[] sources) {
-    for (int lane = 0; lane < sources.length; lane++) {
-      loadDistance(slot, lane, coreRows.getArray(), slot * coreRows.getWidth() + sources[lane]);
-    }
-  }
-
-  @Override
-  void storeRow(int slot, DistanceRows targetRows, int row, int[] sources) {
-    for (int lane = 0; lane < sources.length; lane++) {
-      storeDistance(slot, lane, targetRows.getArray(), row * targetRows.getWidth() + sources[lane]);
     }
   }
 

@@ -1,0 +1,95 @@
+package io.deltaspan.engine.hierarchy.build;
+
+import io.deltaspan.engine.hierarchy.CoreCell;
+import io.deltaspan.engine.hierarchy.simd.EntryArcSelector;
+import io.deltaspan.format.index.EntryProgram;
+import io.deltaspan.format.index.SweepArcs;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.snapshot.CellLayout;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/** Adds an {@link EntryProgram} to a cell's program where that pays (journal/entry-arcs.md). */
+public final class EntryCompiler {
+  /** The selection's time per vertex grows with the inputs: about 1 µs per 1,000. */
+  private static final int MAX_INPUT_COUNT = 4096;
+
+  private EntryCompiler() {}
+
+  /** Integers are swept ten times faster than exact sums, and would repay it only after 50 runs. */
+  public static SweepProgram addEntryProgram(
+      SweepProgram program, CoreCell core, Runnable checkAborted) {
+    int wordCount = program.inArcs().wordCount;
+    if (wordCount == 1
+        || wordCount > EntryArcSelector.MAX_WORD_COUNT
+        || program.inputCount() > MAX_INPUT_COUNT) {
+      return program;
+    }
+    BitSet selectedArcs =
+        EntryArcSelector.selectArcs(program, listCoreArcs(program, core), checkAborted);
+    SweepProgram ordered = orderPositions(program, selectedArcs);
+    return program.withEntry(
+        EntryProgram.create(
+            program, selectedArcs, ordered.localIndexes(), ordered.slots(), ordered.slotCount()));
+  }
+
+  /** Returns the core's arcs between inputs, by head. Those of ghosts leave the cell. */
+  private static SweepArcs listCoreArcs(SweepProgram program, CoreCell core) {
+    int[][] ends = {core.sources(), core.targets()};
+    // Arc 2i + 1 is the reverse of edge i.
+    int[] arcs =
+        IntStream.range(0, 2 * ends[0].length)
+            .filter(arc -> arc % 2 == 0 || !program.isDirected())
+            .filter(arc -> Math.max(ends[0][arc / 2], ends[1][arc / 2]) < program.inputCount())
+            .toArray();
+    int[] starts = new int[program.inputCount() + 1];
+    for (int arc : arcs) {
+      starts[ends[1 - arc % 2][arc / 2]]++;
+    }
+    for (int input = 1; input < starts.length; input++) {
+      starts[input] += starts[input - 1];
+    }
+    int wordCount = core.wordCount();
+    int[] tails = new int[arcs.length];
+    long[] weights = new long[arcs.length * wordCount];
+    for (int arc : arcs) {
+      int index = --starts[ends[1 - arc % 2][arc / 2]];
+      tails[index] = ends[arc % 2][arc / 2];
+      System.arraycopy(core.weights(), arc / 2 * wordCount, weights, index * wordCount, wordCount);
+    }
+    return new SweepArcs(starts, tails, weights, wordCount);
+  }
+
+  /** Compiles the selected arcs as a cell whose local indexes are the positions of the program. */
+  private static SweepProgram orderPositions(SweepProgram program, BitSet selectedArcs) {
+    int positionCount = program.getPositionCount();
+    int coreCount = program.ownedCoreCount();
+    int[] positionOfSlot = new int[program.slotCount()];
+    Arrays.setAll(
+        positionOfSlot, slot -> slot < coreCount ? slot : slot - coreCount + positionCount);
+    // The order of contraction is the reverse of the sweep's.
+    int[] order = new int[positionCount - coreCount];
+    int[] starts = new int[order.length + 1];
+    int[] tails = new int[selectedArcs.cardinality()];
+    int start = tails.length;
+    starts[order.length] = start;
+    SweepArcs whole = program.inArcs();
+    for (int position = coreCount; position < positionCount; position++) {
+      for (int arc = whole.starts[position]; arc < whole.starts[position + 1]; arc++) {
+        if (selectedArcs.get(arc)) {
+          tails[--start] = positionOfSlot[whole.getSlot(arc)];
+        }
+      }
+      positionOfSlot[program.slots()[position]] = position;
+      order[positionCount - 1 - position] = position;
+      starts[positionCount - 1 - position] = start;
+    }
+    Arcs arcs = new Arcs(starts, tails, new long[tails.length]);
+    int[] mirrors = new int[program.inputCount() - coreCount];
+    return SweepCompiler.compileProgram(
+        new CellLayout(0, 0, positionCount, positionCount, mirrors, new long[0]),
+        false,
+        new ContractedCell(order, arcs, arcs, new int[0], new int[0], new long[0], 1));
+  }
+}

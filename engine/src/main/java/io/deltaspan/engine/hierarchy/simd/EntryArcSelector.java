@@ -1,0 +1,129 @@
+package io.deltaspan.engine.hierarchy.simd;
+
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.index.SweepArcs;
+import io.deltaspan.format.index.SweepProgram;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Selects the <em>entry arcs</em> of a cell: those on a shortest path from one of its inputs. A
+ * source outside the cell needs no others, and on roads they are half of the arcs
+ * (journal/entry-arcs.md).
+ *
+ * <p>The selection is a sweep with each input as a source, on weights that are rounded down to fit
+ * in 32-bit lanes. Each arc of a path loses less than 1, so an arc is retained if it is tight
+ * within the number of arcs of the longest path.
+ */
+public final class EntryArcSelector {
+  /** A weight of more words may exceed a double. */
+  public static final int MAX_WORD_COUNT = 16;
+
+  /** Rounded distances stay below this, and so below the lanes' infinity. */
+  private static final double MAX_ROUNDED_DISTANCE = 1 << 29;
+
+  /** Exceeds the relative error of an approximated weight. */
+  private static final double ROUNDING_SLACK = 1 + 0x1p-40;
+
+  private static final int CORE_ROUND_COUNT = 6;
+
+  private final SweepProgram rounded;
+
+  /** Relaxes the arcs between the inputs, which are rounded up. */
+  private final SweepProgram core;
+
+  private final IntLaneSweep lanes = new IntLaneSweep();
+  private final BitSet selected = new BitSet();
+  private int margin;
+
+  private EntryArcSelector(SweepProgram program, SweepArcs coreArcs) {
+    SweepArcs arcs = program.inArcs();
+    double[] lengths = new double[program.slotCount()];
+    int[] depths = new int[program.slotCount()];
+    double maxLength = 1;
+    for (int position = program.ownedCoreCount();
+        position < program.getPositionCount();
+        position++) {
+      double length = 0;
+      int depth = 0;
+      for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
+        length = Math.max(length, lengths[arcs.getSlot(arc)] + approximateWeight(arcs, arc));
+        depth = Math.max(depth, depths[arcs.getSlot(arc)] + 1);
+      }
+      lengths[program.slots()[position]] = length;
+      depths[program.slots()[position]] = depth;
+      maxLength = Math.max(maxLength, length);
+      // The approximation of a weight may round up, which at most doubles its error.
+      margin = Math.max(margin, 2 * depth);
+    }
+    double scale = MAX_ROUNDED_DISTANCE / maxLength;
+    rounded = program.replaceArcs(roundWeights(arcs, weight -> Math.floor(weight * scale)));
+    int[] inputs = IntStream.range(0, program.inputCount()).toArray();
+    SweepArcs roundedCore =
+        roundWeights(coreArcs, weight -> Math.ceil(weight * scale * ROUNDING_SLACK));
+    core =
+        new SweepProgram(0, inputs.length, inputs.length, inputs, inputs, roundedCore, roundedCore);
+  }
+
+  private static SweepArcs roundWeights(SweepArcs arcs, DoubleUnaryOperator rounding) {
+    long[] weights = new long[arcs.getArcCount()];
+    Arrays.setAll(weights, arc -> (long) rounding.applyAsDouble(approximateWeight(arcs, arc)));
+    return new SweepArcs(
+        arcs.starts, IntStream.range(0, weights.length).map(arcs::getSlot).toArray(), weights);
+  }
+
+  /**
+   * Returns the indexes of the entry arcs among {@code program.inArcs()}.
+   *
+   * @param coreArcs by input, the arcs that enter it from other inputs
+   */
+  public static BitSet selectArcs(SweepProgram program, SweepArcs coreArcs, Runnable checkAborted) {
+    EntryArcSelector selector = new EntryArcSelector(program, coreArcs);
+    for (int first = 0; first < program.inputCount(); first += IntLaneSweep.WIDE_LENGTH) {
+      checkAborted.run();
+      selector.runPass(first);
+    }
+    return selector.selected;
+  }
+
+  /** Returns a weight in the unit of its last word. */
+  private static double approximateWeight(SweepArcs arcs, int arc) {
+    double weight = (double) arcs.getWeight(arc);
+    for (int word = 1; word < arcs.wordCount; word++) {
+      weight =
+          weight * (1L << DistanceLayout.WORD_BITS)
+              + (double) arcs.getWeightWords()[arc * arcs.wordCount + word];
+    }
+    return weight;
+  }
+
+  private void runPass(int firstInput) {
+    lanes.startFromInputs(rounded, firstInput);
+    // Bellman-Ford in alternating directions. Any upper bounds are valid; smaller ones select less.
+    for (int round = 0; round < CORE_ROUND_COUNT; round++) {
+      for (int index = 0; index < core.inputCount(); index++) {
+        int input = round % 2 == 0 ? index : core.inputCount() - 1 - index;
+        lanes.relaxWideRows(core, input, input + 1, input);
+      }
+    }
+    SweepArcs arcs = rounded.inArcs();
+    for (int from = rounded.ownedCoreCount(), to; from < rounded.getPositionCount(); from = to) {
+      to = Math.min(rounded.getPositionCount(), (from | (SweepProgram.BLOCK_LENGTH - 1)) + 1);
+      lanes.relaxWideRows(rounded, from, to, rounded.slotCount());
+      // The tails keep their slots until the end of the block.
+      for (int position = from; position < to; position++) {
+        for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
+          if (!selected.get(arc)
+              && lanes.hasDifferenceUpTo(
+                  arcs.getSlot(arc),
+                  rounded.slots()[position],
+                  margin - (int) arcs.getWeight(arc))) {
+            selected.set(arc);
+          }
+        }
+      }
+    }
+  }
+}
