@@ -22,7 +22,16 @@ public interface ReplicatedLog extends AutoCloseable {
    * @param verifiedAddresses the voters whose files hold every entry committed before the check
    * @param changing whether a change of voters is in progress, so that two majorities may be needed
    */
-  record VoterCheck(List<String> addresses, List<String> verifiedAddresses, boolean changing) {}
+  record VoterCheck(List<String> addresses, List<String> verifiedAddresses, boolean changing) {
+    /**
+     * Returns how many verified voters count towards {@code voterCount}: one fewer during a change,
+     * when an election may need more than a majority of that number.
+     */
+    public int countRedundantVoters(int voterCount) {
+      boolean isInTransition = changing || addresses.size() > voterCount;
+      return Math.min(verifiedAddresses.size(), isInTransition ? voterCount - 1 : voterCount);
+    }
+  }
 
   /**
    * The outcome of {@link #rebuildLog}.

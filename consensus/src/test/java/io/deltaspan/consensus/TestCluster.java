@@ -300,9 +300,7 @@ final class TestCluster implements AutoCloseable {
   boolean hasFullRedundancy() {
     return findLeader()
         .map(leader -> leader.log().checkVoters().exceptionally(_ -> null).join())
-        .filter(check -> !check.changing() && check.verifiedAddresses().size() == 5)
-        // As in the cluster's status, five of six voters, between the steps of a change, are not.
-        .filter(check -> check.addresses().size() == 5)
+        .filter(check -> check.countRedundantVoters(5) == 5)
         .isPresent();
   }
 

@@ -128,7 +128,7 @@ public final class ControlNode implements AutoCloseable {
             leader::getSeedAddresses,
             leaderService.getState(),
             leaderService,
-            spaceProvider);
+            spaceProvider.andThen(_ -> store.getDiskMonitor().runWriteHook()));
     leaderService.start(log);
     agent.start(log, tasks);
   }

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HalfBrokenMachineTest {
-  private static final int NODE_COUNT = 7;
+  private static final int CLUSTER_SIZE = 7;
 
   @TempDir Path directory;
   private final CompletableFuture<Boolean> recovery = new CompletableFuture<>();
@@ -47,7 +47,7 @@ class HalfBrokenMachineTest {
             usual.maxRetryDelay(),
             Duration.ofSeconds(2),
             usual.inventoryInterval());
-    cluster = TestCluster.start(directory, NODE_COUNT, 2, timings);
+    cluster = TestCluster.start(directory, CLUSTER_SIZE, 2, timings);
     snapshot = cluster.loadSnapshot("roads");
     leader = cluster.getLeaderIndex();
   }
@@ -63,7 +63,7 @@ class HalfBrokenMachineTest {
     List<String> voters = cluster.getControlPlane().getClusterView().voterAddresses();
     List<String> reached =
         voters.stream().filter(address -> !address.equals(getAddress(leader))).limit(2).toList();
-    IntStream.range(0, NODE_COUNT)
+    IntStream.range(0, CLUSTER_SIZE)
         .filter(index -> !reached.contains(getAddress(index)))
         .forEach(this::cutFromLeader);
 
@@ -76,7 +76,7 @@ class HalfBrokenMachineTest {
 
   @Test
   void servesANodeThatCannotReachTheLeader() {
-    int other = (leader + 1) % NODE_COUNT;
+    int other = (leader + 1) % CLUSTER_SIZE;
     cutFromLeader(other);
 
     assertThat(cluster.getNode(other).control().getControlPlane().getSnapshot("roads").name())
@@ -88,7 +88,7 @@ class HalfBrokenMachineTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void writesAroundAHungDiskAndReturnsTheCopiesOnceItRecovers(boolean isLeader) {
-    int index = isLeader ? leader : (leader + 1) % NODE_COUNT;
+    int index = isLeader ? leader : (leader + 1) % CLUSTER_SIZE;
     cluster.getNode(index).store().getDiskMonitor().setWriteHook(recovery::join);
 
     JobRecord job = runQuery();
@@ -110,7 +110,7 @@ class HalfBrokenMachineTest {
 
   @Test
   void excludesNoNodeWhenAllDisksAreSlow() {
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       cluster
           .getNode(index)
           .store()

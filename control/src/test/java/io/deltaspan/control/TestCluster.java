@@ -172,6 +172,7 @@ final class TestCluster implements AutoCloseable {
     node.endpoint().close();
     node.control().close();
     node.executor().close();
+    waitUntil("its writes have ended", () -> !node.store().getDiskMonitor().hasPendingWrite());
   }
 
   /** Replaces the directory of a stopped node with an empty one. */

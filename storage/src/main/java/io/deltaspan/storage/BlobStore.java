@@ -104,7 +104,13 @@ public final class BlobStore {
   private void writeFile(BlobId id, byte[] content) {
     try {
       diskMonitor.timeWrite(
-          content.length, () -> BlobFile.writeBlob(resolveFile(id, ""), id, content));
+          content.length,
+          () -> {
+            if (!Files.isDirectory(directory)) {
+              DurableFiles.createDirectories(directory);
+            }
+            BlobFile.writeBlob(resolveFile(id, ""), id, content);
+          });
       unreadableBlobs.removeBlob(id);
       blobs.addBlob(id);
       if (damagedBlobs.removeBlob(id)) {

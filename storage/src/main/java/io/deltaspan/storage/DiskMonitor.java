@@ -28,6 +28,9 @@ public final class DiskMonitor {
   /** The time per byte, at 20 MB/s, that is not counted as a delay. */
   public static final long NANOS_PER_BYTE = 50;
 
+  /** Names a file that holds the milliseconds to add to each write; for fault tests. */
+  public static final String DELAY_PROPERTY = "deltaspan.diskDelay";
+
   private static final int TEST_BYTES = 64 << 10;
 
   private final Path directory;
@@ -36,7 +39,8 @@ public final class DiskMonitor {
   private long writeCount;
   private long writtenBytes;
   private long maxDelayNanos;
-  private volatile Runnable writeHook = () -> {};
+  private volatile Runnable writeHook =
+      InjectedDiskDelay.fromFile(System.getProperty(DELAY_PROPERTY));
 
   DiskMonitor(Path directory) {
     this.directory = directory;
@@ -45,6 +49,11 @@ public final class DiskMonitor {
   /** Runs {@code hook} within each write; fault tests block in it. */
   public void setWriteHook(Runnable hook) {
     writeHook = hook;
+  }
+
+  /** Applies the injected faults to a write of another component. */
+  public void runWriteHook() {
+    writeHook.run();
   }
 
   /** Runs a write that makes {@code sizeBytes} durable, or none. */
@@ -56,9 +65,6 @@ public final class DiskMonitor {
     boolean succeeded = false;
     try {
       writeHook.run();
-      if (!Files.isDirectory(directory)) {
-        DurableFiles.createDirectories(directory);
-      }
       write.run();
       succeeded = true;
     } finally {
@@ -83,6 +89,10 @@ public final class DiskMonitor {
     timeWrite(
         durable ? TEST_BYTES : 0,
         () -> {
+          if (Files.notExists(directory)) {
+            // The next blob write creates it again.
+            return;
+          }
           Path file = Files.createTempFile(directory, null, DurableFiles.TEMPORARY_SUFFIX);
           try {
             if (durable) {
@@ -106,6 +116,10 @@ public final class DiskMonitor {
             .reduce(maxDelayNanos, Math::max);
     maxDelayNanos = 0;
     return delayNanos;
+  }
+
+  public synchronized boolean hasPendingWrite() {
+    return !pendingWrites.isEmpty();
   }
 
   public synchronized Counters getCounters() {

@@ -141,12 +141,14 @@ final class FaultInjector {
       case LOST_LOG -> nodes.forEach(DiskFaults::deleteLog);
       case PAUSE -> FaultyCluster.pauseNodes(nodes, sustainFault);
       case SLOW_LINKS ->
-          impairLinks(createRules(nodes, others, 50 + faultRandom.nextInt(900)), sustainFault);
+          cluster.impairLinks(
+              FaultyCluster.createRules(nodes, others, 50 + faultRandom.nextInt(900)),
+              sustainFault);
       case ONE_WAY_CUT ->
-          impairLinks(
+          cluster.impairLinks(
               faultRandom.nextBoolean()
-                  ? createRules(nodes, others, 0)
-                  : createRules(others, nodes, 0),
+                  ? FaultyCluster.createRules(nodes, others, 0)
+                  : FaultyCluster.createRules(others, nodes, 0),
               sustainFault);
       case PAIR_CUT ->
           cutLinks(
@@ -154,6 +156,22 @@ final class FaultInjector {
               List.of(others.get(faultRandom.nextInt(others.size()))),
               sustainFault);
       case ISOLATION -> cutLinks(nodes, others, sustainFault);
+      case PARTIAL_ISOLATION -> {
+        List<LocalNode> reached =
+            cluster.selectNodes(ClusterStatus.Node::voter).stream()
+                .filter(others::contains)
+                .limit(2)
+                .toList();
+        cutLinks(
+            nodes, others.stream().filter(node -> !reached.contains(node)).toList(), sustainFault);
+      }
+      case SLOW_DISK -> cluster.delayDisks(nodes, 300 + faultRandom.nextInt(900), sustainFault);
+      case HUNG_DISK -> cluster.delayDisks(nodes, Long.MAX_VALUE, sustainFault);
+      case LIMITED_BANDWIDTH ->
+          limitLinks(nodes, "bytesPerSecond=" + (500_000 << faultRandom.nextInt(5)), sustainFault);
+      case PACKET_LOSS ->
+          limitLinks(nodes, "lossPercent=" + faultRandom.nextInt(5, 21), sustainFault);
+      case DROPPED_CONNECTIONS -> cluster.dropConnections();
       case ADD_AND_DRAIN -> cluster.replaceNode(nodes.getFirst(), () -> {});
       default -> throw new IllegalArgumentException(kind + " is not a fault of one machine");
     }
@@ -176,23 +194,12 @@ final class FaultInjector {
 
   private void cutLinks(
       List<LocalNode> firstSide, List<LocalNode> secondSide, Runnable sustainFault) {
-    impairLinks(
-        createRules(firstSide, secondSide, 0),
-        () -> impairLinks(createRules(secondSide, firstSide, 0), sustainFault));
+    cluster.impairLinks(FaultyCluster.createCut(firstSide, secondSide), sustainFault);
   }
 
-  private void impairLinks(List<LinkRule> rules, Runnable sustainFault) {
-    cluster.addLinkRules(rules);
-    sustainFault.run();
-    cluster.removeLinkRules(rules);
-  }
-
-  private static List<LinkRule> createRules(
-      List<LocalNode> sources, List<LocalNode> targets, int delayMillis) {
-    return sources.stream()
-        .flatMap(
-            source -> targets.stream().map(target -> new LinkRule(source, target, delayMillis)))
-        .toList();
+  private void limitLinks(List<LocalNode> nodes, String line, Runnable sustainFault) {
+    cluster.impairLinks(
+        nodes.stream().map(node -> new LinkRule(node, line)).toList(), sustainFault);
   }
 
   /** Waits for five voters and three copies of everything; returns whether they were restored. */

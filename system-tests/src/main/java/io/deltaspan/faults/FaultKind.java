@@ -27,7 +27,13 @@ enum FaultKind {
   CATALOG_GROWTH,
   LOSS_AFTER_LOST_LOG,
   LOSS_AFTER_VOTER_CHANGE,
-  LOSS_DURING_MOVE;
+  LOSS_DURING_MOVE,
+  SLOW_DISK,
+  HUNG_DISK,
+  LIMITED_BANDWIDTH,
+  PACKET_LOSS,
+  DROPPED_CONNECTIONS,
+  PARTIAL_ISOLATION;
 
   /** Returns all kinds, without {@link #FULL_DISK} on a host that lacks prlimit(1). */
   static List<FaultKind> listSupportedKinds() {

@@ -10,6 +10,7 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.server.NodeServer;
+import io.deltaspan.storage.DiskMonitor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A local cluster whose processes and links can be impaired. One node is a stopped spare. */
 final class FaultyCluster implements AutoCloseable {
@@ -36,8 +38,13 @@ final class FaultyCluster implements AutoCloseable {
   private static final int VOTER_COUNT = 5;
   private static final long HEAP_BYTES = 512L << 20;
 
-  /** Delays what {@code source} sends to {@code target}, or blocks it if the delay is 0. */
-  record LinkRule(LocalNode source, LocalNode target, int delayMillis) {}
+  /** A line of the {@code LinkFaults} file of {@code source}. */
+  record LinkRule(LocalNode source, String line) {
+    /** Delays what {@code source} sends to {@code target}, or blocks it if the delay is 0. */
+    LinkRule(LocalNode source, LocalNode target, int delayMillis) {
+      this(source, target.getAddress() + (delayMillis > 0 ? " " + delayMillis : ""));
+    }
+  }
 
   private final LocalCluster cluster;
   private final DeltaspanClient statusClient;
@@ -130,7 +137,8 @@ final class FaultyCluster implements AutoCloseable {
     cluster.setExtraJavaOptions(
         List.of(
             "-XX:TieredStopAtLevel=1",
-            "-D" + NodeServer.LINK_FAULTS_PROPERTY + "=" + getLinkFile(node)));
+            "-D" + NodeServer.LINK_FAULTS_PROPERTY + "=" + getLinkFile(node),
+            "-D" + DiskMonitor.DELAY_PROPERTY + "=" + getDiskDelayFile(node)));
     cluster.startNode(node);
   }
 
@@ -161,14 +169,30 @@ final class FaultyCluster implements AutoCloseable {
     }
   }
 
-  synchronized void addLinkRules(List<LinkRule> rules) {
+  private synchronized void addLinkRules(List<LinkRule> rules) {
     linkRules.addAll(rules);
     writeLinkFiles();
   }
 
-  synchronized void removeLinkRules(List<LinkRule> rules) {
+  private synchronized void removeLinkRules(List<LinkRule> rules) {
     rules.forEach(linkRules::remove);
     writeLinkFiles();
+  }
+
+  /** Returns the rules that block both directions between two sets of nodes. */
+  static List<LinkRule> createCut(List<LocalNode> firstSide, List<LocalNode> secondSide) {
+    return Stream.concat(
+            createRules(firstSide, secondSide, 0).stream(),
+            createRules(secondSide, firstSide, 0).stream())
+        .toList();
+  }
+
+  static List<LinkRule> createRules(
+      List<LocalNode> sources, List<LocalNode> targets, int delayMillis) {
+    return sources.stream()
+        .flatMap(
+            source -> targets.stream().map(target -> new LinkRule(source, target, delayMillis)))
+        .toList();
   }
 
   private void writeLinkFiles() {
@@ -176,10 +200,7 @@ final class FaultyCluster implements AutoCloseable {
       List<String> lines =
           linkRules.stream()
               .filter(rule -> rule.source().equals(node))
-              .map(
-                  rule ->
-                      rule.target().getAddress()
-                          + (rule.delayMillis() > 0 ? " " + rule.delayMillis() : ""))
+              .map(LinkRule::line)
               .toList();
       try {
         Path temporaryFile = Files.write(cluster.getDirectory().resolve("links.tmp"), lines);
@@ -188,6 +209,38 @@ final class FaultyCluster implements AutoCloseable {
         throw new UncheckedIOException(failure);
       }
     }
+  }
+
+  /** Delays every write of a blob or of the log on {@code nodes} while {@code action} runs. */
+  void delayDisks(List<LocalNode> nodes, long delayMillis, Runnable action) {
+    try {
+      for (LocalNode node : nodes) {
+        Files.writeString(getDiskDelayFile(node), String.valueOf(delayMillis));
+      }
+      action.run();
+      for (LocalNode node : nodes) {
+        Files.delete(getDiskDelayFile(node));
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Applies {@code rules} while {@code action} runs. */
+  void impairLinks(List<LinkRule> rules, Runnable action) {
+    addLinkRules(rules);
+    action.run();
+    removeLinkRules(rules);
+  }
+
+  /** Silences the established connections of all nodes permanently. */
+  void dropConnections() {
+    String line = "dropTimeMillis=" + System.currentTimeMillis();
+    addLinkRules(cluster.getNodes().stream().map(node -> new LinkRule(node, line)).toList());
+  }
+
+  private Path getDiskDelayFile(LocalNode node) {
+    return cluster.getDirectory().resolve("disk-delay-" + node.getIndex() + ".txt");
   }
 
   private Path getLinkFile(LocalNode node) {

@@ -166,6 +166,23 @@ class NettyEndpointTest {
   }
 
   @Test
+  void replacesAllConnectionsOnceOneIsFoundDropped() throws InterruptedException {
+    try (TestCluster cluster = startCluster(false)) {
+      int bulkLength = 1 << 20;
+      callEcho(cluster, 1).join();
+      callEcho(cluster, bulkLength).join();
+      Thread.sleep(500);
+      LinkFaults drop = new LinkFaults(Set.of(), Map.of(), 0, 0, System.currentTimeMillis());
+      cluster.getEndpoint(0).setLinkFaults(drop);
+      cluster.getEndpoint(1).setLinkFaults(drop);
+
+      assertFailure(callEcho(cluster, 1), ErrorCode.UNAVAILABLE, "cannot reach");
+
+      assertThat(callEcho(cluster, bulkLength).join()).hasSize(bulkLength);
+    }
+  }
+
+  @Test
   void completesTheHandshakeOverADelayedLink() {
     try (TestCluster cluster = startCluster(true)) {
       Map<String, Duration> delays = Map.of(cluster.getAddress(1), Duration.ofMillis(100));

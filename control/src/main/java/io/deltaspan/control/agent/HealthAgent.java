@@ -7,6 +7,7 @@ import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.protocol.HealthProtocol;
 import io.deltaspan.control.protocol.HealthProtocol.Measurement;
 import io.deltaspan.storage.DiskMonitor;
+import io.deltaspan.transport.TcpCounters;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,7 +33,13 @@ import java.util.stream.Stream;
  * an overloaded host looks like a fault. Neither does a disk or link that is busy with real work.
  */
 public final class HealthAgent {
+  private record TestWrite(CompletableFuture<?> completion, boolean isNew) {}
+
   private static final Duration TIME_STEP = Duration.ofMillis(5);
+
+  /** The most that one step of a wait counts, however long the process did not run. */
+  private static final Duration MAX_TIME_STEP = Duration.ofMillis(12);
+
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
 
   // These durations are multiplied by the timeout scale.
@@ -59,7 +67,10 @@ public final class HealthAgent {
   /** The small transfer spares a very slow link the large one. */
   private static final int[] TRANSFER_BYTES = {160 << 10, 2 << 20};
 
-  private static final Measurement BUSY = new Measurement(null, Long.MAX_VALUE);
+  private static final int MIN_RETRANSMISSION_COUNT = 3;
+  private static final double MAX_LOSS_RATIO = 0.015;
+
+  private static final Measurement BUSY = new Measurement(null, true, 0, 0);
 
   private static final Executor WRITE_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("disk-test").factory());
@@ -69,6 +80,7 @@ public final class HealthAgent {
   private volatile List<NodeFault> faults = List.of();
   private Future<?> unsyncedWrite = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> durableWrite = CompletableFuture.completedFuture(true);
+  private final AtomicLong testedWriteCount = new AtomicLong(-1);
   private long testedAtNanos = System.nanoTime();
 
   public HealthAgent(RpcEndpoint endpoint, DiskMonitor disk) {
@@ -110,6 +122,10 @@ public final class HealthAgent {
         endpoint.getPeerHealth().drainSuspects());
   }
 
+  private synchronized boolean isUnsyncedWriteStalled() {
+    return !unsyncedWrite.isDone() && System.nanoTime() - testedAtNanos > scaleDuration(LATE_WRITE);
+  }
+
   private CompletableFuture<?> startTestWrite(boolean durable) {
     return CompletableFuture.runAsync(
         () -> {
@@ -123,11 +139,12 @@ public final class HealthAgent {
   }
 
   /** A write that hangs is not repeated, so a hung disk costs two threads. */
-  private synchronized CompletableFuture<?> getDurableWrite() {
-    if (durableWrite.isDone()) {
+  private synchronized TestWrite getDurableWrite() {
+    boolean isNew = durableWrite.isDone();
+    if (isNew) {
       durableWrite = startTestWrite(true);
     }
-    return durableWrite;
+    return new TestWrite(durableWrite, isNew);
   }
 
   private Measurement measureDisk() {
@@ -135,16 +152,19 @@ public final class HealthAgent {
     long windowNanos =
         scaleDuration(DISK_WINDOW) + DiskMonitor.NANOS_PER_BYTE * before.pendingBytes();
     long totalNanos = 0;
+    long minNanos = windowNanos;
     while (totalNanos < windowNanos) {
-      CompletableFuture<?> write = getDurableWrite();
+      TestWrite test = getDurableWrite();
+      CompletableFuture<?> write = test.completion();
       long nanos = measureWait(write, windowNanos - totalNanos);
       if (write.isCompletedExceptionally()) {
         return describeFault(
             NodeFault.Kind.FAILING_DISK,
             "a test write failed: " + DeltaspanException.from(write.exceptionNow()).getMessage());
       }
-      if (write.isDone() && nanos < scaleDuration(LATE_WRITE) / 2) {
-        return new Measurement(null, nanos);
+      minNanos = test.isNew() && write.isDone() ? Math.min(minNanos, nanos) : minNanos;
+      if (minNanos < scaleDuration(LATE_WRITE) / 2) {
+        return new Measurement(null, false, minNanos, 0);
       }
       totalNanos += nanos;
     }
@@ -155,10 +175,16 @@ public final class HealthAgent {
         || 2 * DiskMonitor.NANOS_PER_BYTE * writtenBytes > totalNanos) {
       return BUSY;
     }
-    return describeFault(
-        writeCount == 0 ? NodeFault.Kind.HUNG_DISK : NodeFault.Kind.SLOW_DISK,
-        "its disk completed %d writes of %d KiB in all in %d ms"
-            .formatted(writeCount, writtenBytes >> 10, totalNanos / 1_000_000));
+    boolean isHung =
+        writeCount == 0
+            && (testedWriteCount.getAndSet(after.writeCount()) == after.writeCount()
+                || isUnsyncedWriteStalled());
+    NodeFault fault =
+        createFault(
+            isHung ? NodeFault.Kind.HUNG_DISK : NodeFault.Kind.SLOW_DISK,
+            "its disk completed %d writes of %d KiB in all in %d ms"
+                .formatted(writeCount, writtenBytes >> 10, totalNanos / 1_000_000));
+    return new Measurement(fault, false, minNanos, 0);
   }
 
   private Measurement measureLink(String address) {
@@ -169,6 +195,7 @@ public final class HealthAgent {
     long totalNanos = 0;
     int pingCount = 0;
     int lateCount = 0;
+    TcpCounters startCounters = TcpCounters.readCounters();
     long startBytes = endpoint.countTransferredBytes();
     while (pingCount < PING_COUNT
         && totalNanos < scaleDuration(PING_WINDOW)
@@ -179,38 +206,48 @@ public final class HealthAgent {
       pingCount++;
       lateCount += nanos > lateNanos ? 1 : 0;
     }
-    if (lateCount < LATE_PING_LIMIT && minRoundTripNanos <= lateNanos) {
-      return measureTransfers(address, minRoundTripNanos);
+    TcpCounters segments = TcpCounters.readCounters().subtract(startCounters);
+    double lossRatio = (double) segments.retransmittedCount() / Math.max(1, segments.sentCount());
+    NodeFault fault = null;
+    if (lateCount >= LATE_PING_LIMIT || minRoundTripNanos > lateNanos) {
+      boolean isLoss = minRoundTripNanos <= lateNanos || segments.retransmittedCount() >= lateCount;
+      fault =
+          createFault(
+              isLoss ? NodeFault.Kind.PACKET_LOSS : NodeFault.Kind.SLOW_LINK,
+              "%d of %d round trips to %s took over %d ms"
+                  .formatted(lateCount, pingCount, address, lateNanos / 1_000_000));
+    } else if (segments.retransmittedCount() >= MIN_RETRANSMISSION_COUNT
+        && lossRatio > MAX_LOSS_RATIO) {
+      fault =
+          createFault(
+              NodeFault.Kind.PACKET_LOSS,
+              "it retransmitted %d of %d TCP segments"
+                  .formatted(segments.retransmittedCount(), segments.sentCount()));
     }
-    if (isLinkBusy(startBytes, totalNanos)) {
-      return BUSY;
+    if (fault != null && !isLinkBusy(startBytes, totalNanos)) {
+      return new Measurement(
+          fault, false, Long.MAX_VALUE, lateCount < LATE_PING_LIMIT ? lossRatio : 1);
     }
-    return describeFault(
-        minRoundTripNanos > lateNanos ? NodeFault.Kind.SLOW_LINK : NodeFault.Kind.PACKET_LOSS,
-        "%d of %d round trips to %s took over %d ms"
-            .formatted(lateCount, pingCount, address, lateNanos / 1_000_000));
+    return fault != null ? BUSY : measureTransfers(address, minRoundTripNanos, lossRatio);
   }
 
-  private Measurement measureTransfers(String address, long roundTripNanos) {
+  private Measurement measureTransfers(String address, long roundTripNanos, double lossRatio) {
     // TCP needs several round trips to open its window.
     long lateNanos = scaleDuration(LATE_TRANSFER) + 16 * roundTripNanos;
     long nanos = 0;
     for (int sizeBytes : TRANSFER_BYTES) {
-      long startBytes = endpoint.countTransferredBytes();
-      nanos = measureEcho(address, sizeBytes, scaleDuration(PING_WINDOW) + lateNanos);
+      long startBytes = endpoint.countTransferredBytes() + sizeBytes;
+      nanos = measureEcho(address, sizeBytes, 4 * lateNanos);
       if (nanos > lateNanos) {
+        String detail =
+            "sending %d KiB to %s and back took at least %d ms"
+                .formatted(sizeBytes >> 10, address, nanos / 1_000_000);
         return isLinkBusy(startBytes, nanos)
             ? BUSY
-            : new Measurement(
-                new NodeFault(
-                    NodeFault.Kind.SLOW_LINK,
-                    endpoint.getAddress(),
-                    "sending %d KiB to %s and back took at least %d ms"
-                        .formatted(sizeBytes >> 10, address, nanos / 1_000_000)),
-                nanos);
+            : new Measurement(createFault(NodeFault.Kind.SLOW_LINK, detail), false, nanos, 1);
       }
     }
-    return new Measurement(null, nanos);
+    return new Measurement(null, false, nanos, lossRatio);
   }
 
   private boolean isLinkBusy(long startBytes, long nanos) {
@@ -267,13 +304,17 @@ public final class HealthAgent {
         Thread.currentThread().interrupt();
         throw DeltaspanException.from(interruption);
       }
-      waitedNanos += Math.min(System.nanoTime() - startNanos, TIME_STEP.toNanos());
+      waitedNanos += Math.min(System.nanoTime() - startNanos, MAX_TIME_STEP.toNanos());
     }
     return waitedNanos;
   }
 
   private Measurement describeFault(NodeFault.Kind kind, String detail) {
-    return new Measurement(new NodeFault(kind, endpoint.getAddress(), detail), Long.MAX_VALUE);
+    return new Measurement(createFault(kind, detail), false, 0, 0);
+  }
+
+  private NodeFault createFault(NodeFault.Kind kind, String detail) {
+    return new NodeFault(kind, endpoint.getAddress(), detail);
   }
 
   private long scaleDuration(Duration duration) {

@@ -1,5 +1,6 @@
 package io.deltaspan.control.leader;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.protocol.Signal;
 import java.time.Duration;
@@ -8,8 +9,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds half-broken machines. Late writes and transfers only make a node a suspect; it is excluded
@@ -20,6 +24,8 @@ final class HealthMonitor {
 
   private record LinkFailures(int count, long timeNanos) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+  private static final int MAX_INCONCLUSIVE_COUNT = 3;
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(3);
@@ -85,10 +91,12 @@ final class HealthMonitor {
     int scale = context.endpoint().getTimeoutScale();
     for (Suspects.Suspect suspect :
         suspects.startChecks(CHECK_INTERVAL.toNanos() * scale, nowNanos)) {
+      AtomicBoolean conclusive = new AtomicBoolean();
       context
           .tasks()
           .startVirtualTask(
-              () -> checkSuspect(suspect), () -> suspects.finishCheck(suspect, System.nanoTime()));
+              () -> conclusive.set(checkSuspect(suspect)),
+              () -> suspects.finishCheck(suspect, conclusive.get(), System.nanoTime()));
     }
     exclusions
         .getCurrent()
@@ -137,35 +145,60 @@ final class HealthMonitor {
     return true;
   }
 
-  private void checkSuspect(Suspects.Suspect suspect) {
-    Member node = findHealthy(suspect.address()).orElse(null);
-    Member reporter = findHealthy(suspect.reporterAddress()).orElse(null);
-    if (node == null || reporter == null) {
-      return;
-    }
-    // One disk check spans several writes, and a full disk is handled by its free space.
-    int minimumRoundCount = suspect.part() == Suspects.Part.DISK ? 1 : 2;
+  /** Repeats the check until it passes or confirms the fault; returns false if it did neither. */
+  private boolean checkSuspect(Suspects.Suspect suspect) {
+    // One disk check spans several writes.
+    int remainingCount = suspect.part() == Suspects.Part.DISK ? 1 : 2;
+    int inconclusiveCount = 0;
     long deadlineNanos = System.nanoTime() + getConfirmationNanos();
-    for (int round = 1; !context.tasks().isClosed(); round++) {
-      Optional<NodeFault> fault =
-          switch (suspect.part()) {
-            case DISK -> checkDisk(node);
-            case LINK -> checker.checkLink(node);
-            case CONNECTION -> checker.checkConnection(reporter, node);
-          };
-      if (fault.isEmpty()
-          || findHealthy(reporter.getAddress()).isEmpty()
-          || findHealthy(node.getAddress()).isEmpty()) {
-        return;
-      }
-      if (round >= minimumRoundCount && System.nanoTime() - deadlineNanos >= 0) {
-        membership.recordFault(fault.get());
-        return;
+    while (!context.tasks().isClosed() && inconclusiveCount < MAX_INCONCLUSIVE_COUNT) {
+      try {
+        Optional<NodeFault> fault = runCheck(suspect);
+        LOG.debug("the check of {} found {}", suspect, fault);
+        if (fault.isEmpty()) {
+          return true;
+        }
+        if (--remainingCount <= 0 && System.nanoTime() - deadlineNanos >= 0) {
+          membership.recordFault(fault.get());
+          return true;
+        }
+      } catch (DeltaspanException failure) {
+        LOG.debug("the check of {} failed: {}", suspect, failure.getMessage());
+        inconclusiveCount++;
       }
       LockSupport.parkNanos(TICK.toNanos());
     }
+    return false;
   }
 
+  /** A fault of either end, before or after the check, explains the suspicion. */
+  private Optional<NodeFault> runCheck(Suspects.Suspect suspect) {
+    Member node = findHealthy(suspect.address()).orElse(null);
+    Member reporter = findHealthy(suspect.reporterAddress()).orElse(null);
+    if (node == null || reporter == null) {
+      return Optional.empty();
+    }
+    Optional<NodeFault> fault =
+        switch (suspect.part()) {
+          case DISK -> checkDisk(node);
+          case LINK -> checkLink(node);
+          case CONNECTION -> checker.checkConnection(reporter, node);
+        };
+    return fault.filter(
+        _ -> Stream.of(node, reporter).allMatch(end -> findHealthy(end.getAddress()).isPresent()));
+  }
+
+  /** A link can be compared only among three machines. */
+  private Optional<NodeFault> checkLink(Member node) {
+    List<Member> references =
+        membership.getMembers().values().stream()
+            .filter(member -> member.live() && !member.isFaulty())
+            .filter(member -> !member.entry().getMachine().equals(node.entry().getMachine()))
+            .toList();
+    return Member.countMachines(references) < 2 ? Optional.empty() : checker.checkLink(node);
+  }
+
+  /** A full disk is handled by its free space. */
   private Optional<NodeFault> checkDisk(Member node) {
     return node.getUsableBytes() == 0 ? Optional.empty() : checker.checkDisk(node);
   }
@@ -183,10 +216,6 @@ final class HealthMonitor {
         Optional.ofNullable(fault.peerAddress())
             .flatMap(membership::findMember)
             .filter(Member::live);
-    boolean hasReferences =
-        Member.countMachines(
-                membership.listResponsive().stream().filter(member -> !member.isFaulty()).toList())
-            >= 2;
     Optional<NodeFault> latest =
         peer.flatMap(
                 other ->
@@ -195,7 +224,7 @@ final class HealthMonitor {
                         .or(() -> checker.checkConnection(other, node)))
             .map(_ -> fault)
             .or(() -> checkDisk(node))
-            .or(() -> hasReferences ? checker.checkLink(node) : Optional.empty());
+            .or(() -> checkLink(node));
     if (latest.isPresent()) {
       membership.recordFault(latest.get());
     } else if (node.liveSinceNanos() - exclusion.timeNanos() > RECHECK_INTERVAL.toNanos()) {
@@ -206,7 +235,9 @@ final class HealthMonitor {
   }
 
   private Optional<Member> findHealthy(String address) {
-    return membership.findMember(address).filter(member -> member.live() && !member.isFaulty());
+    return membership
+        .findMember(address)
+        .filter(member -> membership.isAnswering(member) && !member.isFaulty());
   }
 
   /** Returns how long a fault must last before it may restart the running attempts. */

@@ -42,11 +42,10 @@ record LeaderContext(
   JsonNode commitCommand(Command command) {
     checkLeading();
     byte[] entry = Catalog.encodeCommand(term, System.currentTimeMillis(), command);
-    CompletableFuture<byte[]> commit = log.submitCommand(entry);
+    CompletableFuture<Boolean> lateness = new CompletableFuture<>();
     // The log's writes are not timed, so a late commit has the leader's own disk checked.
     var _ =
-        commit
-            .handle((_, _) -> false)
+        lateness
             .completeOnTimeout(
                 true, LATE_COMMIT_MILLIS * endpoint.getTimeoutScale(), TimeUnit.MILLISECONDS)
             .thenAccept(
@@ -55,7 +54,11 @@ record LeaderContext(
                     endpoint.getPeerHealth().recordSuspect(endpoint.getAddress());
                   }
                 });
-    return Catalog.decodeResponse(awaitLog(commit));
+    try {
+      return Catalog.decodeResponse(awaitLog(log.submitCommand(entry)));
+    } finally {
+      lateness.complete(false);
+    }
   }
 
   /** Makes the reads that follow linearizable. */

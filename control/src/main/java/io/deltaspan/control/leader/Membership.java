@@ -47,6 +47,9 @@ final class Membership {
 
     int lateProbeCount;
 
+    /** Until when its return waits for a check of its link, which may be why it was down. */
+    long probationEndNanos;
+
     Peer(NodeEntry entry, FailureDetector detector) {
       this.entry = entry;
       this.detector = detector;
@@ -153,6 +156,12 @@ final class Membership {
     return peer == null ? 0 : peer.lateProbeCount;
   }
 
+  /** Returns whether the node is live, or would be without its probation. */
+  synchronized boolean isAnswering(Member member) {
+    Peer peer = peers.get(member.getId());
+    return peer != null && peer.detector.isLive();
+  }
+
   private boolean isSilentFor(Member member, Duration duration) {
     Peer peer = peers.get(member.getId());
     return peer != null
@@ -222,11 +231,12 @@ final class Membership {
   }
 
   /**
-   * A probe that is pending long after its timeout was lost in this process, for lack of memory.
+   * A pending probe is repeated: its connection may have been replaced since, or this process may
+   * have lost it for lack of memory.
    */
   private boolean isProbeDue(Peer peer) {
     return peer.probing
-        ? clockNanos - peer.sentProbeNanos > 2 * context.timings().probeTimeout().toNanos()
+        ? clockNanos - peer.sentProbeNanos > context.timings().probeTimeout().toNanos() / 4
         : clockNanos >= peer.nextProbeNanos;
   }
 
@@ -261,7 +271,7 @@ final class Membership {
                         new MachineSilence.Probes(
                             peer.entry.getMachine(),
                             peer.answeredProbeNanos,
-                            peer.probing ? peer.sentProbeNanos : Long.MAX_VALUE))
+                            peer.unansweredSinceNanos))
                 .toList(),
             clockNanos - context.baseTimings().probeTimeout().toNanos());
     peers.values().stream()
@@ -276,7 +286,11 @@ final class Membership {
     boolean changed = !members.keySet().equals(peers.keySet());
     for (Peer peer : peers.values()) {
       Member previous = members.get(peer.entry.id());
-      boolean live = peer.detector.isLive();
+      if (peer.probationEndNanos > clockNanos
+          && !suspects.isLinkCheckPending(peer.entry.getAddress())) {
+        peer.probationEndNanos = 0;
+      }
+      boolean live = peer.detector.isLive() && clockNanos >= peer.probationEndNanos;
       if (live != (previous != null && previous.live())) {
         LOG.info(
             "node {} at {} is {}", peer.entry.id(), peer.entry.getAddress(), live ? "up" : "down");
@@ -351,20 +365,27 @@ final class Membership {
   private synchronized void recordOutcome(
       Peer peer, NodeProtocol.Probe probe, long sentAtNanos, @Nullable Heartbeat heartbeat) {
     advanceClock();
-    peer.probing = false;
+    boolean isLatest = sentAtNanos == peer.sentProbeNanos;
+    peer.probing &= !isLatest;
     boolean wasLive = peer.detector.isLive();
     boolean repeats = false;
     if (heartbeat != null && heartbeat.incarnation().equals(probe.incarnation())) {
-      peer.heartbeat = heartbeat;
-      peer.answeredProbeNanos = sentAtNanos;
+      if (sentAtNanos >= peer.answeredProbeNanos) {
+        peer.heartbeat = heartbeat;
+        peer.answeredProbeNanos = sentAtNanos;
+      }
       peer.detector.recordAnswer(clockNanos);
       recordSuspicions(peer, heartbeat.suspicions());
-      peer.unansweredSinceNanos = Long.MAX_VALUE;
+      peer.unansweredSinceNanos = peer.probing ? peer.sentProbeNanos : Long.MAX_VALUE;
       if (!wasLive) {
+        if (peer.liveSinceNanos != 0) {
+          suspects.requestLinkCheck(peer.entry.getAddress(), System.nanoTime());
+          peer.probationEndNanos = clockNanos + context.baseTimings().probeTimeout().toNanos();
+        }
         peer.liveSinceNanos = System.nanoTime();
       }
 
-    } else {
+    } else if (isLatest) {
       repeats = peer.detector.recordRefusal(clockNanos);
     }
     if (repeats) {

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * UNAVAILABLE}.
  */
 record NodeChecker(LeaderContext context, Membership membership) {
-  /** How many times longer than its references' a node's transfer must take. */
+  /** How many times longer than its references' a node's write or transfer must take. */
   private static final int SLOWNESS_FACTOR = 3;
 
   private static final int LATE_PROBE_LIMIT = 12;
@@ -37,11 +37,17 @@ record NodeChecker(LeaderContext context, Membership membership) {
         selectReferences(node, 1).stream()
             .map(reference -> call(reference, HealthProtocol.MEASURE_DISK, true))
             .toList();
-    NodeFault fault =
-        Futures.awaitResult(call(node.getAddress(), HealthProtocol.MEASURE_DISK, true)).fault();
+    Measurement measurement =
+        Futures.awaitResult(call(node.getAddress(), HealthProtocol.MEASURE_DISK, true));
+    requireConclusive(!measurement.busy(), measurement);
+    NodeFault fault = measurement.fault();
     if (fault != null && fault.kind() != NodeFault.Kind.FAILING_DISK) {
       requireConclusive(
-          references.stream().anyMatch(each -> Futures.awaitResult(each).nanos() < Long.MAX_VALUE));
+          references.stream()
+              .map(Futures::awaitResult)
+              .allMatch(
+                  each -> each.isHealthy() && each.nanos() < measurement.nanos() / SLOWNESS_FACTOR),
+          "the references are slow too");
     }
     return Optional.ofNullable(fault);
   }
@@ -50,16 +56,20 @@ record NodeChecker(LeaderContext context, Membership membership) {
   Optional<NodeFault> checkLink(Member node) {
     List<String> references = selectReferences(node, 2);
     Measurement measurement = measureLink(node.getAddress(), references.getFirst());
-    if (measurement.fault() == null) {
+    if (measurement.isHealthy()) {
       return checkProbes(node);
     }
     CompletableFuture<Measurement> pendingControl =
         call(references.getFirst(), HealthProtocol.MEASURE_LINK, references.getLast());
     measurement = measureLink(node.getAddress(), references.getLast());
+    requireConclusive(!measurement.busy(), measurement);
     if (measurement.fault() != null) {
       Measurement control = Futures.awaitResult(pendingControl);
       requireConclusive(
-          control.fault() == null && control.nanos() < measurement.nanos() / SLOWNESS_FACTOR);
+          control.isHealthy()
+              && control.nanos() < measurement.nanos() / SLOWNESS_FACTOR
+              && control.lossRatio() < measurement.lossRatio() / SLOWNESS_FACTOR,
+          List.of(measurement, control));
     }
     return Optional.ofNullable(measurement.fault());
   }
@@ -76,7 +86,7 @@ record NodeChecker(LeaderContext context, Membership membership) {
         membership.listResponsive().stream()
             .filter(other -> membership.countLateProbes(other) == 0)
             .count();
-    requireConclusive(2 * promptCount > membership.getMembers().size());
+    requireConclusive(2 * promptCount > membership.getMembers().size(), "most nodes are late");
     return Optional.of(
         new NodeFault(
             NodeFault.Kind.SLOW_NODE,
@@ -102,7 +112,7 @@ record NodeChecker(LeaderContext context, Membership membership) {
       return Optional.empty();
     }
     long middleNanos = startNanos + (System.nanoTime() - startNanos) / 2;
-    requireConclusive(Futures.awaitResult(answeredAtNanos) - middleNanos < 0);
+    requireConclusive(Futures.awaitResult(answeredAtNanos) - middleNanos < 0, "the peer is late");
     String detail = reporter.getAddress() + " cannot reach " + String.join(", ", unreachable);
     return Optional.of(
         unreachable.size() > 1
@@ -150,20 +160,22 @@ record NodeChecker(LeaderContext context, Membership membership) {
 
   /** Returns up to two random healthy nodes on other machines, in the node's zone if possible. */
   private List<String> selectReferences(Member node, int minimumCount) {
-    List<Member> members = new ArrayList<>(membership.listResponsive());
+    List<Member> members = new ArrayList<>(membership.getMembers().values());
     Collections.shuffle(members);
+    Set<Member> responsive = Set.copyOf(membership.listResponsive());
     Set<String> machines = new HashSet<>(Set.of(node.entry().getMachine()));
     List<String> references =
         members.stream()
-            .filter(member -> !member.isFaulty())
+            .filter(member -> member.live() && !member.isFaulty())
             .sorted(
-                Comparator.comparing(
-                    member -> !member.entry().getZone().equals(node.entry().getZone())))
+                Comparator.comparing((Member member) -> !responsive.contains(member))
+                    .thenComparing(
+                        member -> !member.entry().getZone().equals(node.entry().getZone())))
             .filter(member -> machines.add(member.entry().getMachine()))
             .limit(2)
             .map(Member::getAddress)
             .toList();
-    requireConclusive(references.size() >= minimumCount);
+    requireConclusive(references.size() >= minimumCount, "too few references");
     return references;
   }
 
@@ -171,9 +183,9 @@ record NodeChecker(LeaderContext context, Membership membership) {
     return context.endpoint().call(address, method, request, context.timings().callTimeout());
   }
 
-  private static void requireConclusive(boolean isConclusive) {
+  private static void requireConclusive(boolean isConclusive, Object reason) {
     if (!isConclusive) {
-      throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the check has no healthy reference");
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the check is inconclusive: " + reason);
     }
   }
 }

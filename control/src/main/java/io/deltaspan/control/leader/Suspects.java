@@ -31,7 +31,7 @@ final class Suspects {
   }
 
   private static final int MAX_RUNNING_CHECKS_PER_PART = 2;
-  private static final int MAX_DOUBLING_COUNT = 4;
+  private static final int MAX_DOUBLING_COUNT = 3;
 
   /** A report or a check is forgotten after this many intervals. */
   private static final int MEMORY_INTERVAL_COUNT = 32;
@@ -44,6 +44,20 @@ final class Suspects {
         histories.computeIfAbsent(new Suspect(part, address, reporterAddress), _ -> new History());
     history.reportCount++;
     history.reportedAtNanos = nowNanos;
+  }
+
+  /** Makes the link of {@code address} the next one to be checked. */
+  synchronized void requestLinkCheck(String address, long nowNanos) {
+    History history =
+        histories.computeIfAbsent(new Suspect(Part.LINK, address, address), _ -> new History());
+    history.reportCount = Integer.MAX_VALUE / 2;
+    history.reportedAtNanos = nowNanos;
+    history.checkCount = 0;
+  }
+
+  synchronized boolean isLinkCheckPending(String address) {
+    History history = histories.get(new Suspect(Part.LINK, address, address));
+    return history != null && history.reportCount > 0;
   }
 
   /** Returns the most reported suspects, each of which must be passed to {@link #finishCheck}. */
@@ -80,10 +94,11 @@ final class Suspects {
     return due.stream().map(Map.Entry::getKey).toList();
   }
 
-  synchronized void finishCheck(Suspect suspect, long nowNanos) {
+  /** The check is due again if it was not {@code conclusive}, though less urgently. */
+  synchronized void finishCheck(Suspect suspect, boolean conclusive, long nowNanos) {
     History history = Objects.requireNonNull(histories.get(suspect));
     history.checking = false;
-    history.reportCount = 0;
+    history.reportCount = !conclusive && history.reportCount > 1 ? 1 : 0;
     history.checkCount++;
     history.checkedAtNanos = nowNanos;
   }

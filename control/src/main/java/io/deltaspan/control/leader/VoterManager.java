@@ -55,12 +55,11 @@ final class VoterManager {
 
   /**
    * Clients take {@code voterCount} live voters to mean that any f machines can be lost. So a live
-   * voter is listed only if it is verified and on a machine of its own, and one fewer during a
-   * change, when an election may need more than f + 1.
+   * voter is listed only if it is verified and on a machine of its own.
    */
   static List<String> listReportedVoters(
       VoterCheck check, String leaderAddress, Collection<Member> members, int voterCount) {
-    boolean changing = check.changing() || check.addresses().size() > voterCount;
+
     Set<String> machines = new HashSet<>();
     Stream<String> live =
         members.stream()
@@ -69,7 +68,7 @@ final class VoterManager {
             .filter(node -> check.verifiedAddresses().contains(node.getAddress()))
             .sorted(Comparator.comparing(node -> !node.getAddress().equals(leaderAddress)))
             .filter(node -> machines.add(node.getMachine()))
-            .limit(changing ? voterCount - 1 : voterCount)
+            .limit(check.countRedundantVoters(voterCount))
             .map(NodeEntry::getAddress);
     Stream<String> down =
         members.stream()

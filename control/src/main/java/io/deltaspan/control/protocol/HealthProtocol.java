@@ -19,10 +19,15 @@ public final class HealthProtocol {
    * The outcome of test writes or test transfers.
    *
    * @param fault what is wrong, if the node is slow by absolute limits
-   * @param nanos the duration of the fastest write or the largest transfer; infinite if the node
-   *     was too busy to tell
+   * @param busy whether real work explains the slowness, so that the test says nothing
+   * @param nanos the duration of the fastest test write, or of the last test transfer
+   * @param lossRatio the share of the machine's TCP segments that were retransmitted meanwhile
    */
-  public record Measurement(@Nullable NodeFault fault, long nanos) {}
+  public record Measurement(@Nullable NodeFault fault, boolean busy, long nanos, double lossRatio) {
+    public boolean isHealthy() {
+      return fault == null && !busy;
+    }
+  }
 
   public static final RpcMethod<Boolean, Measurement> MEASURE_DISK =
       RpcMethod.forJson("health.measure_disk", Boolean.class, Measurement.class);

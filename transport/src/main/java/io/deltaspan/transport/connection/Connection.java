@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
@@ -195,6 +196,14 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     sendQueue.close();
     closeSocket();
     handleClose(reason);
+  }
+
+  /** Closes the connection, and discards what both sockets have buffered. */
+  final void resetSocket(String reason) {
+    if (channel != null && isConnected && channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+    close(reason);
   }
 
   /** A failed read or write leaves a gap in the stream, so this must not depend on free memory. */

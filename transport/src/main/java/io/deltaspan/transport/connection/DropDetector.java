@@ -92,7 +92,9 @@ final class DropDetector {
 
   private void closeOlder(long cutoffNanos) {
     List<Connection> dropped = streamOlder(cutoffNanos).toList();
-    LOG.warn("closing {} connections that are silent although a new one works", dropped.size());
+    if (!dropped.isEmpty()) {
+      LOG.warn("closing {} connections that are silent although a new one works", dropped.size());
+    }
     dropped.forEach(DropDetector::closeConnection);
     dropped.stream().map(connection -> connection.peerAddress).distinct().forEach(this::sendReset);
   }

@@ -25,6 +25,7 @@ public final class OutboundConnection extends Connection {
   private final Set<User> users = new HashSet<>();
   private boolean isAcceptingUsers = true;
   private long acknowledgedCount;
+  private volatile boolean hasAbandonedMessage;
 
   OutboundConnection(Network network, EventLoop loop, Network.Route route) {
     super(network, loop, route.address(), TIMEOUT_TICK_COUNT);
@@ -48,6 +49,19 @@ public final class OutboundConnection extends Connection {
     users.remove(user);
   }
 
+  /** Withdraws the message of a call that has failed or was cancelled, as far as possible. */
+  public void abandonMessage(Message message) {
+    sendQueue.removeMessage(message);
+    hasAbandonedMessage = route.trafficClass() == Network.TrafficClass.BULK;
+  }
+
+  /** Megabytes that nobody waits for would occupy a slow link for many seconds. */
+  private synchronized boolean stopIfAbandoned() {
+    hasAbandonedMessage &= hasUndeliveredMessages() || decoder.hasPartialMessage();
+    isAcceptingUsers &= !(hasAbandonedMessage && users.isEmpty());
+    return !isAcceptingUsers;
+  }
+
   private synchronized boolean hasUsers() {
     return !users.isEmpty();
   }
@@ -66,6 +80,10 @@ public final class OutboundConnection extends Connection {
 
   @Override
   boolean handleTick(boolean hasRead) {
+    if (hasAbandonedMessage && stopIfAbandoned()) {
+      resetSocket("its calls were cancelled");
+      return false;
+    }
     // Exchange groups probe only their barrier neighbors, which keeps idle traffic linear.
     boolean isAwaitingResponse =
         route.trafficClass() != Network.TrafficClass.EXCHANGE && hasUsers();

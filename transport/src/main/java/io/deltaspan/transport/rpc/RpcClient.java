@@ -140,7 +140,7 @@ public final class RpcClient {
               (_, failure) -> {
                 connection.removeUser(this);
                 if (failure != null) {
-                  connection.sendQueue.removeMessage(message);
+                  connection.abandonMessage(message);
                 }
               });
     }
