@@ -25,7 +25,7 @@ final class BucketSchedule {
   /** The tolerated share of repeated arcs in the last supersteps. */
   private static final double TARGET_REPEAT_RATIO = 0.1;
 
-  private static final double MAX_TIGHTENING = 4;
+  private static final double MAX_TIGHTENING = 16;
 
   /** How far beyond a cell's progress an update is sent at once, in buckets. */
   private static final double DUE_BUCKET_COUNT = 0.25;

@@ -21,11 +21,11 @@ final class CellDistances {
 
   final long[] pendingBits;
 
-  /** The slots that were relaxed at least once. */
-  final long[] relaxedBits;
-
-  /** The slots that were relaxed in the current {@link BucketSchedule#getEpoch epoch}. */
-  final long[] epochBits;
+  /**
+   * Two words per 64 slots: those that were relaxed at least once, and those that were relaxed in
+   * the current {@link BucketSchedule#getEpoch epoch}.
+   */
+  final long[] scanBits;
 
   /** A lower bound on the pending distances of each word of {@link #pendingBits}. */
   final long[] wordMinima;
@@ -49,8 +49,7 @@ final class CellDistances {
     wordCount = arithmetic.getWordCount();
     distances = arithmetic.createDistances(slotCount);
     pendingBits = new long[Math.ceilDiv(slotCount, Long.SIZE)];
-    relaxedBits = new long[pendingBits.length];
-    epochBits = new long[pendingBits.length];
+    scanBits = new long[2 * pendingBits.length];
     wordMinima = new long[pendingBits.length];
 
     Arrays.fill(wordMinima, UNREACHABLE);
@@ -63,10 +62,23 @@ final class CellDistances {
         + 40L * Math.ceilDiv(slotCount, Long.SIZE);
   }
 
+  /** Prepares the state of a finished search, which has nothing pending, for the next one. */
+  void reset() {
+    Arrays.fill(distances, wordCount == 1 ? UNREACHABLE : 0);
+    for (int offset = 0; wordCount > 1 && offset < distances.length; offset += wordCount) {
+      distances[offset] = UNREACHABLE;
+    }
+    Arrays.fill(scanBits, 0);
+    largestDistance = 0;
+    epoch = 0;
+  }
+
   void enterEpoch(int currentEpoch) {
     if (epoch != currentEpoch) {
       epoch = currentEpoch;
-      Arrays.fill(epochBits, 0);
+      for (int word = 1; word < scanBits.length; word += 2) {
+        scanBits[word] = 0;
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ public final class CellTable implements DistanceTable, WaveSearch {
   private final IntArrayList withheldHubs = new IntArrayList();
   private final HubProposals improvedHubs;
 
+  /** The position of the source that started first. */
+  private int oldestSource;
+
   /**
    * All workers pass the same {@code rankOfCell}, {@code format} and {@code sourceCount}.
    *
@@ -76,17 +80,48 @@ public final class CellTable implements DistanceTable, WaveSearch {
     improvedHubs = new HubProposals(arithmetic);
   }
 
-  /** Starts each source at distance 0 from its {@link VertexAddress}. All workers call this. */
-  public void addSources(long[] sourceAddresses) {
+  /** Receives the final distances of a source in one cell, which are valid during the call. */
+  interface ResultConsumer {
+    void acceptDistances(int source, int graphIndex, long[] distances);
+  }
+
+  /**
+   * Collective: searches from each {@link VertexAddress}, as many at a time as the table holds, and
+   * passes the sources' distances to {@code consumer} in order.
+   */
+  WorkCounters searchSources(
+      long[] sourceAddresses, ResultConsumer consumer, DoubleConsumer progressListener) {
     for (int source = 0; source < states.length; source++) {
-      int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
-      if (rankOfCell[cellIndex] == exchange.getRank()) {
-        addSeed(
-            source,
-            cellIndex,
-            VertexAddress.getLocalIndex(sourceAddresses[source]),
-            new long[arithmetic.getWordCount()]);
-      }
+      addSource(source, sourceAddresses[source]);
+    }
+    IntConsumer finishListener =
+        source -> {
+          int position = source % states.length;
+          boolean hasSuccessor = source + states.length < sourceAddresses.length;
+          for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
+            exchange.checkAborted();
+            CellDistances state = getState(graphIndex, position);
+            consumer.acceptDistances(source, graphIndex, state.distances);
+            if (hasSuccessor) {
+              state.reset();
+            } else {
+              states[position][graphIndex] = null;
+            }
+          }
+          if (hasSuccessor) {
+            addSource(position, sourceAddresses[source + states.length]);
+          }
+          oldestSource = (position + 1) % states.length;
+        };
+    return DeltaStepping.runQueue(
+        exchange, this, format, options, sourceAddresses.length, finishListener, progressListener);
+  }
+
+  private void addSource(int source, long address) {
+    int cellIndex = VertexAddress.getCellIndex(address);
+    if (rankOfCell[cellIndex] == exchange.getRank()) {
+      long[] zero = new long[arithmetic.getWordCount()];
+      addSeed(source, cellIndex, VertexAddress.getLocalIndex(address), zero);
     }
   }
 
@@ -149,8 +184,8 @@ public final class CellTable implements DistanceTable, WaveSearch {
     ghostUpdates.beginSuperstep();
     for (int pass = 0; pass < budget.getPassCount(); pass++) {
       // Serving the first sources first staggers sources whose wavefronts would coincide.
-      for (int source = 0; source < schedules.length; source++) {
-        visitCellsOfSource(outbox, budget, report, pass, source);
+      for (int age = 0; age < states.length; age++) {
+        visitCellsOfSource(outbox, budget, report, pass, (oldestSource + age) % states.length);
       }
     }
     // A worker with nothing else to send defers nothing: a sparse search would only get longer.
@@ -181,8 +216,8 @@ public final class CellTable implements DistanceTable, WaveSearch {
           Math.min(
               budget.getArcLimit(pass) - report.getTotalWork(),
               schedule.getArcLimit() - state.superstepArcCount);
+      SearchGraph graph = graphs[graphIndex];
       if (arcLimit > 0) {
-        SearchGraph graph = graphs[graphIndex];
         state.enterEpoch(schedule.getEpoch());
         if (pass > 1) {
           // A hub's distance is not relaxed far ahead: if it improves, all cells repeat their work.

@@ -6,6 +6,7 @@ import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.Arrays;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntConsumer;
 
 /**
  * Bulk-synchronous Δ-stepping (Meyer and Sanders, 2003) for any {@link DistanceTable}. All searches
@@ -35,36 +36,66 @@ final class DeltaStepping {
       WeightFormat format,
       SearchOptions options,
       DoubleConsumer progressListener) {
-    int searchCount = table.getSearchCount();
-    BucketSchedule[] schedules = new BucketSchedule[searchCount];
+    return runQueue(
+        exchange, table, format, options, table.getSearchCount(), _ -> {}, progressListener);
+  }
+
+  /**
+   * Like {@link #runSearch}, for more searches than the table holds. The table is a sliding window:
+   * search i has the position i modulo {@link DistanceTable#getSearchCount}.
+   *
+   * @param finishListener receives each search in order, once it is finished on all workers, and
+   *     starts the next search in its position
+   */
+  static WorkCounters runQueue(
+      Exchange exchange,
+      DistanceTable table,
+      WeightFormat format,
+      SearchOptions options,
+      int searchCount,
+      IntConsumer finishListener,
+      DoubleConsumer progressListener) {
+    int windowSize = table.getSearchCount();
+    BucketSchedule[] schedules = new BucketSchedule[windowSize];
     Arrays.setAll(schedules, _ -> new BucketSchedule(format, options, table.getBucketLimits()));
-    WorkBudget budget = new WorkBudget(options, exchange.getWorkerCount(), searchCount);
-    Exchange.Reducer reducer = SuperstepReport.createReducer(searchCount, table::mergeHubUpdates);
+    Exchange.Reducer reducer = SuperstepReport.createReducer(windowSize, table::mergeHubUpdates);
     long arcCount = Reductions.sumValue(exchange, table.getArcCount());
-    double searchArcCount = Math.max(1, (double) arcCount * searchCount);
+    WorkBudget budget =
+        new WorkBudget(
+            options, windowSize, arcCount, Reductions.maxValue(exchange, table.getArcCount()));
     long busiestWork = 0;
     long totalWork = 0;
     long reachedArcCount = 0;
-    do {
+    for (int finishedCount = 0; finishedCount < searchCount; ) {
       long[] reduction =
           exchange.runSuperstep(
               outbox -> {
-                SuperstepReport local = new SuperstepReport(searchCount);
+                SuperstepReport local = new SuperstepReport(windowSize);
                 return local.encode(table.relaxBuckets(outbox, schedules, budget, local));
               },
               (_, records) -> table.receiveUpdates(records),
               reducer);
-      SuperstepReport report = new SuperstepReport(searchCount, reduction);
+      SuperstepReport report = new SuperstepReport(windowSize, reduction);
       table.applyHubUpdates(report.getHubUpdates());
-      for (int search = 0; search < searchCount; search++) {
-        schedules[search].advanceBucket(report, search, arcCount);
-        reachedArcCount += report.getReachedArcCount(search);
+      for (int position = 0; position < windowSize; position++) {
+        schedules[position].advanceBucket(report, position, arcCount);
+        reachedArcCount += report.getReachedArcCount(position);
       }
-      budget.updateLimits(report, searchArcCount);
+      for (;
+          finishedCount < searchCount && schedules[finishedCount % windowSize].isFinished();
+          finishedCount++) {
+        finishListener.accept(finishedCount);
+        if (finishedCount + windowSize < searchCount) {
+          schedules[finishedCount % windowSize] =
+              new BucketSchedule(format, options, table.getBucketLimits());
+        }
+      }
+      budget.updateLimits(report);
       busiestWork += report.getBusiestWork();
       totalWork += report.getTotalWork();
-      progressListener.accept(Math.min(1, reachedArcCount / searchArcCount));
-    } while (!Arrays.stream(schedules).allMatch(BucketSchedule::isFinished));
+      double reachedCount = reachedArcCount / Math.max(1.0, (double) arcCount);
+      progressListener.accept(Math.min(1, Math.max(finishedCount, reachedCount) / searchCount));
+    }
     return WorkCounters.ofWork(busiestWork, totalWork, exchange.getWorkerCount())
         .withRelaxations(totalWork, reachedArcCount);
   }

@@ -56,9 +56,7 @@ public final class MergedGraph {
             new CellLayout(0, 0, vertexCount, vertexCount, new int[0], new long[0]),
             rowStarts,
             cells.getFirst().wordCount,
-            cells.stream()
-                .mapToLong(cell -> cell.keyBits)
-                .reduce(0, (left, right) -> left | right));
+            cells.stream().mapToLong(cell -> cell.maxKey).max().orElse(0));
     cells.forEach(cell -> copyRows(cell, hubSlots));
   }
 

@@ -96,7 +96,7 @@ public final class RowTable implements DistanceTable {
     long bytes = countRows(graphs) * (RowBlock.STATE_BYTES_PER_ROW + 2 * Integer.BYTES);
     for (SearchGraph graph : graphs) {
       // An arc has a target, a narrow weight and perhaps a rank and the words of a wide weight.
-      boolean isWide = graph.wordCount > 1 || graph.keyBits > Integer.MAX_VALUE;
+      boolean isWide = graph.wordCount > 1 || graph.maxKey > Integer.MAX_VALUE;
       long arcBytes = 3L * Integer.BYTES + (isWide ? (long) Long.BYTES * graph.wordCount : 0);
       bytes += graph.getMemoryBytes() + arcBytes * graph.getArcCount();
     }

@@ -55,14 +55,17 @@ public final class SearchGraph {
   /** The words of a weight in its {@link DistanceLayout}. */
   final int wordCount;
 
-  /** The bitwise OR of the weights' keys. */
-  final long keyBits;
+  /** The largest key of a weight. */
+  final long maxKey;
 
-  /** The ints of an arc: 2 if every weight is one word of at most 31 bits. */
-  final int stride;
+  /**
+   * The words of each arc's weight, then padding for vector loads. If the graph {@link #isPacked},
+   * one word has the weight in its high half and the target in its low half.
+   */
+  final long[] weights;
 
-  /** Per arc: the target, then the weight as one int or as the low and high half of each word. */
-  final int[] arcs;
+  /** The target of each arc, then padding; empty if the graph {@link #isPacked}. */
+  final int[] targets;
 
   /** The vertex and the first arc of each chunk slot; both ascending. */
   final int[] chunkVertices;
@@ -70,13 +73,14 @@ public final class SearchGraph {
   final int[] chunkStarts;
 
   /** The caller sets every arc with {@link #setArc} before it shares the graph. */
-  SearchGraph(CellLayout layout, int[] rowStarts, int wordCount, long keyBits) {
+  SearchGraph(CellLayout layout, int[] rowStarts, int wordCount, long maxKey) {
     this.layout = layout;
     this.rowStarts = rowStarts;
     this.wordCount = wordCount;
-    this.keyBits = keyBits;
-    stride = wordCount == 1 && keyBits <= Integer.MAX_VALUE ? 2 : 1 + 2 * wordCount;
-    arcs = new int[Math.multiplyExact(getArcCount(), stride)];
+    this.maxKey = maxKey;
+    int paddedCount = getArcCount() + ArcRelaxer.LANE_COUNT;
+    weights = new long[Math.multiplyExact(paddedCount, wordCount)];
+    targets = new int[wordCount == 1 && maxKey <= Integer.MAX_VALUE ? 0 : paddedCount];
     IntArrayList vertices = new IntArrayList();
     IntArrayList starts = new IntArrayList();
     for (int vertex = 0; vertex < rowStarts.length - 1; vertex++) {
@@ -137,19 +141,19 @@ public final class SearchGraph {
     }
     int firstGhost = layout.getFirstGhost();
     int[] cursors = new int[layout.getLocalCount() + 1];
-    long weightBits = 0;
+    long maxKey = 0;
     for (int edge = 0; edge < sources.length; edge++) {
       if (sources[edge] != targets[edge]) {
         cursors[sources[edge] + 1]++;
         cursors[targets[edge] + 1] += directed ? 0 : 1;
-        weightBits |= keys[edge];
+        maxKey = Math.max(maxKey, keys[edge]);
       }
     }
     for (int vertex = 0; vertex < firstGhost; vertex++) {
       cursors[vertex + 1] += cursors[vertex];
     }
     SearchGraph graph =
-        new SearchGraph(layout, Arrays.copyOf(cursors, firstGhost + 1), wordCount, weightBits);
+        new SearchGraph(layout, Arrays.copyOf(cursors, firstGhost + 1), wordCount, maxKey);
     for (int edge : orderByWeight(directed, sources, keys)) {
       int source = sources[edge];
       int target = targets[edge];
@@ -173,8 +177,8 @@ public final class SearchGraph {
 
   public long getMemoryBytes() {
     return 4L * (rowStarts.length + layout.hubIndexes().length + 2L * chunkStarts.length)
-        + 4L * arcs.length
-        + 8L * layout.ghostAddresses().length;
+        + 4L * targets.length
+        + 8L * (weights.length + layout.ghostAddresses().length);
   }
 
   /** Returns the bytes that a search of this cell allocates for each source. */
@@ -186,31 +190,34 @@ public final class SearchGraph {
     return layout.getLocalCount() + chunkStarts.length;
   }
 
+  boolean isPacked() {
+    return targets.length == 0;
+  }
+
   int getTarget(int arc) {
-    return arcs[arc * stride];
+    return isPacked() ? (int) weights[arc] : targets[arc];
   }
 
   /** Returns the key of the arc's weight, which with one word is the weight. */
   long getWeight(int arc) {
-    return stride == 2 ? arcs[2 * arc + 1] : readWord(arcs, stride * arc + 1);
+    return isPacked() ? weights[arc] >>> Integer.SIZE : weights[arc * wordCount];
   }
 
   void copyWeight(int arc, long[] words) {
     words[0] = getWeight(arc);
     for (int word = 1; word < wordCount; word++) {
-      words[word] = readWord(arcs, stride * arc + 1 + 2 * word);
+      words[word] = weights[arc * wordCount + word];
     }
   }
 
-  static long readWord(int[] arcs, int offset) {
-    return Integer.toUnsignedLong(arcs[offset]) | (long) arcs[offset + 1] << 32;
-  }
-
-  void setArc(int arc, int target, long[] weights, int edge) {
-    arcs[arc * stride] = target;
-    for (int half = 0; half < stride - 1; half++) {
-      arcs[arc * stride + 1 + half] =
-          (int) (weights[edge * wordCount + half / 2] >>> (half % 2 * 32));
+  void setArc(int arc, int target, long[] edgeWeights, int edge) {
+    if (isPacked()) {
+      weights[arc] = edgeWeights[edge] << Integer.SIZE | target;
+      return;
+    }
+    targets[arc] = target;
+    for (int word = 0; word < wordCount; word++) {
+      weights[arc * wordCount + word] = edgeWeights[edge * wordCount + word];
     }
   }
 

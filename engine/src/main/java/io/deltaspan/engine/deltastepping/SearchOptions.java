@@ -8,7 +8,8 @@ import java.util.Set;
  * differ among the workers: records depend only on the reduced minima.
  *
  * @param delta the initial bucket width as an encoded weight, or 0 to derive it from the graph
- * @param minArcBudget the smallest {@link WorkBudget} of a superstep, in arcs per worker
+ * @param minArcBudget the smallest {@link WorkBudget} of a superstep, in arcs per worker, with one
+ *     search
  */
 public record SearchOptions(long delta, Set<Remedy> remedies, long minArcBudget) {
   /** About 8 ms of scanning, a few times the cost of a barrier between machines. */

@@ -2,6 +2,7 @@ package io.deltaspan.engine.deltastepping;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.DistanceChecksum;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -9,20 +10,30 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.DiscardingWorker;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Computes and stores one wave of sources by Δ-stepping on the whole snapshot. */
 public final class WaveRunner {
-  /** A source keeps about this many workers busy, which sets the narrowest efficient wave. */
-  private static final int WORKERS_PER_SOURCE = 4;
+  /** A source keeps about this many workers busy, which sets the smallest efficient window. */
+  private static final int WORKERS_PER_SOURCE = 2;
 
-  private static final int MAX_MIN_WIDTH = 16;
+  /** A worker's window takes this much memory, unless the workers need more sources. */
+  private static final long PREFERRED_WINDOW_BYTES = 512 << 20;
+
+  /** The window's largest share of the memory that the graphs leave. */
+  private static final double MAX_WINDOW_SHARE = 0.75;
+
+  /** A wave passes this many windows of sources, so that most start while others are running. */
+  private static final int MIN_WINDOWS_PER_WAVE = 2;
+
   private static final int WARM_UP_WIDTH = 16;
-  private static final double ESTIMATED_NANOS_PER_SLOT = 150;
+  private static final double ESTIMATED_NANOS_PER_SLOT = 70;
   private static final double ESTIMATED_NANOS_PER_ARC = 5;
 
   private WaveRunner() {}
@@ -40,35 +51,46 @@ public final class WaveRunner {
       return LaneWaveRunner.runWave(worker, snapshot, request, pruning.graph(), pruning.work());
     }
     List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
-    int width = describeCosts(graphs, exchange.getWorkerCount()).chooseWidth(worker, request);
-    CellTable search =
-        new CellTable(
-            exchange,
-            snapshot.rankOfCell(),
-            graphs,
-            layout.weightFormat(),
-            width,
-            SearchOptions.withInitialDelta(request.delta()));
+    int windowSize = chooseWindowSize(worker, graphs, request.sourceAddresses().length);
+    int width = describeCosts(graphs, windowSize).chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
-    search.addSources(sourceAddresses);
+    WeightFormat format = layout.weightFormat();
+    WaveTotals totals = new WaveTotals(format, width);
+    List<WavePart> parts = graphs.stream().map(_ -> new WavePart(width)).toList();
+    DistanceLayout arithmetic = format.toDistanceLayout();
+    CellTable.ResultConsumer encoder =
+        (source, graphIndex, words) -> {
+          CellLayout cell = graphs.get(graphIndex).layout;
+          long[] distances = arithmetic.roundDistances(words, cell.ownedCount());
+          totals.addDistances(source, distances, cell.ownedCount());
+          parts
+              .get(graphIndex)
+              .appendColumn(
+                  BoundaryColumn.selectStoredValues(
+                      cell, words, arithmetic.getWordCount(), sourceAddresses[source]),
+                  BoundaryColumn.countStoredValues(cell),
+                  arithmetic.getWordCount(),
+                  DistanceChecksum.computeChecksum(distances, cell.ownedCount()),
+                  WavePart.findMinimum(distances, cell.ownedCount()));
+        };
+    SearchOptions options = SearchOptions.withInitialDelta(request.delta());
     WorkCounters work =
-        search
-            .runSearch(fraction -> worker.reportProgress("search", 0.9 * fraction))
-            .add(pruning.work());
-    WaveTotals totals = new WaveTotals(layout.weightFormat(), width);
-    for (SearchGraph graph : graphs) {
+        new CellTable(
+                exchange,
+                snapshot.rankOfCell(),
+                graphs,
+                format,
+                Math.min(windowSize, width),
+                options)
+            .searchSources(
+                sourceAddresses, encoder, fraction -> worker.reportProgress("search", fraction));
+    for (int index = 0; index < graphs.size(); index++) {
       exchange.checkAborted();
-      worker.writePart(
-          graph.layout.cellIndex(),
-          encodeCell(
-              search,
-              graph.layout,
-              layout.weightFormat().toDistanceLayout(),
-              sourceAddresses,
-              totals));
+      worker.writePart(graphs.get(index).layout.cellIndex(), parts.get(index).toByteArray());
     }
     List<SourceTotals> sources = totals.collectTotals(exchange);
-    return new WaveOutput(sources, work.add(WorkCounters.collectTraffic(exchange)));
+    return new WaveOutput(
+        sources, work.add(pruning.work()).add(WorkCounters.collectTraffic(exchange)));
   }
 
   /**
@@ -98,40 +120,45 @@ public final class WaveRunner {
         .counters();
   }
 
-  private static WaveWidth describeCosts(List<SearchGraph> graphs, int workerCount) {
+  /** Collective: returns the number of sources that are searched at a time; at least 1. */
+  private static int chooseWindowSize(Worker worker, List<SearchGraph> graphs, int sourceCount) {
+    long sourceBytes =
+        1
+            + sumOverGraphs(
+                graphs,
+                graph -> graph.getBytesPerSource() + MIN_WINDOWS_PER_WAVE * getColumnBytes(graph));
+    long freeBytes =
+        worker.getMemoryBudgetBytes() - sumOverGraphs(graphs, SearchGraph::getMemoryBytes);
+    long size =
+        Math.min(
+            (long) (MAX_WINDOW_SHARE * (double) freeBytes) / sourceBytes,
+            Math.max(
+                PREFERRED_WINDOW_BYTES / sourceBytes,
+                worker.getExchange().getWorkerCount() / WORKERS_PER_SOURCE));
+    return Math.clamp(Reductions.minValue(worker.getExchange(), size), 1, sourceCount);
+  }
+
+  private static WaveWidth describeCosts(List<SearchGraph> graphs, int windowSize) {
     return new WaveWidth(
-        graphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum(),
-        graphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum(),
-        graphs.stream()
-            .mapToInt(graph -> graph.wordCount * BoundaryColumn.countStoredValues(graph.layout))
-            .max()
-            .orElse(0),
-        ESTIMATED_NANOS_PER_SLOT * graphs.stream().mapToDouble(SearchGraph::getSlotCount).sum()
-            + ESTIMATED_NANOS_PER_ARC * graphs.stream().mapToDouble(SearchGraph::getArcCount).sum(),
-        Math.clamp(workerCount / WORKERS_PER_SOURCE, 1, MAX_MIN_WIDTH),
+        sumOverGraphs(
+            graphs, graph -> graph.getMemoryBytes() + windowSize * graph.getBytesPerSource()),
+        sumOverGraphs(graphs, WaveRunner::getColumnBytes),
+        graphs.stream().mapToInt(WaveRunner::getColumnLength).max().orElse(0),
+        ESTIMATED_NANOS_PER_SLOT * (double) sumOverGraphs(graphs, SearchGraph::getSlotCount)
+            + ESTIMATED_NANOS_PER_ARC * (double) sumOverGraphs(graphs, SearchGraph::getArcCount),
+        MIN_WINDOWS_PER_WAVE * windowSize,
         1);
   }
 
-  private static byte[] encodeCell(
-      CellTable search,
-      CellLayout layout,
-      DistanceLayout arithmetic,
-      long[] sourceAddresses,
-      WaveTotals totals) {
-    WavePart part = new WavePart(sourceAddresses.length);
-    int ownedCount = layout.ownedCount();
-    for (int source = 0; source < sourceAddresses.length; source++) {
-      long[] words = search.takeDistances(layout.cellIndex(), source);
-      long[] distances = arithmetic.roundDistances(words, ownedCount);
-      totals.addDistances(source, distances, ownedCount);
-      part.appendColumn(
-          BoundaryColumn.selectStoredValues(
-              layout, words, arithmetic.getWordCount(), sourceAddresses[source]),
-          BoundaryColumn.countStoredValues(layout),
-          arithmetic.getWordCount(),
-          DistanceChecksum.computeChecksum(distances, ownedCount),
-          WavePart.findMinimum(distances, ownedCount));
-    }
-    return part.toByteArray();
+  private static int getColumnLength(SearchGraph graph) {
+    return graph.wordCount * BoundaryColumn.countStoredValues(graph.layout);
+  }
+
+  private static long getColumnBytes(SearchGraph graph) {
+    return WavePart.getMaxColumnBytes(getColumnLength(graph));
+  }
+
+  private static long sumOverGraphs(List<SearchGraph> graphs, ToLongFunction<SearchGraph> size) {
+    return graphs.stream().mapToLong(size).sum();
   }
 }

@@ -13,27 +13,32 @@ final class WorkBudget {
   private static final double[] LOOKAHEAD_BUCKETS = {2, 16};
 
   /** The limit over the last superstep's mean work. It grows while the workers are this even. */
-  private static final double MEAN_WORK_FACTOR = 1.2;
+  private static final double MEAN_WORK_FACTOR = 1.3;
 
-  /** The limit is never below this share of a worker's part of the whole search. */
-  private static final double MIN_SEARCH_SHARE = 1.0 / 128;
+  /** The limit is never below this share of the arcs that one search scans on a worker. */
+  private static final double MIN_SEARCH_SHARE = 1.0 / 8;
 
-  /**
-   * From this many sources the smallest limit is halved. A budget that binds staggers them, which
-   * gains more than the additional barriers cost.
-   */
-  private static final int MIN_STAGGERED_SOURCE_COUNT = 8;
+  /** About 0.2 s of scanning, which keeps the progress current. */
+  private static final long MAX_ARC_LIMIT = 1 << 24;
 
-  private final long minArcLimit;
   private final SearchOptions options;
-  private final int workerCount;
+  private final long minArcLimit;
+
+  /** The largest share of the graph's arcs on one worker, below which no limit can balance. */
+  private final double largestShare;
+
   private long arcLimit = Long.MAX_VALUE;
   private long lookaheadArcLimit;
 
-  WorkBudget(SearchOptions options, int workerCount, int sourceCount) {
-    minArcLimit = options.minArcBudget() / (sourceCount < MIN_STAGGERED_SOURCE_COUNT ? 1 : 2);
+  /**
+   * {@code largestArcCount} is the most arcs that one worker has of the graph's {@code arcCount}.
+   */
+  WorkBudget(SearchOptions options, int searchCount, long arcCount, long largestArcCount) {
     this.options = options;
-    this.workerCount = workerCount;
+    // A limit that binds staggers the searches, which gains more the more searches there are.
+    double barrierArcCount = (double) options.minArcBudget() / Math.sqrt(searchCount);
+    minArcLimit = (long) Math.max(barrierArcCount, MIN_SEARCH_SHARE * (double) largestArcCount);
+    largestShare = (double) largestArcCount / Math.max(1.0, (double) arcCount);
   }
 
   /** Returns the number of passes per superstep. Pass 0 relaxes the open buckets. */
@@ -53,13 +58,12 @@ final class WorkBudget {
     return pass == 0 ? arcLimit : lookaheadArcLimit;
   }
 
-  /** Moves on after a superstep; {@code searchArcCount} is the graph's arcs times the sources. */
-  void updateLimits(SuperstepReport report, double searchArcCount) {
+  /** Moves on after a superstep. */
+  void updateLimits(SuperstepReport report) {
     if (options.remedies().contains(Remedy.WORK_BUDGET)) {
-      double total =
-          Math.max(
-              MEAN_WORK_FACTOR * (double) report.getTotalWork(), MIN_SEARCH_SHARE * searchArcCount);
-      arcLimit = Math.max(minArcLimit, (long) (total / workerCount));
+      double meanWork = (double) report.getTotalWork() * largestShare;
+      arcLimit =
+          Math.min(Math.max(minArcLimit, (long) (MEAN_WORK_FACTOR * meanWork)), MAX_ARC_LIMIT);
     }
     // Looking ahead must not make a worker the one that the others wait for.
     lookaheadArcLimit = Math.min(arcLimit, report.getBusiestWork());

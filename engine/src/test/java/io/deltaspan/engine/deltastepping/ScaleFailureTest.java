@@ -2,19 +2,14 @@ package io.deltaspan.engine.deltastepping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.format.WeightFormat;
 import io.deltaspan.ingest.partition.PartitionOptions;
-import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
-import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
-import io.deltaspan.testing.TestWorkers;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -37,7 +32,7 @@ class ScaleFailureTest {
   private static final long SMALL_DELTA = SkewedWorkload.MEAN_WEIGHT / 1000;
 
   /** Scaled down with the graphs, so that the work budget binds as it does at full size. */
-  private static final long MIN_ARC_BUDGET = 500;
+  private static final long MIN_ARC_BUDGET = 1000;
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*GIANT_COMPONENT")
@@ -153,12 +148,8 @@ class ScaleFailureTest {
       SearchOptions options = new SearchOptions(delta, remedies, MIN_ARC_BUDGET);
       long[][][] distances = new long[sourceIds.length][snapshot.layout().countCells()][];
       WorkCounters counters =
-          TestWorkers.runWorkers(
-                  workerCount,
-                  0,
-                  new MemoryArtifact(),
-                  worker -> runWorker(worker.getExchange(), options, distances))
-              .getFirst();
+          TestJobs.searchSources(
+              snapshot, sourceIds, workerCount, sourceIds.length, options, distances);
       for (int source = 0; source < sourceIds.length; source++) {
         assertThat(TestJobs.selectDistances(snapshot, distances[source], vertexIds))
             .isEqualTo(expectedDistances.get(source));
@@ -172,26 +163,6 @@ class ScaleFailureTest {
           getRelaxationsPerArc(counters),
           getImbalance(counters));
       return counters;
-    }
-
-    private WorkCounters runWorker(Exchange exchange, SearchOptions options, long[][][] output) {
-      AssignedSnapshot assigned = snapshot.assignCells(workerCount);
-      CellTable search =
-          new CellTable(
-              exchange,
-              assigned.rankOfCell(),
-              SearchGraph.loadOwned(exchange, assigned),
-              WeightFormat.INTEGER,
-              sourceIds.length,
-              options);
-      search.addSources(TestJobs.findAddresses(snapshot, sourceIds));
-      WorkCounters counters = search.runSearch(_ -> {});
-      for (int cellIndex : assigned.getCellsOfRank(exchange.getRank())) {
-        for (int source = 0; source < sourceIds.length; source++) {
-          output[source][cellIndex] = search.takeDistances(cellIndex, source);
-        }
-      }
-      return counters.add(WorkCounters.collectTraffic(exchange));
     }
   }
 }

@@ -6,10 +6,12 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.ingest.partition.SnapshotBuilder;
+import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.MemoryArtifact;
@@ -106,6 +108,37 @@ public final class TestJobs {
       counters = counters.add(output.counters());
     }
     return counters;
+  }
+
+  /** Runs a {@link CellTable}, and stores the rounded distances by source and cell in output. */
+  static WorkCounters searchSources(
+      TestSnapshot snapshot,
+      long[] sourceIds,
+      int workerCount,
+      int windowSize,
+      SearchOptions options,
+      long[][][] output) {
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    WeightFormat format = snapshot.layout().weightFormat();
+    return TestWorkers.runWorkers(
+            workerCount,
+            0,
+            new MemoryArtifact(),
+            worker -> {
+              Exchange exchange = worker.getExchange();
+              List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, assigned);
+              CellTable.ResultConsumer consumer =
+                  (source, graphIndex, words) -> {
+                    CellLayout cell = graphs.get(graphIndex).layout;
+                    output[source][cell.cellIndex()] =
+                        format.toDistanceLayout().roundDistances(words.clone(), cell.ownedCount());
+                  };
+              return new CellTable(
+                      exchange, assigned.rankOfCell(), graphs, format, windowSize, options)
+                  .searchSources(findAddresses(snapshot, sourceIds), consumer, _ -> {})
+                  .add(WorkCounters.collectTraffic(exchange));
+            })
+        .getFirst();
   }
 
   static long[] readDistances(

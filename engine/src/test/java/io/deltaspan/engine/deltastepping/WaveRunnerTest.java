@@ -11,6 +11,7 @@ import io.deltaspan.common.Json;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
@@ -52,6 +53,29 @@ class WaveRunnerTest {
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(graph, 1 + random.nextInt(2), seed % 2 == 0 ? 30 : NO_HUBS, 0);
     TestJobs.runAndVerifyJob(graph, snapshot, graph.drawVertexIds(2, random), 2, 0, seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
+  void matchesDijkstraWhenSourcesReuseWindowPositions(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    TestGraph graph =
+        seed % 3 == 0
+            ? RandomGraphs.createExactGraph(seed, 300)
+            : RandomGraphs.createMixedGraph(seed, 300);
+    int hubDegree = new int[] {1, 8, NO_HUBS}[random.nextInt(3)];
+    TestSnapshot snapshot =
+        TestSnapshots.createSnapshot(graph, 1 + random.nextInt(6), hubDegree, seed);
+    long[] sourceIds = graph.drawVertexIds(4 + random.nextInt(6), random);
+    long[][][] distances = new long[sourceIds.length][snapshot.layout().countCells()][];
+    SearchOptions options = new SearchOptions(0, Remedy.listEnabled(), 50);
+    TestJobs.searchSources(
+        snapshot, sourceIds, 1 + random.nextInt(4), 1 + random.nextInt(3), options, distances);
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    for (int source = 0; source < sourceIds.length; source++) {
+      assertThat(TestJobs.selectDistances(snapshot, distances[source], oracle.getVertexIds()))
+          .isEqualTo(oracle.computeDistances(sourceIds[source]));
+    }
   }
 
   @Test
@@ -134,7 +158,7 @@ class WaveRunnerTest {
   }
 
   @Test
-  void narrowsWaveToSmallestMemoryBudget() {
+  void limitsWaveByMemoryOfStoredColumns() {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(createChain(2000), 2, NO_HUBS, 0);
     WaveRequest request =
         new WaveRequest(TestJobs.findAddresses(snapshot, new long[100]), 0, null, 0);
@@ -146,7 +170,8 @@ class WaveRunnerTest {
                 new MemoryArtifact(),
                 worker -> WaveRunner.runWave(worker, snapshot.assignCells(3), request))
             .getFirst();
-    assertThat(output.sources()).hasSizeBetween(12, 23);
+    // The distances of at most 23 sources fit at a time, and the columns of fewer than 100.
+    assertThat(output.sources()).hasSizeBetween(24, 99);
     assertThat(Json.decode(Json.encode(output), WaveOutput.class)).isEqualTo(output);
   }
 
