@@ -158,21 +158,30 @@ class WaveRunnerTest {
   }
 
   @Test
-  void limitsWaveByMemoryOfStoredColumns() {
-    TestSnapshot snapshot = TestSnapshots.createSnapshot(createChain(2000), 2, NO_HUBS, 0);
+  void passesMoreSourcesThanFitMemoryAtOnce() {
+    // The distances of at most 23 sources fit at a time.
+    WaveOutput output = runWaveOf100Sources(createChain(2000), NO_HUBS);
+    assertThat(output.sources()).hasSize(100);
+    assertThat(Json.decode(Json.encode(output), WaveOutput.class)).isEqualTo(output);
+  }
+
+  @Test
+  void narrowsWaveWhoseColumnsExceedMemoryBudget() {
+    // All vertices are hubs, so a column has every distance.
+    assertThat(runWaveOf100Sources(createChain(2000), 1).sources()).hasSizeBetween(2, 12);
+  }
+
+  private static WaveOutput runWaveOf100Sources(TestGraph graph, int hubDegree) {
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 2, hubDegree, 0);
     WaveRequest request =
         new WaveRequest(TestJobs.findAddresses(snapshot, new long[100]), 0, null, 0);
-    WaveOutput output =
-        TestWorkers.runWorkers(
-                3,
-                0,
-                200_000,
-                new MemoryArtifact(),
-                worker -> WaveRunner.runWave(worker, snapshot.assignCells(3), request))
-            .getFirst();
-    // The distances of at most 23 sources fit at a time, and the columns of fewer than 100.
-    assertThat(output.sources()).hasSizeBetween(24, 99);
-    assertThat(Json.decode(Json.encode(output), WaveOutput.class)).isEqualTo(output);
+    return TestWorkers.runWorkers(
+            3,
+            0,
+            200_000,
+            new MemoryArtifact(),
+            worker -> WaveRunner.runWave(worker, snapshot.assignCells(3), request))
+        .getFirst();
   }
 
   @Test
