@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.hierarchy.query.IndexedWaveReader;
 import io.deltaspan.engine.hierarchy.query.LazySweep;
+import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
@@ -48,7 +49,7 @@ final class WaveReadAssertions {
     long maxDistance = assertions.findMaxDistance();
     for (int cell = 0; cell < layout.countCells(); cell++) {
       assertions.assertLazyDistances(cell, layout.cellVertexCounts()[cell]);
-      assertions.assertCandidates(cell, layout.cellVertexCounts()[cell], maxDistance);
+      assertions.assertNearest(cell, layout.cellVertexCounts()[cell], maxDistance);
     }
   }
 
@@ -96,26 +97,26 @@ final class WaveReadAssertions {
     }
   }
 
-  private void assertCandidates(int cell, int vertexCount, long maxDistance) {
-    List<Integer> nearestSources =
-        IntStream.range(0, vertexCount)
-            .flatMap(vertex -> findNearestSource(cell, vertex))
-            .distinct()
-            .boxed()
-            .toList();
-    int[] candidates = reader.selectNearestCandidates(cell, sources, maxDistance);
-    assertThat(nearestSources).isSubsetOf(Arrays.stream(candidates).boxed().toList());
-  }
-
-  /** Returns the first source of least rounded distance, unless none reaches the vertex. */
-  private IntStream findNearestSource(int cell, int vertex) {
-    long[] distances =
-        Arrays.stream(expectedWords[cell])
-            .mapToLong(words -> arithmetic.roundDistance(words, vertex))
-            .toArray();
-    long minimum = Arrays.stream(distances).min().orElseThrow();
-    return Arrays.stream(sources)
-        .filter(source -> distances[source] == minimum && minimum != WeightFormat.UNREACHABLE)
-        .limit(1);
+  private void assertNearest(int cell, int vertexCount, long maxDistance) {
+    NearestSweep.Nearest nearest = reader.findNearest(cell, sources, maxDistance);
+    if (nearest == null) {
+      assertThat(arithmetic.isFixedPoint()).isFalse();
+      return;
+    }
+    int[] expectedSources = new int[vertexCount];
+    Arrays.fill(expectedSources, NearestSweep.NO_SOURCE);
+    long[] expectedDistances = new long[vertexCount];
+    Arrays.fill(expectedDistances, WeightFormat.UNREACHABLE);
+    for (int source : sources) {
+      for (int vertex = 0; vertex < vertexCount; vertex++) {
+        long distance = arithmetic.roundDistance(expectedWords[cell][source], vertex);
+        if (distance < expectedDistances[vertex]) {
+          expectedDistances[vertex] = distance;
+          expectedSources[vertex] = source;
+        }
+      }
+    }
+    assertThat(nearest.distances()).isEqualTo(expectedDistances);
+    assertThat(nearest.sources()).isEqualTo(expectedSources);
   }
 }

@@ -29,6 +29,11 @@ public final class WavePart {
   private static final int SAVINGS = 1;
   private static final int WORDS = 2;
 
+  /** The offset table is cached in multiples of this size, which saves a read per column. */
+  private static final int TABLE_BYTES = 4096;
+
+  private record TableKey(int partIndex, int sizeBytes) implements PartSource.DerivedKey<byte[]> {}
+
   /** Reads {@code length} bytes of one part, from {@code offset}. */
   private interface RangeReader {
     ByteReader readRange(int offset, int length);
@@ -159,8 +164,12 @@ public final class WavePart {
 
   /** Reads the start of the offset table, the column and, if it needs it, the reference. */
   public static Column readColumn(PartSource waveParts, int partIndex, int sourceIndex) {
+    int tableBytes = Math.ceilDiv(getOffsetPosition(sourceIndex + 2), TABLE_BYTES) * TABLE_BYTES;
     return readColumn(
-        waveParts.readRange(partIndex, 0, getOffsetPosition(sourceIndex + 2)),
+        waveParts.getDerived(
+            new TableKey(partIndex, tableBytes),
+            () -> waveParts.readRange(partIndex, 0, tableBytes),
+            table -> table.length),
         sourceIndex,
         (offset, length) -> new ByteReader(waveParts.readRange(partIndex, offset, length)));
   }

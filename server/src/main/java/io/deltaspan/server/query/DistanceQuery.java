@@ -1,7 +1,10 @@
 package io.deltaspan.server.query;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ShortestPath;
+import io.deltaspan.common.SingleFlight;
 import io.deltaspan.engine.path.PathArc;
 import io.deltaspan.engine.path.PathCells;
 import io.deltaspan.engine.path.PathCells.CellVertices;
@@ -15,6 +18,7 @@ import io.deltaspan.server.query.ColumnService.TraceLookup;
 import io.deltaspan.server.query.ColumnService.VertexLookup;
 import io.deltaspan.server.query.ScatterGather.Request;
 import io.deltaspan.server.query.ScatterGather.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,11 +38,18 @@ public final class DistanceQuery {
   /** A node's cells are cut into ranges of at most so many, which its threads share. */
   private static final int MAX_RANGE_CELL_COUNT = 8;
 
+  private record HubKey(String jobId, int sourceIndex, int hubIndex) {}
+
   private final ResultCatalog results;
   private final VertexResolver resolver;
   private final ScatterGather holders;
   private final ReadResources resources;
   private final ColumnService columns;
+
+  /** Most routes of a source pass the same few hubs, each of which costs a call to every node. */
+  private final Cache<HubKey, List<PathArc>> hubArcs;
+
+  private final SingleFlight<HubKey, List<PathArc>> hubLoads = new SingleFlight<>();
 
   public DistanceQuery(
       ResultCatalog results,
@@ -50,10 +61,24 @@ public final class DistanceQuery {
     this.holders = holders;
     this.resources = resources;
     columns = new ColumnService(results, holders, resources);
+    hubArcs =
+        Caffeine.newBuilder()
+            .maximumWeight(resources.requestBytes() / 4 / BYTES_PER_ARC)
+            .weigher((HubKey _, List<PathArc> arcs) -> 1 + arcs.size())
+            .expireAfterAccess(Duration.ofMinutes(10))
+            .executor(Runnable::run)
+            .build();
   }
 
   public Distance readDistance(String jobId, String source, String vertex) {
-    ResultCatalog.Result result = results.openResult(jobId);
+    return results.readResult(jobId, result -> readDistance(result, source, vertex));
+  }
+
+  public ShortestPath tracePath(String jobId, String source, String vertex) {
+    return results.readResult(jobId, result -> tracePath(result, source, vertex));
+  }
+
+  private Distance readDistance(ResultCatalog.Result result, String source, String vertex) {
     RemoteCells cells = new RemoteCells(result, source);
     long address = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     CellVertices target =
@@ -64,8 +89,7 @@ public final class DistanceQuery {
     return new Distance(source, vertex, formatDistance(result, distance));
   }
 
-  public ShortestPath tracePath(String jobId, String source, String vertex) {
-    ResultCatalog.Result result = results.openResult(jobId);
+  private ShortestPath tracePath(ResultCatalog.Result result, String source, String vertex) {
     RemoteCells cells = new RemoteCells(result, source);
     long target = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[cells.sourceIndex];
@@ -144,6 +168,15 @@ public final class DistanceQuery {
 
     @Override
     public List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey) {
+      return hubIndexes.length > 1
+          ? callAllCells(hubIndexes, distance, minHubKey)
+          : hubLoads.getOrLoad(
+              hubArcs.asMap(),
+              new HubKey(result.job().jobId(), sourceIndex, hubIndexes[0]),
+              () -> callAllCells(hubIndexes, distance, minHubKey));
+    }
+
+    private List<PathArc> callAllCells(int[] hubIndexes, long[] distance, long minHubKey) {
       List<Optional<String>> firstHolders =
           IntStream.range(0, result.layout().countCells())
               .mapToObj(cell -> holders.findFirstHolder(result.getBlobId(cell)))

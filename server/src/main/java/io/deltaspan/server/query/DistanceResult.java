@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.deltastepping.SourceTotals;
+import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.WavePart;
@@ -103,8 +104,8 @@ public final class DistanceResult {
     long[] words = wave.getValue().readWords(cellIndex, sourceIndex - wave.getKey());
     verifyMinimum(
         arithmetic.roundDistances(words, words.length / arithmetic.getWordCount()),
-        cellIndex,
-        sourceIndex);
+        readMinimum(cellIndex, sourceIndex),
+        cellIndex);
     return words;
   }
 
@@ -121,12 +122,11 @@ public final class DistanceResult {
             () -> readWords(cellIndex, sourceIndex));
   }
 
-  private void verifyMinimum(long[] distances, int cellIndex, int sourceIndex) {
-    if (WavePart.findMinimum(distances, distances.length) != readMinimum(cellIndex, sourceIndex)) {
+  private static void verifyMinimum(long[] distances, long expected, int cellIndex) {
+    if (WavePart.findMinimum(distances, distances.length) != expected) {
       throw new DeltaspanException(
           ErrorCode.DATA_LOST,
-          "the stored minimum of source index %d in cell %d does not match its distances"
-              .formatted(sourceIndex, cellIndex));
+          "a stored minimum of cell %d does not match its distances".formatted(cellIndex));
     }
   }
 
@@ -184,18 +184,36 @@ public final class DistanceResult {
   }
 
   /**
-   * Returns those of the ascending {@code sourceIndexes} that may be nearest to a cell's vertex.
+   * Passes to {@code consumer} the nearest sources of each wave that can find them in one sweep,
+   * with the index of its first source. Returns the others of the ascending {@code sourceIndexes}.
    */
-  int[] selectNearestCandidates(int cellIndex, int[] sourceIndexes) {
-    return waveOfFirstSource.entrySet().stream()
-        .flatMapToInt(
-            wave -> {
-              int[] sources = selectWaveSources(sourceIndexes, wave.getKey(), wave.getValue());
-              return Arrays.stream(
-                      wave.getValue().selectNearestCandidates(cellIndex, sources, maxDistance))
-                  .map(source -> wave.getKey() + source);
-            })
-        .toArray();
+  int[] findNearest(
+      int cellIndex,
+      int[] sourceIndexes,
+      long limit,
+      ObjIntConsumer<NearestSweep.Nearest> consumer) {
+    IntStream.Builder remaining = IntStream.builder();
+    waveOfFirstSource.forEach(
+        (firstSource, wave) -> {
+          int[] sources = selectWaveSources(sourceIndexes, firstSource, wave);
+          long minimum =
+              Arrays.stream(sources)
+                  .mapToLong(source -> wave.readMinima(cellIndex)[source])
+                  .min()
+                  .orElse(WeightFormat.UNREACHABLE);
+          if (minimum > limit) {
+            return;
+          }
+          NearestSweep.Nearest nearest = wave.findNearest(cellIndex, sources, maxDistance);
+          if (nearest == null) {
+            Arrays.stream(sources).forEach(source -> remaining.add(firstSource + source));
+          } else {
+            decodedColumnCount.increment();
+            verifyMinimum(nearest.distances(), minimum, cellIndex);
+            consumer.accept(nearest, firstSource);
+          }
+        });
+    return remaining.build().toArray();
   }
 
   /** Returns those of {@code sourceIndexes} that are in the wave, as indexes within it. */

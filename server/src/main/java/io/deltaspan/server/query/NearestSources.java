@@ -1,5 +1,6 @@
 package io.deltaspan.server.query;
 
+import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,16 +9,16 @@ import java.util.List;
 /**
  * The nearest source of each of a cell's vertices; of equally near ones, the job's earliest.
  *
- * <p>The index excludes most sources. The others are read in the order of their smallest distance
- * in the cell. A vertex is settled once that exceeds its distance to its nearest source so far,
- * since no later source can win or tie. A cell therefore decodes only the sources around it. A
- * vertex that no source reaches is never settled; the remaining sources are then swept in full SIMD
- * batches, for those vertices alone.
+ * <p>With the index, one {@link NearestSweep} normally finds them. Other sources are read in the
+ * order of their smallest distance in the cell. A vertex is settled once that exceeds its distance
+ * to its nearest source so far, since no later source can win or tie. A cell therefore decodes only
+ * the sources around it. A vertex that no source reaches is never settled; the remaining sources
+ * are then swept in full SIMD batches, for those vertices alone.
  *
  * @param sourceIndexes {@link #NO_SOURCE} where no source is within the limit
  */
 record NearestSources(int[] sourceIndexes, long[] distances) {
-  static final int NO_SOURCE = Integer.MAX_VALUE;
+  static final int NO_SOURCE = NearestSweep.NO_SOURCE;
 
   private static final int MAX_BATCH_SIZE = 64;
 
@@ -26,18 +27,24 @@ record NearestSources(int[] sourceIndexes, long[] distances) {
   /** {@code sources} is ascending. */
   static NearestSources compute(
       DistanceResult result, int cellIndex, int[] sources, int[] vertices, long limit) {
-    List<Candidate> candidates =
-        Arrays.stream(
-                vertices.length == 0
-                    ? vertices
-                    : result.selectNearestCandidates(cellIndex, sources))
-            .mapToObj(source -> new Candidate(source, result.readMinimum(cellIndex, source)))
-            .sorted(Comparator.comparingLong(Candidate::minDistance))
-            .toList();
     NearestSources nearest =
         new NearestSources(new int[vertices.length], new long[vertices.length]);
     Arrays.fill(nearest.sourceIndexes, NO_SOURCE);
     Arrays.fill(nearest.distances, limit);
+    if (vertices.length == 0) {
+      return nearest;
+    }
+    int[] remaining =
+        result.findNearest(
+            cellIndex,
+            sources,
+            limit,
+            (wave, firstSource) -> nearest.addWave(wave, firstSource, vertices));
+    List<Candidate> candidates =
+        Arrays.stream(remaining)
+            .mapToObj(source -> new Candidate(source, result.readMinimum(cellIndex, source)))
+            .sorted(Comparator.comparingLong(Candidate::minDistance))
+            .toList();
     for (int start = 0; start < candidates.size(); ) {
       int[] unsettled = nearest.listUnsettled(candidates.get(start).minDistance());
       if (unsettled.length == 0) {
@@ -76,15 +83,26 @@ record NearestSources(int[] sourceIndexes, long[] distances) {
     return unsettled.toIntArray();
   }
 
+  private void addWave(NearestSweep.Nearest wave, int firstSource, int[] localIndexes) {
+    for (int vertex = 0; vertex < localIndexes.length; vertex++) {
+      int localIndex = localIndexes[vertex];
+      if (wave.sources()[localIndex] != NO_SOURCE) {
+        offerSource(vertex, firstSource + wave.sources()[localIndex], wave.distances()[localIndex]);
+      }
+    }
+  }
+
   private void addSource(int source, int[] vertices, long[] sourceDistances) {
     for (int index = 0; index < vertices.length; index++) {
-      int vertex = vertices[index];
-      long distance = sourceDistances[index];
-      if (distance < distances[vertex]
-          || (distance == distances[vertex] && source < sourceIndexes[vertex])) {
-        distances[vertex] = distance;
-        sourceIndexes[vertex] = source;
-      }
+      offerSource(vertices[index], source, sourceDistances[index]);
+    }
+  }
+
+  private void offerSource(int vertex, int source, long distance) {
+    if (distance < distances[vertex]
+        || (distance == distances[vertex] && source < sourceIndexes[vertex])) {
+      distances[vertex] = distance;
+      sourceIndexes[vertex] = source;
     }
   }
 }

@@ -27,10 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,13 +79,11 @@ public final class ResultCatalog {
           "query.describe", RpcMethod.Codec.forJson(String.class), RpcMethod.Codec.BYTES);
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Results never change, so a known one is read without a leader that does not answer by then. */
-  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(1);
-
   /** Deflated; decoded details take up to ten times as much. */
   private static final int MAX_CACHED_DETAIL_BYTES = 4 << 20;
 
   private final ControlPlane control;
+  private final JobChecker checker;
   private final RpcEndpoint endpoint;
   private final CatalogLocator locator;
   private final ArtifactReader artifacts;
@@ -112,9 +109,6 @@ public final class ResultCatalog {
   private final Cache<String, byte[]> descriptions =
       Caffeine.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofSeconds(10)).build();
 
-  /** The check that a read has stopped waiting for, until the leader answers again. */
-  private volatile @Nullable CompletableFuture<Void> lateCheck;
-
   public ResultCatalog(
       ControlPlane control,
       RpcEndpoint endpoint,
@@ -122,6 +116,7 @@ public final class ResultCatalog {
       ArtifactReader artifacts,
       VertexResolver resolver) {
     this.control = control;
+    checker = new JobChecker(this::checkJob, endpoint::getTimeoutScale);
     this.endpoint = endpoint;
     this.locator = locator;
     this.artifacts = artifacts;
@@ -138,39 +133,15 @@ public final class ResultCatalog {
    * Returns the job's result after checking with the leader that it is complete and not deleted.
    */
   public Result openResult(String jobId) {
+    return readResult(jobId, result -> result);
+  }
+
+  /** Like {@link #openResult}, but runs {@code reader} while the leader answers. */
+  <T> T readResult(String jobId, Function<Result, T> reader) {
     Result cached = results.getIfPresent(jobId);
-    if (cached == null) {
-      return loadResult(jobId);
-    }
-    checkKnownJob(jobId);
-    return cached;
-  }
-
-  private void checkKnownJob(String jobId) {
-    CompletableFuture<Void> previous = lateCheck;
-    if (previous != null && !previous.isDone()) {
-      return;
-    }
-    CompletableFuture<Void> check =
-        CompletableFuture.runAsync(() -> checkJob(jobId), Thread::startVirtualThread);
-    boolean isLeaderSilent = previous != null && isUnanswered(previous, Duration.ZERO);
-    if (isLeaderSilent
-        || isUnanswered(check, LEADER_TIMEOUT.multipliedBy(endpoint.getTimeoutScale()))) {
-      lateCheck = check;
-    } else {
-      lateCheck = null;
-      Futures.awaitResult(check);
-    }
-  }
-
-  private static boolean isUnanswered(CompletableFuture<Void> check, Duration timeout) {
-    return check
-        .handle(
-            (_, failure) ->
-                failure != null
-                    && DeltaspanException.from(failure).getCode() == ErrorCode.UNAVAILABLE)
-        .completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .join();
+    return cached == null
+        ? reader.apply(loadResult(jobId))
+        : checker.runChecked(jobId, () -> reader.apply(cached));
   }
 
   private void checkJob(String jobId) {

@@ -7,6 +7,7 @@ import io.deltaspan.engine.deltastepping.WaveReader;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.query.IndexedWaveReader;
 import io.deltaspan.engine.hierarchy.query.LazySweep;
+import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.WavePart;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The distances of one wave, in either encoding. Sources are indexes within the wave. */
 final class StoredWave {
-  /** Fewer sources take one narrow pass of the cell, which is as fast as the filter. */
-  private static final int MIN_FILTERED_SOURCE_COUNT = 8;
-
   private final PartSource parts;
   private final Cache<Integer, long[]> minimaOfCell =
       Caffeine.newBuilder().softValues().executor(Runnable::run).build();
@@ -164,10 +162,10 @@ final class StoredWave {
     return tables;
   }
 
-  /** See {@link IndexedWaveReader#selectNearestCandidates}. */
-  int[] selectNearestCandidates(int cellIndex, int[] sources, long maxDistance) {
-    return indexedReader == null || sources.length < MIN_FILTERED_SOURCE_COUNT
-        ? sources
-        : indexedReader.selectNearestCandidates(cellIndex, sources, maxDistance);
+  /** See {@link IndexedWaveReader#findNearest}; null too without the index. */
+  NearestSweep.@Nullable Nearest findNearest(int cellIndex, int[] sources, long maxDistance) {
+    return indexedReader == null
+        ? null
+        : indexedReader.findNearest(cellIndex, sources, maxDistance);
   }
 }

@@ -7,6 +7,7 @@ import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceChecksum;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the distances of a wave that ran on the index, by sweeping a cell's group and then the
@@ -63,14 +64,14 @@ public final class IndexedWaveReader {
   }
 
   /**
-   * Returns those of the ascending {@code sources} that can be the nearest one of a vertex in the
-   * cell, or the first of several with the same rounded distance.
+   * Returns the nearest of the ascending {@code sources} for each vertex of the cell, unverified,
+   * or null if only each source's rounded distances tell.
    *
    * @param maxDistance bounds the rounded finite distances of all sources
    */
-  public int[] selectNearestCandidates(int cellIndex, int[] sources, long maxDistance) {
-    return new NearestCandidates(findGroup(cellIndex), maxDistance)
-        .selectForCell(cellIndex, sources);
+  public NearestSweep.@Nullable Nearest findNearest(
+      int cellIndex, int[] sources, long maxDistance) {
+    return NearestSweep.sweepCell(findGroup(cellIndex), cellIndex, sources, maxDistance);
   }
 
   /** Returns the source's distances in the cell's group, for {@link #openCell}. */

@@ -49,11 +49,6 @@ record StoredColumns(int partIndex, int[] sources, int[] checksums, List<UpwardS
     return new StoredColumns(partIndex, sources, checksums, searches);
   }
 
-  /** Returns whether the source starts among the contracted vertices of the cell or group. */
-  boolean hasSeeds(int lane) {
-    return searches.get(lane).positions().length > 0;
-  }
-
   StoredColumns selectLanes(int[] lanes) {
     return new StoredColumns(
         partIndex,

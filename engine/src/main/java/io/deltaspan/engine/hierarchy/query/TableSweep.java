@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cell with few targets gets a {@link RestrictedSweep}, which cannot yield the cell's
  * checksum. Everything that it uses is verified otherwise: its inputs by the group's checksum, and
- * its program and stored seeds by whole sweeps, which must match both the checksum and the
- * restricted sweep. Those are of the sources that start in the cell, or else of one other.
+ * its stored seeds by repeating their search, and its program by the whole sweep of one source,
+ * which must match both the checksum and the restricted sweep.
  */
 final class TableSweep {
   /** With fewer positions per target, a restricted sweep retains most of a cell. */
@@ -96,9 +96,7 @@ final class TableSweep {
       restricted.sweepRows(groupSweep.getSweeper(), coreRows, stored.searches(), targetRows);
       long[][] columns = targets.gatherColumns(targetRows);
       int[] lanes =
-          IntStream.range(0, block.length)
-              .filter(lane -> stored.hasSeeds(lane) || containsSource(block[lane]))
-              .toArray();
+          IntStream.range(0, block.length).filter(lane -> hasDoubtfulSeeds(stored, lane)).toArray();
       if (lanes.length > 0 || (isLastBlock && !isVerified)) {
         verifyLanes(lanes.length > 0 ? lanes : new int[1], stored, coreRows, columns);
         isVerified = true;
@@ -106,10 +104,19 @@ final class TableSweep {
       return columns;
     }
 
-    /** Tells it without the seeds, so that their loss is detected too. */
-    private boolean containsSource(int source) {
-      byte[] content = group.waveParts().getDecoded(cellIndex, StoredColumns.CONTENT);
-      return WavePart.readMinimum(content, source) == 0;
+    /** A source in the cell has the minimum 0, which also detects the loss of all its seeds. */
+    private boolean hasDoubtfulSeeds(StoredColumns stored, int lane) {
+      UpwardSearch seeds = stored.searches().get(lane);
+      if (seeds.positions().length < 2) {
+        byte[] content = group.waveParts().getDecoded(cellIndex, StoredColumns.CONTENT);
+        return seeds.positions().length > 0
+            || WavePart.readMinimum(content, stored.sources()[lane]) == 0;
+      }
+      UpwardSearch.Start start =
+          new UpwardSearch.Start(seeds.positions()[0], new long[group.layout().getWordCount()]);
+      UpwardSearch repeated = UpwardSearch.runSearch(group.layout(), loadProgram(), List.of(start));
+      return !Arrays.equals(seeds.positions(), repeated.positions())
+          || !Arrays.equals(seeds.distances(), repeated.distances());
     }
 
     private long[][] sweepWhole(StoredColumns stored, DistanceRows coreRows) {
