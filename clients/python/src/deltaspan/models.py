@@ -1,7 +1,7 @@
 """Response bodies of the HTTP API. Unknown fields are ignored, so newer nodes may add some."""
 
 from datetime import datetime
-from typing import Any, Literal
+from typing import Literal
 
 from pydantic import BaseModel, ConfigDict
 
@@ -44,6 +44,7 @@ class JobProgress(Model):
     phase: str
     fraction: float
     remaining_seconds: float | None = None
+    restart: str | None = None
 
 
 class SourceSummary(Model):

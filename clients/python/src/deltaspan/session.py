@@ -57,6 +57,7 @@ class Session:
     def wait_until_finished(self, job_id: str, timeout: float | None = None) -> Job:
         """Return the job once it is complete, failed or cancelled."""
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        logged_restart = None
         with self.create_bar(job_id, 1, bar_format=_JOB_BAR_FORMAT) as bar:
             while True:
                 remaining_millis = max(0, 1000 * (deadline - time.monotonic()))
@@ -64,6 +65,9 @@ class Session:
                 _update_job_bar(bar, self._log_notes(job))
                 if job.is_finished:
                     return job
+                if job.progress and job.progress.restart not in (None, logged_restart):
+                    logged_restart = job.progress.restart
+                    logger.warning("%s: %s", job_id, logged_restart)
                 if time.monotonic() >= deadline:
                     error = WaitTimeoutError(f"{job_id} is {job.state} after {timeout} s")
                     error.job = job

@@ -17,14 +17,14 @@ export function renderProgress(job) {
   if (!job.progress) {
     return job.error ? createElement("span", { class: "note" }, job.error.message) : null;
   }
-  const { phase, fraction, remaining_seconds: remainingSeconds } = job.progress;
+  const { phase, fraction, restart, remaining_seconds: remainingSeconds } = job.progress;
   const timeLeft =
     remainingSeconds === undefined
       ? ""
       : `, about ${formatDuration(Math.max(1, Math.round(remainingSeconds)))} left`;
   return [
     createElement("progress", { value: fraction }),
-    createElement("span", { class: "note" }, phase + timeLeft),
+    createElement("span", { class: "note" }, phase + timeLeft + (restart ? `; ${restart}` : "")),
   ];
 }
 

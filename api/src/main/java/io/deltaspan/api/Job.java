@@ -32,8 +32,11 @@ public record Job(
    * How much of the whole job is done, from 0 to 1.
    *
    * @param remainingSeconds extrapolated from the rate so far; absent at the start
+   * @param restart the number of the latest attempt, which continues from the job's stored work,
+   *     and its cause; absent in the first attempt
    */
-  public record Progress(String phase, double fraction, @Nullable Double remainingSeconds) {}
+  public record Progress(
+      String phase, double fraction, @Nullable Double remainingSeconds, @Nullable String restart) {}
 
   /** {@code sources} for sssp, the three forest fields for mst, the last two for verify. */
   public record Summary(

@@ -9,8 +9,8 @@ public interface TaskContext {
   void writePart(int partIndex, byte[] content);
 
   /**
-   * Throws if the stage has ended or another run has finished the task. It reads one volatile
-   * field; a task calls it at least every few tens of milliseconds.
+   * Throws if the stage has ended or another run has finished the task. It also {@linkplain
+   * TaskExecutor#yieldThread yields}, so a task calls it every few milliseconds.
    */
   void checkCancelled();
 }

@@ -13,20 +13,32 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the tasks of all of a node's stages and reads, on one thread per core. Each stage or read
  * has a {@link Queue}. The queues share the threads' time in proportion to their {@link Priority}
- * (stride scheduling), so none starves. A task must not wait for another task.
+ * (stride scheduling), so none starves. A task must not wait for another task, and a long one calls
+ * {@link #yieldThread}.
  */
 public final class TaskExecutor implements AutoCloseable {
   private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
 
   /** The time that is charged in advance for a queue's first task. */
   private static final long INITIAL_ESTIMATE_NANOS = 1_000_000;
+
+  /** How long a task runs before it yields, and between two yields. */
+  private static final long SLICE_NANOS = 5_000_000;
+
+  /** A task yields to those of its own priority only if they are this many times shorter. */
+  private static final int SHORTER_FACTOR = 4;
 
   private record Entry<T>(
       Queue queue, long memoryBytes, Supplier<T> function, CompletableFuture<T> result) {}
@@ -53,7 +65,7 @@ public final class TaskExecutor implements AutoCloseable {
     this.memory = memory;
     this.nanoClock = nanoClock;
     for (int index = 0; index < threadCount; index++) {
-      Thread.ofPlatform().name("task-" + index).daemon().start(this::runTasks);
+      new TaskThread("task-" + index).start();
     }
   }
 
@@ -100,6 +112,16 @@ public final class TaskExecutor implements AutoCloseable {
       return addEntry(urgentEntries, memoryBytes, function);
     }
 
+    /** Drops cancelled tasks, and returns the entries of which the first is the next to start. */
+    private Deque<Entry<?>> getEntries() {
+      for (Deque<Entry<?>> candidates : List.of(urgentEntries, entries)) {
+        while (!candidates.isEmpty() && candidates.getFirst().result().isDone()) {
+          candidates.removeFirst();
+        }
+      }
+      return urgentEntries.isEmpty() ? entries : urgentEntries;
+    }
+
     private <T> CompletableFuture<T> addEntry(
         Deque<Entry<?>> target, long memoryBytes, Supplier<T> function) {
       Entry<T> entry = new Entry<>(this, memoryBytes, function, new CompletableFuture<>());
@@ -107,9 +129,10 @@ public final class TaskExecutor implements AutoCloseable {
         if (closed) {
           return CompletableFuture.failedFuture(createClosedFailure());
         }
-        if (backloggedQueues.add(this)) {
+        if (getEntries().isEmpty()) {
           usedVirtualNanos = Math.max(usedVirtualNanos, virtualNanos);
         }
+        backloggedQueues.add(this);
         target.add(entry);
         TaskExecutor.this.notifyAll();
       }
@@ -136,71 +159,150 @@ public final class TaskExecutor implements AutoCloseable {
     return new DeltaspanException(ErrorCode.UNAVAILABLE, "the node is stopping");
   }
 
-  private void runTasks() {
+  /**
+   * Suspends the calling task while shorter or more important ones, whose turn it is, use its
+   * processor. They run on another thread, which has its own thread-local buffers, and never yield.
+   */
+  public void yieldThread() {
+    if (Thread.currentThread() instanceof TaskThread thread
+        && thread.run != null
+        && nanoClock.getAsLong() - thread.run.resumedNanos >= SLICE_NANOS) {
+      Run<?> suspended = thread.run;
+      suspended.stopClock();
+      for (Run<?> next = takePreemptingRun(suspended);
+          next != null;
+          next = takePreemptingRun(suspended)) {
+        CompletableFuture.runAsync(next::execute, thread.substitute).join();
+      }
+      suspended.resumedNanos = nanoClock.getAsLong();
+    }
+  }
+
+  private synchronized @Nullable Run<?> takePreemptingRun(Run<?> suspended) {
+    Queue own = suspended.entry.queue();
+    long lengthNanos = Math.max(suspended.elapsedNanos, own.estimateNanos);
+    suspended.chargeQueue(Math.max(suspended.chargedNanos, suspended.elapsedNanos));
+    Queue queue =
+        findNextQueue(
+            other ->
+                other.usedVirtualNanos < own.usedVirtualNanos
+                    && (other.weight > own.weight
+                        || SHORTER_FACTOR * other.estimateNanos < lengthNanos));
+    if (queue == null || closed) {
+      return null;
+    }
     try {
-      while (runNextTask()) {}
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+      // Waiting for memory could mean waiting for the suspended task.
+      return startRun(
+          queue, memory.reserveBytes(queue.getEntries().getFirst().memoryBytes(), Duration.ZERO));
+    } catch (DeltaspanException _) {
+      return null;
     }
   }
 
-  /** Returns false once the executor is closed. */
-  private boolean runNextTask() throws InterruptedException {
-    Entry<?> entry;
-    long chargedNanos;
-    synchronized (this) {
-      entry = takeEntry();
-      if (entry == null) {
-        return false;
-      }
-      // Charging in advance keeps the idle threads from all choosing one queue.
-      chargedNanos = entry.queue().estimateNanos;
-      entry.queue().usedVirtualNanos += chargedNanos / entry.queue().weight;
-    }
-    runEntry(entry, chargedNanos);
-    return true;
-  }
-
-  private synchronized @Nullable Entry<?> takeEntry() throws InterruptedException {
+  /** Returns null once the executor is closed. */
+  private synchronized @Nullable Run<?> takeRun() throws InterruptedException {
     while (!closed) {
-      Queue queue =
-          backloggedQueues.stream()
-              .min(Comparator.comparingLong(each -> each.usedVirtualNanos))
-              .orElse(null);
-      if (queue == null) {
-        wait();
-        continue;
+      Queue queue = findNextQueue(_ -> true);
+      if (queue != null) {
+        return startRun(queue, null);
       }
-      Entry<?> entry =
-          (queue.urgentEntries.isEmpty() ? queue.entries : queue.urgentEntries).remove();
-      if (queue.entries.isEmpty() && queue.urgentEntries.isEmpty()) {
-        backloggedQueues.remove(queue);
-      }
-      if (!entry.result().isDone()) {
-        virtualNanos = Math.max(virtualNanos, queue.usedVirtualNanos);
-        return entry;
-      }
+      wait();
     }
     return null;
   }
 
-  private <T> void runEntry(Entry<T> entry, long chargedNanos) {
-    long startNanos = nanoClock.getAsLong();
-    try {
-      T value;
-      try (var _ = memory.reserveBytes(entry.memoryBytes(), MEMORY_TIMEOUT)) {
-        value = entry.function().get();
-      } finally {
-        correctCharge(entry.queue(), chargedNanos, nanoClock.getAsLong() - startNanos);
+  private @Nullable Queue findNextQueue(Predicate<Queue> filter) {
+    backloggedQueues.removeIf(queue -> queue.getEntries().isEmpty());
+    return backloggedQueues.stream()
+        .filter(filter)
+        .min(Comparator.comparingLong(queue -> queue.usedVirtualNanos))
+        .orElse(null);
+  }
+
+  private Run<?> startRun(Queue queue, MemoryPool.@Nullable Reservation reservation) {
+    Run<?> run = new Run<>(queue.getEntries().removeFirst(), reservation);
+    virtualNanos = Math.max(virtualNanos, queue.usedVirtualNanos);
+    // Charging in advance keeps the idle threads from all choosing one queue.
+    run.chargeQueue(queue.estimateNanos);
+    return run;
+  }
+
+  /** A task that has left its queue. */
+  private final class Run<T> {
+    final Entry<T> entry;
+    private final MemoryPool.@Nullable Reservation reservation;
+    long chargedNanos;
+    long elapsedNanos;
+    long resumedNanos;
+
+    Run(Entry<T> entry, MemoryPool.@Nullable Reservation reservation) {
+      this.entry = entry;
+      this.reservation = reservation;
+    }
+
+    void execute() {
+      resumedNanos = nanoClock.getAsLong();
+      try {
+        T value;
+        try (var _ =
+            reservation != null
+                ? reservation
+                : memory.reserveBytes(entry.memoryBytes(), MEMORY_TIMEOUT)) {
+          value = entry.function().get();
+        } finally {
+          stopClock();
+          synchronized (TaskExecutor.this) {
+            chargeQueue(elapsedNanos);
+            entry.queue().estimateNanos = elapsedNanos;
+          }
+        }
+        entry.result().complete(value);
+      } catch (RuntimeException | Error failure) {
+        entry.result().completeExceptionally(DeltaspanException.from(failure));
       }
-      entry.result().complete(value);
-    } catch (RuntimeException | Error failure) {
-      entry.result().completeExceptionally(DeltaspanException.from(failure));
+    }
+
+    void stopClock() {
+      elapsedNanos += nanoClock.getAsLong() - resumedNanos;
+    }
+
+    /** Replaces the time that the queue has been charged for this task. */
+    void chargeQueue(long nanos) {
+      entry.queue().usedVirtualNanos += (nanos - chargedNanos) / entry.queue().weight;
+      chargedNanos = nanos;
     }
   }
 
-  private synchronized void correctCharge(Queue queue, long chargedNanos, long elapsedNanos) {
-    queue.usedVirtualNanos += (elapsedNanos - chargedNanos) / queue.weight;
-    queue.estimateNanos = elapsedNanos;
+  private final class TaskThread extends Thread {
+    /** Runs the tasks to which this thread's task yields. Its thread ends when it is idle. */
+    final Executor substitute;
+
+    @Nullable Run<?> run;
+
+    TaskThread(String name) {
+      super(name);
+      setDaemon(true);
+      substitute =
+          new ThreadPoolExecutor(
+              0,
+              1,
+              10,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              Thread.ofPlatform().name(name + "-substitute").daemon().factory());
+    }
+
+    @Override
+    public void run() {
+      try {
+        for (run = takeRun(); run != null; run = takeRun()) {
+          run.execute();
+          run = null;
+        }
+      } catch (InterruptedException _) {
+        interrupt();
+      }
+    }
   }
 }

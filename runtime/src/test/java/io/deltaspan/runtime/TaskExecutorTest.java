@@ -66,6 +66,32 @@ class TaskExecutorTest {
     memory.reserveBytes(1 << 20, Duration.ZERO).close();
   }
 
+  @Test
+  void longTaskYieldsToTasksThatFitInMemory() {
+    Runnable yieldAfterSlice =
+        () -> {
+          clock.addAndGet(1_000_000_000);
+          executor.yieldThread();
+        };
+    executor
+        .createQueue(Priority.NORMAL)
+        .submitTask(
+            1 << 19,
+            () -> {
+              submitTasks("short", Priority.NORMAL, 2, 1);
+              yieldAfterSlice.run();
+              results.add(
+                  executor
+                      .createQueue(Priority.HIGH)
+                      .submitTask(1 << 20, () -> order.add("large")));
+              yieldAfterSlice.run();
+              return order.add("long");
+            })
+        .join();
+    runAllTasks();
+    assertThat(order).containsExactly("short", "short", "long", "large");
+  }
+
   private void blockThread() {
     results.add(executor.createQueue(Priority.NORMAL).submitTask(0, gate::join));
   }

@@ -237,7 +237,10 @@ public final class DeltaspanClient {
         return job;
       }
       Job.Progress progress =
-          Objects.requireNonNullElse(job.progress(), new Job.Progress(job.state(), 0, null));
+          Objects.requireNonNullElse(job.progress(), new Job.Progress(job.state(), 0, null, null));
+      if (progress.restart() != null) {
+        listener.reportNote(progress.restart());
+      }
       listener.reportProgress(progress.phase(), progress.fraction());
     }
   }

@@ -65,7 +65,7 @@ record JobReader(Catalog catalog, Membership membership, Scheduler scheduler, St
 
   private JobRecord.@Nullable Progress findProgress(JobEntry entry) {
     return entry.status().state() == JobState.RUNNING
-        ? scheduler.findProgress(entry.status().jobId()).orElse(null)
+        ? scheduler.getProgress(entry.status().jobId())
         : null;
   }
 }

@@ -27,6 +27,8 @@ final class Leader implements AutoCloseable {
   /** How long a new leader, or a status request, waits for nodes that have not reported yet. */
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(125);
+
   private final LeaderContext context;
   private final Catalog catalog;
   private final Membership membership;
@@ -78,7 +80,7 @@ final class Leader implements AutoCloseable {
         .startTask(
             "leader",
             () -> {
-              context.changes().waitUntil(membership::isDecided, REPORT_TIMEOUT);
+              awaitReports();
               ready = true;
               context.changes().notifyChange();
               new VoterManager(context, membership).start();
@@ -226,6 +228,21 @@ final class Leader implements AutoCloseable {
       context.changes().awaitChange(context.changes().getVersion(), REPORT_TIMEOUT);
     }
     return !context.tasks().isClosed();
+  }
+
+  /** Waits until every node has answered or refused, or only very few stay silent. */
+  private void awaitReports() {
+    long deadlineNanos = System.nanoTime() + REPORT_TIMEOUT.toNanos();
+    long liveCount = -1;
+    while (!context.changes().waitUntil(membership::isDecided, REPORT_INTERVAL)
+        && System.nanoTime() - deadlineNanos < 0) {
+      int nodeCount = membership.getMembers().size();
+      long previousCount = liveCount;
+      liveCount = membership.getMembers().values().stream().filter(Member::live).count();
+      if (liveCount == previousCount && liveCount >= nodeCount - Math.max(1, nodeCount / 50)) {
+        return;
+      }
+    }
   }
 
   private void awaitReady() {

@@ -48,6 +48,7 @@ final class Scheduler {
     boolean needsCollective;
 
     JobRecord.@Nullable Failure failure;
+    @Nullable String restartCause;
 
     Task(long turn, RetryPolicy retryPolicy) {
       this.turn = turn;
@@ -81,8 +82,17 @@ final class Scheduler {
     context.tasks().startLoop("scheduler", context.changes(), TICK, this::scheduleJobs);
   }
 
-  Optional<JobRecord.Progress> findProgress(String jobId) {
-    return findAttempt(jobId).flatMap(StepAttempt::findProgress).or(() -> describeBlockage(jobId));
+  JobRecord.Progress getProgress(String jobId) {
+    return findAttempt(jobId)
+        .flatMap(StepAttempt::findProgress)
+        .or(() -> describeBlockage(jobId))
+        .orElse(JobRecord.Progress.STARTING)
+        .withRestartCause(findRestartCause(jobId));
+  }
+
+  private synchronized @Nullable String findRestartCause(String jobId) {
+    Task task = tasks.get(jobId);
+    return task == null ? null : task.restartCause;
   }
 
   private synchronized Optional<JobRecord.Progress> describeBlockage(String jobId) {
@@ -233,7 +243,7 @@ final class Scheduler {
       if (diskShortage.isPresent()) {
         throw diskShortage.get();
       }
-      StepPlanner.Plan plan = services.planner().planStep(job.request());
+      StepPlanner.Plan plan = services.planner().planStep(job);
       task.retryPolicy.recordUnblocked();
       return plan;
     } catch (DeltaspanException reason) {
@@ -338,9 +348,11 @@ final class Scheduler {
     } else if (attempt.wasPreempted()) {
       LOG.info("an attempt of {} gave its memory to a job of a higher priority", job.jobId());
       task.preemptionCount++;
+      task.restartCause = "a job of a higher priority needed its memory";
     } else {
       LOG.info(
           "an attempt of {} ended with {}: {}", job.jobId(), failure.code(), failure.message());
+      task.restartCause = abbreviateFailure(failure).message();
       task.failure =
           task.retryPolicy.recordFailure(failure, attempt, task.memoryShare < 1).orElse(null);
     }

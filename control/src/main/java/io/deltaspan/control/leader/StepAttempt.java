@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -171,11 +170,8 @@ final class StepAttempt {
   /** Returns whether the workers have gone on with the next stage. */
   private boolean runNewStage() {
     List<Long> inputIds =
-        Stream.concat(
-                services.planner().getInputs(request).artifacts().stream()
-                    .map(ArtifactRecord::artifactId),
-                context.catalog().getEntry(jobId).job().details().checkpoints().stream()
-                    .map(CommittedStep::artifactId))
+        services.planner().getInputs(getJob()).artifacts().stream()
+            .map(ArtifactRecord::artifactId)
             .toList();
     StepAssignment draft = createAssignment(0, StagePlan.createStep(inputIds));
     StagePlan stage =
@@ -192,6 +188,7 @@ final class StepAttempt {
     if (stage.execution() == StagePlan.Execution.TASKS) {
       TaskCoordinator coordinator = createCoordinator(stage);
       coordinator.startGeneration(assignment, new BitSet());
+      LOG.info("opened a task stage of {} as {}", jobId, artifactId);
       finishTasks(coordinator, assignment);
       return false;
     }
@@ -213,7 +210,7 @@ final class StepAttempt {
         artifactId,
         this::isOpen,
         () -> {
-          plan = services.planner().planStep(request);
+          plan = services.planner().planStep(getJob());
           return createAssignment(artifactId, stage);
         });
   }
@@ -250,7 +247,7 @@ final class StepAttempt {
     return createAssignment(
         outputId,
         stage,
-        services.planner().getInputs(request).snapshot(),
+        services.planner().getInputs(getJob()).snapshot(),
         request.inputJobId() == null ? null : services.control().getJob(request.inputJobId()));
   }
 
@@ -262,7 +259,7 @@ final class StepAttempt {
     List<ArtifactRecord> inputs = context.catalog().getArtifacts(stage.inputIds());
     return new StepAssignment(
         outputId,
-        context.catalog().getEntry(jobId).job(),
+        getJob(),
         stage,
         snapshot,
         inputJob,
@@ -285,6 +282,13 @@ final class StepAttempt {
             holders,
             result.writtenParts(),
             artifact -> new Command.CommitStage(jobId, step, result.lastStep(), artifact));
+    if (assignment.plan().output() == StagePlan.Output.CHECKPOINT) {
+      LOG.info("committed a checkpoint of {} after {} ms", jobId, durationMillis);
+    }
+  }
+
+  private JobRecord getJob() {
+    return context.catalog().getEntry(jobId).job();
   }
 
   private boolean isOpen() {

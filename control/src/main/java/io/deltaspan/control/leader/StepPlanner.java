@@ -5,11 +5,13 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.placement.ReplicaView;
 import io.deltaspan.storage.BlobId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -30,7 +32,7 @@ final class StepPlanner {
    */
   record Plan(List<Member> participants, List<Member> readableNodes, boolean hasAbsentHolders) {}
 
-  /** What a step reads. */
+  /** What a step may read; the checkpoints are last. */
   record Inputs(@Nullable SnapshotRecord snapshot, List<ArtifactRecord> artifacts) {}
 
   private final Catalog catalog;
@@ -43,20 +45,21 @@ final class StepPlanner {
     this.inventories = inventories;
   }
 
-  Inputs getInputs(JobRequest request) {
+  Inputs getInputs(JobRecord job) {
+    JobRequest request = job.request();
     SnapshotRecord snapshot = catalog.findSnapshot(request).orElse(null);
-    if (snapshot == null) {
-      return new Inputs(null, List.of());
-    }
-    return new Inputs(snapshot, catalog.getArtifacts(catalog.listInputIds(request, snapshot)));
+    List<Long> inputIds =
+        new ArrayList<>(snapshot == null ? List.of() : catalog.listInputIds(request, snapshot));
+    job.details().checkpoints().forEach(checkpoint -> inputIds.add(checkpoint.artifactId()));
+    return new Inputs(snapshot, catalog.getArtifacts(inputIds));
   }
 
   /** Fails, with the reason, if the step cannot run now. */
-  Plan planStep(JobRequest request) {
+  Plan planStep(JobRecord job) {
     Map<Integer, Member> members = membership.getMembers();
     ReplicaView view = inventories.getView(members);
-    List<Member> participants = selectParticipants(request, members.values());
-    List<ArtifactRecord> artifacts = getInputs(request).artifacts();
+    List<Member> participants = selectParticipants(job.request(), members.values());
+    List<ArtifactRecord> artifacts = getInputs(job).artifacts();
     // Excluded nodes may be slow or cut off, so they serve reads only if a part has no other
     // holder.
     Set<Member> participantSet = Set.copyOf(participants);

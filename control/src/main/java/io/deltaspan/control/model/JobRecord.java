@@ -47,9 +47,23 @@ public record JobRecord(JobStatus status, JobDetails details) {
     }
   }
 
-  /** How much the running step has done of what the committed steps left, from 0 to 1. */
-  public record Progress(String phase, double fraction) {
+  /**
+   * How much the running step has done of what the committed steps left, from 0 to 1.
+   *
+   * @param restartCause why the job's latest attempt under this leader failed
+   */
+  public record Progress(String phase, double fraction, @Nullable String restartCause) {
+    public static final Progress STARTING = new Progress("starting", 0);
+
     /** Starts the phase of a job whose next stage cannot start. */
     public static final String WAITING_PREFIX = "waiting: ";
+
+    public Progress(String phase, double fraction) {
+      this(phase, fraction, null);
+    }
+
+    public Progress withRestartCause(@Nullable String cause) {
+      return new Progress(phase, fraction, cause);
+    }
   }
 }

@@ -43,6 +43,10 @@ public record StagePlan(
     return new StagePlan(execution, output, inputIds, parameters, share);
   }
 
+  public StagePlan withCheckpoint(Execution newExecution) {
+    return new StagePlan(newExecution, Output.CHECKPOINT, inputIds, parameters, memoryShare);
+  }
+
   /** Returns the plan of a step: one collective run that adds to the job's result. */
   public static StagePlan createStep(List<Long> inputIds) {
     return new StagePlan(Execution.COLLECTIVE, Output.RESULT, inputIds, PackedJson.EMPTY_OBJECT);

@@ -3,6 +3,7 @@ package io.deltaspan.control.protocol;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.transport.rpc.HedgedCaller;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.security.MessageDigest;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +45,16 @@ public final class SharedContent {
   private final RpcEndpoint endpoint;
   private final Duration timeout;
 
+  /** A paused parent must not delay the start of its children. */
+  private final HedgedCaller fetches;
+
   /** Least recently used first. */
   private final LinkedHashMap<String, CompletableFuture<byte[]>> entries = new LinkedHashMap<>();
 
   public SharedContent(RpcEndpoint endpoint, Duration timeout) {
     this.endpoint = endpoint;
     this.timeout = timeout;
+    fetches = new HedgedCaller(endpoint, Duration.ofMillis(300));
     endpoint.register(FETCH, request -> fetchContent(request.digest(), request.sourceAddresses()));
   }
 
@@ -94,24 +100,27 @@ public final class SharedContent {
   }
 
   private byte[] callSources(String digest, List<String> sourceAddresses) {
-    String cause = "the publisher has evicted it";
-    for (int index = 0; index < sourceAddresses.size(); index++) {
-      String address = sourceAddresses.get(index);
-      if (address.equals(endpoint.getAddress())) {
-        continue;
-      }
-      FetchRequest request =
-          new FetchRequest(digest, sourceAddresses.subList(index + 1, sourceAddresses.size()));
-      try {
-        return Futures.awaitResult(
-            endpoint.call(
-                address, FETCH, request, timeout.multipliedBy(endpoint.getTimeoutScale())));
-      } catch (DeltaspanException failure) {
-        cause = failure.getMessage();
-      }
+    List<String> addresses =
+        sourceAddresses.stream().filter(address -> !address.equals(endpoint.getAddress())).toList();
+    try {
+      return Futures.awaitResult(
+          fetches.callInOrder(
+              addresses.iterator(),
+              address -> {
+                List<String> ancestors =
+                    addresses.subList(addresses.indexOf(address) + 1, addresses.size());
+                return endpoint.call(
+                    address,
+                    FETCH,
+                    new FetchRequest(digest, ancestors),
+                    timeout.multipliedBy(endpoint.getTimeoutScale()));
+              },
+              LongUnaryOperator.identity()));
+    } catch (DeltaspanException failure) {
+      String cause = addresses.isEmpty() ? "the publisher has evicted it" : failure.getMessage();
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, "cannot fetch content " + digest + ": " + cause);
     }
-    throw new DeltaspanException(
-        ErrorCode.UNAVAILABLE, "cannot fetch content " + digest + ": " + cause);
   }
 
   private synchronized void putEntry(String digest, CompletableFuture<byte[]> entry) {

@@ -96,6 +96,10 @@ final class StagePeers implements StageNode {
     return queue.submitTask(memoryBytes, () -> callTimed(function));
   }
 
+  void yieldThread() {
+    services.executor().yieldThread();
+  }
+
   int countThreads() {
     return services.executor().countThreads();
   }

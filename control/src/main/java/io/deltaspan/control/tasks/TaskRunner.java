@@ -254,6 +254,7 @@ final class TaskRunner {
 
     @Override
     public void checkCancelled() {
+      node.yieldThread();
       if (cancelled) {
         throw new DeltaspanException(ErrorCode.UNAVAILABLE, "task " + taskIndex + " was cancelled");
       }

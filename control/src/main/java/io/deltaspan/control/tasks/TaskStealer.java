@@ -217,6 +217,7 @@ final class TaskStealer {
 
   private void suspectNode(int peerId, DeltaspanException cause) {
     if (suspectedIds.add(peerId)) {
+      endpoint.getPeerHealth().recordLate(layout.getAddress(peerId));
       LOG.info(
           "stage {} takes over the tasks of node {}: {}", artifactId, peerId, cause.getMessage());
     }

@@ -19,8 +19,10 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,6 +94,44 @@ public final class NameDictionary {
     throw new DeltaspanException(
         ErrorCode.INVALID_INPUT,
         "the hashes of two text ids collide under each of " + MAX_SEED_COUNT + " seeds");
+  }
+
+  /** Collective: partitions the names that {@link #splitNames} returned on any workers. */
+  static NameDictionary restoreNames(
+      Exchange exchange, SpillStore store, int seed, Iterator<ByteReader> frames) {
+    NameDictionary dictionary = new NameDictionary(exchange, store, seed);
+    exchange.exchangeRecords(
+        outbox ->
+            frames.forEachRemaining(
+                frame -> {
+                  while (frame.hasRemaining()) {
+                    byte[] name = frame.getByteArray();
+                    long key = TextIds.computeKey(seed, name, 0, name.length);
+                    outbox.beginRecord(dictionary.getOwner(key)).putByteArray(name);
+                  }
+                }),
+        (_, records) -> {
+          byte[] frame = records.getBytes(records.getRemaining());
+          dictionary.storedNames.appendBytes(frame, 0, frame.length);
+        });
+    return dictionary;
+  }
+
+  int getSeed() {
+    return seed;
+  }
+
+  /** Returns this worker's names, each after its length, in pieces of about {@code sizeBytes}. */
+  List<byte[]> splitNames(int sizeBytes) {
+    byte[] bytes = storedNames.readBytes();
+    List<byte[]> frames = new ArrayList<>();
+    for (int start = 0, end = 0; end < bytes.length; start = end) {
+      while (end < bytes.length && end - start < sizeBytes) {
+        end = findEnd(bytes, end);
+      }
+      frames.add(Arrays.copyOfRange(bytes, start, end));
+    }
+    return frames;
   }
 
   /** Replaces the names in {@code chunks} by their keys. */

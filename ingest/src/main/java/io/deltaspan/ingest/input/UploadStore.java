@@ -90,6 +90,10 @@ public final class UploadStore {
     return new SpillStore(directory);
   }
 
+  public long getFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
   public static String createChunkId() {
     return UUID.randomUUID().toString().replace("-", "");
   }

@@ -20,7 +20,10 @@ import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
@@ -30,6 +33,7 @@ import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
 import io.deltaspan.server.job.LoadComparator;
 import io.deltaspan.server.job.PrunePlanner;
+import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.server.upload.UploadService;
 import java.util.List;
 import java.util.Locale;
@@ -123,7 +127,7 @@ public record ApiRoutes(
                     "Cancels an unfinished job. For its owner or an administrator.")
                 .withResponse(Job.class)
                 .withConcurrencyLimit(MAX_LISTING_COUNT)
-                .serve(request -> JobViews.describeJob(control.cancelJob(getOwnedJobId(request)))),
+                .serve(request -> cancelJob(getOwnedJobId(request))),
             declare(
                     ANALYST,
                     "DELETE /v1/jobs/{job_id}",
@@ -195,6 +199,17 @@ public record ApiRoutes(
         "job " + jobId,
         () -> node.getControlPlane().getJobStatus(jobId).user());
     return jobId;
+  }
+
+  /** The nodes that run a load delete its uploads, but a queued load has not run anywhere. */
+  private Job cancelJob(String jobId) {
+    JobRequest request = node.getControlPlane().getJob(jobId).request();
+    JobRecord job = node.getControlPlane().cancelJob(jobId);
+    if (job.state() == JobState.CANCELLED && request.kind() == JobKind.LOAD) {
+      uploads.deleteUploads(
+          request.spec().unpack(LoadSpec.class).listUploads(), node.getKnownNodes());
+    }
+    return JobViews.describeJob(job);
   }
 
   private Snapshot compareLoad(ApiRequest request, LoadComparison comparison) {

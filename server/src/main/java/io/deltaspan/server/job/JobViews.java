@@ -81,11 +81,12 @@ public final class JobViews {
 
   private static Job.Progress describeProgress(JobStatus job, JobTotals totals) {
     JobRecord.Progress step =
-        Objects.requireNonNullElse(job.progress(), new JobRecord.Progress("starting", 0));
+        Objects.requireNonNullElse(job.progress(), JobRecord.Progress.STARTING);
     int sourceCount = totals.sourceCount();
     int doneCount = totals.storedSourceCount();
     if (step.phase().startsWith(JobRecord.Progress.WAITING_PREFIX)) {
-      return new Job.Progress(step.phase(), (double) doneCount / Math.max(1, sourceCount), null);
+      return new Job.Progress(
+          step.phase(), (double) doneCount / Math.max(1, sourceCount), null, describeRestart(job));
     }
     if (job.kind() != JobKind.SSSP) {
       return estimateProgress(job, totals, step.phase(), step.fraction());
@@ -103,7 +104,18 @@ public final class JobViews {
         Math.max(0, System.currentTimeMillis() - job.startedAtMillis()) / 1000.0;
     boolean hasRate = fraction > 0 && (fraction >= MIN_ESTIMATE_FRACTION || totals.stepCount() > 0);
     return new Job.Progress(
-        phase, fraction, hasRate ? elapsedSeconds * Math.max(0, 1 - fraction) / fraction : null);
+        phase,
+        fraction,
+        hasRate ? elapsedSeconds * Math.max(0, 1 - fraction) / fraction : null,
+        describeRestart(job));
+  }
+
+  private static @Nullable String describeRestart(JobStatus job) {
+    String cause = job.progress() == null ? null : job.progress().restartCause();
+    return job.attemptCount() < 2
+        ? null
+        : "attempt %d started because %s"
+            .formatted(job.attemptCount(), Objects.requireNonNullElse(cause, "the leader changed"));
   }
 
   private static Job.@Nullable Summary summarizeJob(JobRecord job) {

@@ -2,7 +2,17 @@ package io.deltaspan.server.record;
 
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a load job reads: exactly one of the two is present. */
-public record LoadSpec(@Nullable LoadRequest files, @Nullable GenerateRequest generator) {}
+public record LoadSpec(@Nullable LoadRequest files, @Nullable GenerateRequest generator) {
+  public List<UploadedChunk> listUploads() {
+    return Stream.ofNullable(files)
+        .flatMap(request -> request.files().stream())
+        .flatMap(file -> Stream.ofNullable(file.chunks()).flatMap(List::stream))
+        .toList();
+  }
+}

@@ -1,5 +1,10 @@
 package io.deltaspan.server.step;
 
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.StagePlan;
+import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.deltastepping.WaveRunner;
 import io.deltaspan.engine.hierarchy.build.BaseIndex;
@@ -8,18 +13,32 @@ import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.mst.WarmUpForest;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.server.artifact.PartCache;
-import io.deltaspan.storage.BlobId;
+import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.storage.PartPlacement;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Builds a snapshot's index or, where none is worth building, prepares its plain searches. */
-final class IndexProgram implements StepProgram, IndexCache {
+/**
+ * Builds a snapshot's index or, where none is worth building, prepares its plain searches. A large
+ * build has three stages, so that a fault repeats one at most: the pruning, the {@link
+ * CellContractionProgram} and the upper levels. The first two are checkpoints.
+ */
+final class IndexProgram implements StepProgram {
+  /** A smaller snapshot's index takes about a second, and is one stage. */
+  private static final long MIN_STAGED_EDGE_COUNT = 1 << 19;
+
+  /** A derived snapshot with more unchanged cells is one stage, which shares their index parts. */
+  private static final double MAX_STAGED_SHARED_FRACTION = 0.1;
+
   private final AssignedSnapshot snapshot;
   private final AssignedSnapshot interleavedSnapshot;
-  private final PartCache cache;
-  private final long artifactId;
   private final StepContext context;
   private final BaseIndex base;
 
@@ -29,14 +48,13 @@ final class IndexProgram implements StepProgram, IndexCache {
       warmUps.startWarmUp(snapshot.layout(), context.getReadableNodes().size());
     }
     interleavedSnapshot = context.assignSnapshot(CellAssigner.Order.INTERLEAVED);
-    cache = context.getReader().cache();
-    artifactId = context.getOutputArtifactId();
     this.context = context;
     // The second input is the index of the snapshot's base, which has no parts if none was worth
     // building.
     base =
         context.listInputs().stream()
             .skip(1)
+            .filter(_ -> context.listCheckpoints().isEmpty())
             .filter(index -> index.partCount() > 0)
             .findFirst()
             .map(
@@ -47,28 +65,88 @@ final class IndexProgram implements StepProgram, IndexCache {
             .orElse(BaseIndex.NONE);
   }
 
+  /** Returns whether the job's next stage contracts its cells. */
+  static boolean hasCellsToContract(JobRecord job) {
+    List<CommittedStep> checkpoints = job.details().checkpoints();
+    return checkpoints.size() == 1
+        && StepOutput.decodeDetail(checkpoints.getFirst(), Boolean.class);
+  }
+
+  static StagePlan planStage(StepAssignment draft) {
+    List<CommittedStep> checkpoints = draft.job().details().checkpoints();
+    if (checkpoints.isEmpty() && !isStaged(draft)) {
+      return draft.plan();
+    }
+    StagePlan step =
+        StagePlan.createStep(
+            Stream.concat(
+                    Stream.of(draft.artifacts().getFirst().artifactId()),
+                    checkpoints.stream().map(CommittedStep::artifactId))
+                .toList());
+    if (checkpoints.isEmpty()) {
+      return step.withCheckpoint(StagePlan.Execution.COLLECTIVE);
+    }
+    return hasCellsToContract(draft.job()) ? step.withCheckpoint(StagePlan.Execution.TASKS) : step;
+  }
+
+  private static boolean isStaged(StepAssignment draft) {
+    SnapshotLayout layout = LoadDetail.decodeLayout(Objects.requireNonNull(draft.snapshot()));
+    ArtifactRecord cells = draft.artifacts().getFirst();
+    long sharedCount =
+        IntStream.range(0, layout.countCells())
+            .filter(cell -> cells.resolveBlob(cell).artifactId() != cells.artifactId())
+            .count();
+    return IndexBuilder.isWorthBuilding(layout)
+        && layout.edgeCount() >= MIN_STAGED_EDGE_COUNT
+        && (draft.artifacts().size() == 1
+            || sharedCount <= MAX_STAGED_SHARED_FRACTION * layout.countCells());
+  }
+
   @Override
   public List<PartPlacement> listSharedParts() {
     return context.listSharedParts();
   }
 
   @Override
-  public <T> void putDecoded(int partIndex, PartSource.Decoder<T> decoder, T value) {
-    cache.putDecoded(new BlobId(artifactId, partIndex), decoder, value);
+  public long countInheritedBytes() {
+    return context.listCheckpoints().size() < 2
+        ? 0
+        : StepOutput.decode(context.listCheckpoints().getLast()).sizeBytes();
   }
 
   @Override
   public Outcome runWorker(Worker worker) {
     // First, so that its compilations end during the build and not during the next job.
-    if (base.equals(BaseIndex.NONE)) {
+    if (base.equals(BaseIndex.NONE) && context.listCheckpoints().isEmpty()) {
       WarmUpForest.runIfWorthwhile(worker, snapshot);
     }
+    if (context.getPlan().output() == StagePlan.Output.CHECKPOINT) {
+      return new Outcome(
+          IndexBuilder.prepareCells(worker, snapshot, context.getOutputCache()),
+          WorkCounters.ZERO,
+          false);
+    }
     IndexOutput index =
-        IndexBuilder.buildIndexIfWorthwhile(worker, snapshot, base, this)
+        buildIndex(worker)
             .orElseGet(
                 () ->
                     new IndexOutput(
                         0, 0, 0, WaveRunner.prepareLanes(worker, interleavedSnapshot), false));
     return new Outcome(index, index.counters(), true);
+  }
+
+  private Optional<IndexOutput> buildIndex(Worker worker) {
+    IndexCache cache = context.getOutputCache();
+    if (context.listCheckpoints().isEmpty()) {
+      return IndexBuilder.buildIndexIfWorthwhile(worker, snapshot, base, cache);
+    }
+    if (context.listCheckpoints().size() == 1) {
+      return Optional.empty();
+    }
+    ArtifactRecord cells = context.listInputs().getLast();
+    PartSource cellParts = context.getReader().openArtifact(cells.artifactId());
+    return Optional.of(
+        IndexBuilder.finishIndex(
+            worker, snapshot, cellParts, cell -> context.sharePart(cells, cell), cache));
   }
 }

@@ -5,20 +5,12 @@ import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.format.snapshot.SnapshotLayout;
-import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.ingest.derive.SnapshotDeriver;
 import io.deltaspan.ingest.input.BaseSnapshot;
-import io.deltaspan.ingest.input.InputGenerator;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.InputScanner;
 import io.deltaspan.ingest.input.LoadFingerprint;
-import io.deltaspan.ingest.input.LoadedEdges;
-import io.deltaspan.ingest.input.NameDictionary;
 import io.deltaspan.ingest.partition.LoadMemory;
-import io.deltaspan.ingest.partition.PartitionOptions;
-import io.deltaspan.ingest.partition.SnapshotBuilder;
-import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.record.LoadDetail;
@@ -27,8 +19,6 @@ import io.deltaspan.storage.PartPlacement;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,13 +37,8 @@ final class LoadProgram implements StepProgram {
         inputs
             .uploads()
             .createContext(inputs.imports(), context.getNodeIdOfRank(), context.getReadableNodes());
-    LoadRequest files = spec.files();
-    if (files != null) {
-      List<String> chunkIds =
-          files.files().stream()
-              .flatMap(file -> Stream.ofNullable(file.chunks()).flatMap(List::stream))
-              .map(UploadedChunk::chunkId)
-              .toList();
+    List<String> chunkIds = spec.listUploads().stream().map(UploadedChunk::chunkId).toList();
+    if (!chunkIds.isEmpty()) {
       inputs
           .whenJobEnds()
           .accept(
@@ -77,49 +62,16 @@ final class LoadProgram implements StepProgram {
 
   private Outcome loadSnapshot(Worker worker, LoadMemory memory) {
     LoadRequest files = spec.files();
-    // Taken first: a file that is corrected during the load must not match the snapshot later.
-    LoadFingerprint fingerprint =
-        files == null
-            ? null
-            : InputScanner.computeFingerprint(worker.getExchange(), files, nodeContext);
     if (files != null && files.base() != null) {
-      return deriveSnapshot(worker, memory, files, fingerprint);
+      return deriveSnapshot(worker, memory, files);
     }
-    LoadedEdges edges =
-        files != null
-            ? InputReader.readEdges(worker, files, nodeContext, memory)
-            : InputGenerator.generateEdges(
-                worker, Objects.requireNonNull(spec.generator()), memory);
-    NameDictionary names = edges.names();
-    SnapshotLayout layout =
-        new SnapshotBuilder(
-                worker,
-                memory,
-                edges.chunks(),
-                edges.declaredVertices(),
-                edges.directed(),
-                edges.weightFormat(),
-                names == null ? _ -> {} : names::addCell)
-            .partitionAndWrite(
-                Remedy.collectEnabled(worker.getExchange()).contains(Remedy.HUB_DELEGATION)
-                    ? PartitionOptions.DEFAULT
-                    : new PartitionOptions(PartitionOptions.NO_HUBS, PartitionOptions.AUTOMATIC),
-                _ -> {});
-    TextIds textIds =
-        names == null
-            ? null
-            : names.writeNames(worker, layout.countCells() + layout.directoryShardCount());
-    return new Outcome(
-        new LoadDetail(layout, textIds, edges.notes(), fingerprint, edges.columnNames(), null),
-        WorkCounters.collectTraffic(worker.getExchange()),
-        true);
+    LoadDetail detail = new ResumableLoad(context, spec, nodeContext).loadSnapshot(worker, memory);
+    return new Outcome(detail, WorkCounters.collectTraffic(worker.getExchange()), true);
   }
 
-  private Outcome deriveSnapshot(
-      Worker worker,
-      LoadMemory memory,
-      LoadRequest request,
-      @Nullable LoadFingerprint fingerprint) {
+  private Outcome deriveSnapshot(Worker worker, LoadMemory memory, LoadRequest request) {
+    LoadFingerprint fingerprint =
+        InputScanner.computeFingerprint(worker.getExchange(), request, nodeContext);
     LoadDetail detail = LoadDetail.decode(context.getSnapshot());
     AssignedSnapshot assigned = context.assignSnapshot();
     ArtifactRecord artifact = context.listInputs().getFirst();

@@ -77,20 +77,30 @@ public final class NodeStepDriver implements StepDriver {
 
   @Override
   public boolean mayPlanTasks(JobRecord job) {
-    return job.request().kind() == JobKind.SSSP && job.request().usesIndex();
+    return switch (job.request().kind()) {
+      case SSSP -> job.request().usesIndex();
+      case INDEX -> IndexProgram.hasCellsToContract(job);
+      case LOAD, MST, VERIFY -> false;
+    };
   }
 
   @Override
   public StagePlan planStage(StepAssignment draft) {
-    return draft.job().request().kind() == JobKind.SSSP
-        ? IndexedWaveProgram.planStage(new StepContext(draft, blobs, cache), draft)
-        : draft.plan();
+    return switch (draft.job().request().kind()) {
+      case SSSP -> IndexedWaveProgram.planStage(new StepContext(draft, blobs, cache), draft);
+      case INDEX -> IndexProgram.planStage(draft);
+      case LOAD -> ResumableLoad.planStage(draft);
+      case MST, VERIFY -> draft.plan();
+    };
   }
 
   @Override
   public TaskProgram openTasks(StepAssignment assignment) {
     retireStaleConnections(assignment.participants());
-    return new IndexedWaveProgram(new StepContext(assignment, blobs, cache), assignment.plan());
+    StepContext context = new StepContext(assignment, blobs, cache);
+    return assignment.job().request().kind() == JobKind.INDEX
+        ? new CellContractionProgram(context)
+        : new IndexedWaveProgram(context, assignment.plan());
   }
 
   @Override

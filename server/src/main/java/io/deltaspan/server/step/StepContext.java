@@ -1,11 +1,15 @@
 package io.deltaspan.server.step;
 
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.artifact.PartCache;
@@ -82,8 +86,22 @@ final class StepContext {
     return assignment.job();
   }
 
-  long getOutputArtifactId() {
-    return assignment.artifactId();
+  StagePlan getPlan() {
+    return assignment.plan();
+  }
+
+  List<CommittedStep> listCheckpoints() {
+    return getJob().details().checkpoints();
+  }
+
+  /** Returns the cache for the decoded forms of the parts that the stage writes. */
+  IndexCache getOutputCache() {
+    return new IndexCache() {
+      @Override
+      public <T> void putDecoded(int partIndex, PartSource.Decoder<T> decoder, T value) {
+        reader.cache().putDecoded(new BlobId(assignment.artifactId(), partIndex), decoder, value);
+      }
+    };
   }
 
   JobRecord getInputJob() {

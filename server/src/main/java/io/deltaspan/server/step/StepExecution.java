@@ -43,7 +43,7 @@ final class StepExecution implements StepDriver.RunningStep {
   private final CompletableFuture<StepResult> result = new CompletableFuture<>();
   private final AtomicReference<@Nullable DeltaspanException> rootCause = new AtomicReference<>();
   private volatile int lastStageIndex;
-  private volatile JobRecord.Progress progress = new JobRecord.Progress("starting", 0);
+  private volatile JobRecord.Progress progress = JobRecord.Progress.STARTING;
 
   StepExecution(
       ExchangeGroup group,
@@ -104,14 +104,16 @@ final class StepExecution implements StepDriver.RunningStep {
               threadIndex == 0);
       StepProgram.Outcome outcome = program.runWorker(worker);
       lastStageIndex = worker.stageIndex;
-      long[] sizeBytes =
-          worker.exchange.allReduce(new long[] {worker.writtenBytes}, Exchange.Reducer.SUM);
+      long sizeBytes = Reductions.sumValue(worker.exchange, worker.writtenBytes);
       StepTrace trace = worker.exchange.collectTrace();
       metrics.recordWorker(worker.exchange.getCounters(), worker.writtenBytes);
       PackedJson output =
           worker.exchange.getRank() == 0
               ? StepOutput.encode(
-                  sizeBytes[0], outcome.counters(), trace.encode(), outcome.detail())
+                  sizeBytes + program.countInheritedBytes(),
+                  outcome.counters(),
+                  trace.encode(),
+                  outcome.detail())
               : PackedJson.EMPTY_OBJECT;
       return new StepResult(List.of(), output, outcome.lastStep());
     } catch (RuntimeException | Error failure) {

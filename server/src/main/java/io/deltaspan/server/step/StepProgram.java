@@ -12,6 +12,11 @@ interface StepProgram {
 
   Outcome runWorker(Worker worker);
 
+  /** Returns the size of the parts that the output takes over from the job's own checkpoints. */
+  default long countInheritedBytes() {
+    return 0;
+  }
+
   /** Returns the parts that this node's workers took over from an input, after they have ended. */
   default List<PartPlacement> listSharedParts() {
     return List.of();

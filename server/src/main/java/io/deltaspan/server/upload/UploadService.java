@@ -21,7 +21,9 @@ import java.io.BufferedInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +46,8 @@ public final class UploadService {
           "upload.read", RpcMethod.Codec.forJson(ReadRequest.class), RpcMethod.Codec.BYTES);
   private static final RpcMethod<CopyRequest, Boolean> COPY =
       RpcMethod.forJson("upload.copy", CopyRequest.class, Boolean.class);
+  private static final RpcMethod<String[], Boolean> DELETE =
+      RpcMethod.forJson("upload.delete", String[].class, Boolean.class);
   private static final int MAX_READ_BYTES = 4 << 20;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration VIEW_LIFETIME = Duration.ofMillis(500);
@@ -69,6 +73,12 @@ public final class UploadService {
           return bytes;
         });
     endpoint.register(COPY, this::storeCopy);
+    endpoint.register(
+        DELETE,
+        chunkIds -> {
+          store.deleteChunks(List.of(chunkIds));
+          return true;
+        });
   }
 
   public UploadStore getStore() {
@@ -107,6 +117,28 @@ public final class UploadService {
             .mapToObj(index -> holders.get(index).id())
             .toList();
     return new UploadedChunk(chunk.chunkId(), nodeIds, chunk.sizeBytes());
+  }
+
+  /** Starts to delete {@code chunks}. The copies on a node that does not answer expire. */
+  public void deleteUploads(List<UploadedChunk> chunks, List<NodeRecord> nodes) {
+    Map<Integer, List<String>> chunkIdsByNode = new HashMap<>();
+    for (UploadedChunk chunk : chunks) {
+      chunk
+          .nodeIds()
+          .forEach(
+              nodeId ->
+                  chunkIdsByNode
+                      .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                      .add(chunk.chunkId()));
+    }
+    for (NodeRecord record : nodes) {
+      List<String> chunkIds = chunkIdsByNode.get(record.node().id());
+      if (chunkIds != null) {
+        var _ =
+            endpoint.call(
+                record.node().address(), DELETE, chunkIds.toArray(String[]::new), READ_TIMEOUT);
+      }
+    }
   }
 
   /** Returns what the workers of a load on this node read from. */

@@ -9,6 +9,7 @@ import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
 import io.deltaspan.engine.hierarchy.prune.EdgePruner;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -48,7 +50,7 @@ public final class IndexBuilder {
    */
   private static final double MAX_CORE_EDGE_SHARE = 0.75;
 
-  private static final double CELL_PROGRESS_SHARE = 0.9;
+  public static final double CELL_PROGRESS_SHARE = 0.9;
 
   /** A level above the first is discarded if it keeps a larger share of the arcs. */
   private static final double MAX_KEPT_ARC_SHARE = 0.9;
@@ -100,11 +102,51 @@ public final class IndexBuilder {
     IndexBuilder builder = new IndexBuilder(worker, snapshot, base, cache);
     EdgePruner.Result pruned = EdgePruner.pruneEdges(worker, snapshot);
     Map<Integer, PartBuilder.Output> sample = new HashMap<>();
-    if (EdgePruner.hasWideBorders(snapshot.layout(), pruned.boundaryVertexCount())
-        && builder.contractSample(pruned, sample) > MAX_CORE_EDGE_SHARE) {
-      return Optional.empty();
+    return builder.isContractible(pruned, sample)
+        ? Optional.of(builder.contractLevels(builder.contractCells(pruned, sample)))
+        : Optional.empty();
+  }
+
+  /**
+   * Collective: the first of three stages that equal {@link #buildIndexIfWorthwhile} without a
+   * base. Writes the inputs of the {@link CellContractionTasks} and returns true, unless the cells
+   * hardly contract.
+   */
+  public static boolean prepareCells(Worker worker, AssignedSnapshot snapshot, IndexCache cache) {
+    EdgePruner.Result pruned = EdgePruner.pruneEdges(worker, snapshot);
+    Map<Integer, PartBuilder.Output> sample = new HashMap<>();
+    if (!new IndexBuilder(worker, snapshot, BaseIndex.NONE, cache).isContractible(pruned, sample)) {
+      return false;
     }
-    return Optional.of(builder.contractLevels(builder.contractCells(pruned, sample)));
+    for (int cell : snapshot.getCellsOfRank(worker.getExchange().getRank())) {
+      PartBuilder.Output output = sample.get(cell);
+      worker.writePart(
+          cell,
+          CellContractionTasks.encodePrepared(
+              pruned.cells().get(cell), output == null ? null : output.content()));
+    }
+    return true;
+  }
+
+  /**
+   * Collective: the last stage. Passes the index of each of {@code cellParts}, which the tasks
+   * wrote, to {@code sharer}, and writes the other parts.
+   */
+  public static IndexOutput finishIndex(
+      Worker worker,
+      AssignedSnapshot snapshot,
+      PartSource cellParts,
+      IntConsumer sharer,
+      IndexCache cache) {
+    worker.reportProgress("contract", CELL_PROGRESS_SHARE);
+    int wordCount = snapshot.layout().weightFormat().toDistanceLayout().getWordCount();
+    List<BuiltPart> cells = new ArrayList<>();
+    for (int cell : snapshot.getCellsOfRank(worker.getExchange().getRank())) {
+      worker.getExchange().checkAborted();
+      cells.add(BuiltPart.readPart(cellParts, cell, wordCount, _ -> true).orElseThrow());
+      sharer.accept(cell);
+    }
+    return new IndexBuilder(worker, snapshot, BaseIndex.NONE, cache).contractLevels(cells);
   }
 
   /**
@@ -121,6 +163,16 @@ public final class IndexBuilder {
     IndexBuilder builder = new IndexBuilder(worker, snapshot, base, cache);
     return builder.contractLevels(
         builder.contractCells(EdgePruner.pruneEdges(worker, snapshot), new HashMap<>()));
+  }
+
+  /**
+   * Collective: false if the borders are wide and the cells that it adds to {@code sample} remain
+   * large.
+   */
+  private boolean isContractible(
+      EdgePruner.Result pruned, Map<Integer, PartBuilder.Output> sample) {
+    return !EdgePruner.hasWideBorders(snapshot.layout(), pruned.boundaryVertexCount())
+        || contractSample(pruned, sample) <= MAX_CORE_EDGE_SHARE;
   }
 
   /** Collective: adds this worker's first cell, and returns the share of edges that all keep. */

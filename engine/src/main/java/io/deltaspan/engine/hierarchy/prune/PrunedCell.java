@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy.prune;
 
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -17,6 +19,19 @@ import java.util.stream.IntStream;
  */
 public record PrunedCell(
     BitSet prunedEdges, BitSet cutEnds, int oldBoundaryCount, long[] ghostAddresses) {
+
+  public static PrunedCell read(ByteReader input) {
+    return new PrunedCell(
+        BitSet.valueOf(input.getByteArray()),
+        BitSet.valueOf(input.getByteArray()),
+        input.getVarInt(),
+        input.getPackedLongs());
+  }
+
+  public void write(ByteWriter output) {
+    output.putByteArray(prunedEdges.toByteArray()).putByteArray(cutEnds.toByteArray());
+    output.putVarLong(oldBoundaryCount).putPackedLongs(ghostAddresses);
+  }
 
   /** Returns the new {@link VertexAddress} of each remaining boundary vertex, by local index. */
   static long[] numberBoundary(CellLayout layout, BitSet cutEnds) {
