@@ -107,7 +107,11 @@ public final class HealthAgent {
     faults = latest;
     endpoint
         .getPeerHealth()
-        .setExcludedAddresses(latest.stream().map(NodeFault::address).collect(Collectors.toSet()));
+        .setExcludedAddresses(
+            latest.stream()
+                .filter(fault -> !fault.ended())
+                .map(NodeFault::address)
+                .collect(Collectors.toSet()));
   }
 
   /** Also tests the file system, since a node may hang in a write that is not a blob's. */

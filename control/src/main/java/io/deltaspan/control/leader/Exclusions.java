@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,15 @@ final class Exclusions {
     this.firstDuration = firstDuration;
   }
 
+  /** Takes over a current or former exclusion from the previous leader. */
+  synchronized void inheritFault(String machine, NodeFault fault, long nowNanos) {
+    (fault.ended() ? formerByMachine : currentByMachine)
+        .put(machine, new Exclusion(fault, nowNanos));
+    if (!fault.ended()) {
+      LOG.info("machine {} is still excluded: {}", machine, describeFault(fault));
+    }
+  }
+
   /** Starts an exclusion, or updates the reason of the current one. */
   synchronized void recordFault(String machine, NodeFault fault, long nowNanos) {
     Exclusion current = currentByMachine.get(machine);
@@ -49,11 +59,10 @@ final class Exclusions {
       }
       return;
     }
+    forgetFormer(nowNanos);
     Exclusion former = formerByMachine.remove(machine);
     NodeFault counted =
         former != null
-                && nowNanos - former.timeNanos()
-                    < MEMORY_FACTOR * getDuration(former.fault()).toNanos()
             ? fault.replaceRepeatCount(Math.min(former.fault().repeatCount() + 1, MAX_REPEAT_COUNT))
             : fault;
     currentByMachine.put(machine, new Exclusion(counted, nowNanos));
@@ -76,7 +85,7 @@ final class Exclusions {
   synchronized void endExclusion(String machine, String reason, long nowNanos) {
     Exclusion current = currentByMachine.remove(machine);
     if (current != null) {
-      formerByMachine.put(machine, new Exclusion(current.fault(), nowNanos));
+      formerByMachine.put(machine, new Exclusion(current.fault().markEnded(), nowNanos));
       LOG.info("machine {} is no longer excluded: {}", machine, reason);
     }
   }
@@ -86,8 +95,21 @@ final class Exclusions {
     return new LinkedHashMap<>(currentByMachine);
   }
 
-  synchronized List<NodeFault> listFaults() {
-    return currentByMachine.values().stream().map(Exclusion::fault).toList();
+  /** Returns the faults of the current exclusions and of the remembered former ones. */
+  synchronized List<NodeFault> listFaults(long nowNanos) {
+    forgetFormer(nowNanos);
+    return Stream.concat(currentByMachine.values().stream(), formerByMachine.values().stream())
+        .map(Exclusion::fault)
+        .toList();
+  }
+
+  private void forgetFormer(long nowNanos) {
+    formerByMachine
+        .values()
+        .removeIf(
+            former ->
+                nowNanos - former.timeNanos()
+                    >= MEMORY_FACTOR * getDuration(former.fault()).toNanos());
   }
 
   /**

@@ -135,7 +135,7 @@ final class LeaderHandover {
   private List<String> listSuccessors() {
     List<String> voters = context.log().getVoterAddresses();
     List<@Nullable String> linkEnds =
-        membership.getExclusions().listFaults().stream()
+        membership.getExclusions().listFaults(System.nanoTime()).stream()
             .map(NodeFault::peerAddress)
             .collect(Collectors.toCollection(ArrayList::new));
     List<String> successors =
@@ -156,7 +156,8 @@ final class LeaderHandover {
     }
     String successor = successors.getFirst();
     LOG.warn("passing leadership to {}, because {}", successor, reason);
-    NodeFault[] faults = membership.getExclusions().listFaults().toArray(NodeFault[]::new);
+    NodeFault[] faults =
+        membership.getExclusions().listFaults(System.nanoTime()).toArray(NodeFault[]::new);
     try {
       Futures.awaitResult(
           context

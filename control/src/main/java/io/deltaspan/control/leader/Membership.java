@@ -99,7 +99,10 @@ final class Membership {
 
   /** {@code inheritedFaults} are those that the previous leader announced. */
   void start(List<NodeFault> inheritedFaults) {
-    inheritedFaults.forEach(this::recordFault);
+    for (NodeFault fault : inheritedFaults) {
+      findMachine(fault)
+          .ifPresent(machine -> exclusions.inheritFault(machine, fault, System.nanoTime()));
+    }
     context.tasks().startLoop("membership", probeRequests, TICK, this::probeNodes);
   }
 
@@ -124,10 +127,16 @@ final class Membership {
 
   /** Excludes the machine of the faulty node. */
   void recordFault(NodeFault fault) {
-    context.catalog().listNodes().stream()
-        .filter(entry -> entry.getAddress().equals(fault.address()))
-        .forEach(entry -> exclusions.recordFault(entry.getMachine(), fault, System.nanoTime()));
+    findMachine(fault)
+        .ifPresent(machine -> exclusions.recordFault(machine, fault, System.nanoTime()));
     probeRequests.notifyChange();
+  }
+
+  private Optional<String> findMachine(NodeFault fault) {
+    return context.catalog().listNodes().stream()
+        .filter(entry -> entry.getAddress().equals(fault.address()))
+        .map(NodeEntry::getMachine)
+        .findAny();
   }
 
   /** Returns the live nodes that have no late probe. */
@@ -219,7 +228,7 @@ final class Membership {
               new NodeProtocol.Epoch(context.term(), nodeListSequence),
               voterAddresses,
               context.endpoint().getTimeoutScale(),
-              exclusions.listFaults());
+              exclusions.listFaults(System.nanoTime()));
       for (Peer peer : peers.values()) {
         if (isProbeDue(peer)) {
           sends.add(prepareProbe(peer, tombstoneCount, directory));

@@ -10,9 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param peerAddress the other end of a broken link
  * @param detail the measurement, for operators
  * @param repeatCount how often the exclusion's duration has doubled
+ * @param ended whether the exclusion is over, and is only remembered for the next one's duration
  */
 public record NodeFault(
-    Kind kind, String address, @Nullable String peerAddress, String detail, int repeatCount) {
+    Kind kind,
+    String address,
+    @Nullable String peerAddress,
+    String detail,
+    int repeatCount,
+    boolean ended) {
   /** The API shows these names in lower case. */
   public enum Kind {
     SLOW_DISK,
@@ -30,14 +36,18 @@ public record NodeFault(
   }
 
   public NodeFault(Kind kind, String address, String detail) {
-    this(kind, address, null, detail, 0);
+    this(kind, address, null, detail, 0, false);
   }
 
   public static NodeFault createBrokenLink(String address, String peerAddress, String detail) {
-    return new NodeFault(Kind.BROKEN_LINK, address, peerAddress, detail, 0);
+    return new NodeFault(Kind.BROKEN_LINK, address, peerAddress, detail, 0, false);
   }
 
   public NodeFault replaceRepeatCount(int count) {
-    return new NodeFault(kind, address, peerAddress, detail, count);
+    return new NodeFault(kind, address, peerAddress, detail, count, ended);
+  }
+
+  public NodeFault markEnded() {
+    return new NodeFault(kind, address, peerAddress, detail, repeatCount, true);
   }
 }

@@ -19,14 +19,27 @@ class ExclusionsTest {
       exclusions.recordFault("machine2", FAULT, nowNanos);
       exclusions.recordFault("machine2", FAULT, nowNanos + 50);
       exclusions.recordPassedCheck("machine2", nowNanos + expectedNanos - 1);
-      assertThat(exclusions.listFaults()).hasSize(1);
+      assertThat(exclusions.getCurrent()).hasSize(1);
       exclusions.recordPassedCheck("machine2", nowNanos + expectedNanos);
-      assertThat(exclusions.listFaults()).isEmpty();
+      assertThat(exclusions.getCurrent()).isEmpty();
       nowNanos += expectedNanos + 10;
     }
 
     exclusions.recordFault("machine2", FAULT, nowNanos + 4 * 1600);
-    assertThat(exclusions.listFaults()).containsExactly(FAULT);
+    assertThat(exclusions.listFaults(nowNanos)).containsExactly(FAULT);
+  }
+
+  @Test
+  void continuesTheDoublingUnderTheNextLeader() {
+    exclusions.recordFault("machine2", FAULT, 0);
+    exclusions.recordPassedCheck("machine2", 100);
+    Exclusions successor = new Exclusions(() -> Duration.ofNanos(100));
+
+    exclusions.listFaults(100).forEach(fault -> successor.inheritFault("machine2", fault, 100));
+    assertThat(successor.getCurrent()).isEmpty();
+    successor.recordFault("machine2", FAULT, 110);
+
+    assertThat(successor.listFaults(110)).containsExactly(FAULT.replaceRepeatCount(1));
   }
 
   @Test
