@@ -37,6 +37,19 @@ final class EdgeBlock {
     length = keptCount;
   }
 
+  /** Keeps the edges whose source is below {@code end}, without a branch. */
+  void keepSourcesBelow(int end) {
+    int keptCount = 0;
+    for (int index = 0; index < length; index++) {
+      int source = sources[index];
+      sources[keptCount] = source;
+      targets[keptCount] = targets[index];
+      edges[keptCount] = edges[index];
+      keptCount += (source - end) >>> 31;
+    }
+    length = keptCount;
+  }
+
   /** Keeps the edges with both ends in {@code [start, end)}, without a branch. */
   void keepEdgesWithin(int start, int end) {
     int keptCount = 0;

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.mst;
 
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Remedy;
 import java.util.Set;
 
@@ -9,12 +10,26 @@ import java.util.Set;
  *
  * @param baseCaseComponentCount the replicated base case starts at this many components or fewer
  * @param minMeasuredRoundBytes the receive imbalance ignores rounds with fewer bytes per worker
+ * @param maxContractedCutShare a graph with a larger share of cut edges takes {@link FilterBoruvka}
  */
 public record ForestOptions(
-    int baseCaseComponentCount, Set<Remedy> remedies, long minMeasuredRoundBytes) {
+    int baseCaseComponentCount,
+    Set<Remedy> remedies,
+    long minMeasuredRoundBytes,
+    double maxContractedCutShare) {
 
   static ForestOptions createDefault(Set<Remedy> remedies) {
-    return new ForestOptions(16_384, remedies, 1 << 20);
+    return new ForestOptions(16_384, remedies, 1 << 20, 0.25);
+  }
+
+  ForestOptions withMaxContractedCutShare(double share) {
+    return new ForestOptions(baseCaseComponentCount, remedies, minMeasuredRoundBytes, share);
+  }
+
+  /** Returns whether contracting the cells would leave most edges undecided. */
+  boolean prefersFilter(SnapshotLayout layout) {
+    return layout.cutEdgeCount() > maxContractedCutShare * layout.edgeCount()
+        && !HubLevels.isWorthwhile(layout);
   }
 
   boolean isEnabled(Remedy remedy) {

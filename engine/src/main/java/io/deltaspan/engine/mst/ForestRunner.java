@@ -5,6 +5,7 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.runtime.DecimalSums;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
 import java.math.BigDecimal;
@@ -31,12 +32,17 @@ import java.util.Map;
  * ranges of edges ({@link PassLimits}), and {@link MergedLabels} carries the components from each
  * pass to the next.
  *
+ * <p>A graph without locality takes {@link FilterBoruvka} instead.
+ *
  * <p>Sanders and Schimek, "Engineering Massively Parallel MST Algorithms" (IPDPS 2023),
  * redistribute the edges in every round. Here the cells balance them, and only labels move.
  */
 public final class ForestRunner {
   /** The share of the reported progress that belongs to the contraction of the cells. */
   private static final double CONTRACTION_FRACTION = 0.7;
+
+  /** With memory for a smaller share of the edges per pass, {@link FilterBoruvka} is not used. */
+  private static final double MIN_FILTER_PASS_SHARE = 1.0 / 16;
 
   private final Worker worker;
   private final Exchange exchange;
@@ -75,14 +81,16 @@ public final class ForestRunner {
   }
 
   private ForestOutput computeForest() {
-    HubLevels levels =
-        options.isEnabled(Remedy.HUB_LEVELS) && HubLevels.isWorthwhile(snapshot.layout())
-            ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
-            : HubLevels.createEmpty();
-    do {
-      limits.startPass();
-      runPass(levels);
-    } while (!limits.isLastPass());
+    double fittingShare =
+        FilterBoruvka.computeFittingShare(
+            snapshot.layout(), cellIndexes, worker.getMemoryBudgetBytes());
+    if (options.prefersFilter(snapshot.layout())
+        && !Reductions.matchAny(exchange, fittingShare < MIN_FILTER_PASS_SHARE)) {
+      new FilterBoruvka(exchange, snapshot, options, this::readCell, marks, rounds)
+          .runPasses(snapshot.layout(), limits, fittingShare, worker);
+    } else {
+      runPasses();
+    }
     marks.writeParts(worker);
     List<BigDecimal> totals =
         DecimalSums.sumAcrossWorkers(
@@ -93,6 +101,17 @@ public final class ForestRunner {
         totals.get(1),
         snapshot.layout().vertexCount() - edgeCount,
         rounds.collectCounters(options.minMeasuredRoundBytes()));
+  }
+
+  private void runPasses() {
+    HubLevels levels =
+        options.isEnabled(Remedy.HUB_LEVELS) && HubLevels.isWorthwhile(snapshot.layout())
+            ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
+            : HubLevels.createEmpty();
+    do {
+      limits.startPass();
+      runPass(levels);
+    } while (!limits.isLastPass());
   }
 
   private void runPass(HubLevels levels) {

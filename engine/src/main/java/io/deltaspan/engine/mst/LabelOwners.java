@@ -46,6 +46,14 @@ final class LabelOwners {
         || counts.getMax() <= MAX_CANDIDATE_IMBALANCE * counts.getAverage();
   }
 
+  /**
+   * Of two components that chose the same edge, selects the root. The hash is independent of the
+   * owners' hash, so that the surviving labels stay spread over the workers.
+   */
+  static boolean isPreferredRoot(long label, long otherLabel) {
+    return Hashing.mixBits(~label) < Hashing.mixBits(~otherLabel);
+  }
+
   int getOwnerRank(long label) {
     int cell = VertexAddress.getCellIndex(label);
     return cell < rankOfCell.length

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.common.Hashing;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
@@ -87,15 +86,12 @@ final class OwnedComponents {
     return true;
   }
 
-  /**
-   * Two components that chose the same edge form the only cycle. A hash, independent of the owners'
-   * hash, selects the root, so that the surviving labels stay spread over the workers.
-   */
+  /** Two components that chose the same edge form the only cycle. */
   private void updateParent(int component, long grandparent, boolean grandparentIsRoot) {
     long label = components.getLabel(component);
     if (grandparent == label) {
       long parent = parents.getLong(component);
-      parents.set(component, Hashing.mixBits(~label) < Hashing.mixBits(~parent) ? label : parent);
+      parents.set(component, LabelOwners.isPreferredRoot(label, parent) ? label : parent);
       rootCount += isRoot(component) ? 1 : 0;
     } else {
       parents.set(component, grandparent);

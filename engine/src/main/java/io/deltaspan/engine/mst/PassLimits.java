@@ -60,12 +60,17 @@ final class PassLimits {
         / (layout.edgeCount() + layout.cutEdgeCount());
   }
 
-  /** Collective: selects the highest limit that no cell's share of the budget exceeds. */
+  /** Collective: starts a pass whose undecided edges fit in the budget. */
   void startPass() {
+    startPass(passFraction);
+  }
+
+  /** Collective: selects the highest limit that takes at most {@code fraction} of every cell. */
+  void startPass(double fraction) {
     long[] proposal = NO_LIMIT;
-    for (int slot = 0; passFraction < 1 && slot < cellIndexes.length; slot++) {
+    for (int slot = 0; fraction < 1 && slot < cellIndexes.length; slot++) {
       PackedCell cell = parts.getDecoded(cellIndexes[slot], PartSource.PACKED_CELL);
-      int lastEdge = scannedCounts[slot] + (int) (passFraction * cell.getEdgeCount());
+      int lastEdge = scannedCounts[slot] + (int) (fraction * cell.getEdgeCount());
       if (lastEdge < cell.getEdgeCount() - 1) {
         long[] key = {cell.weights().getValue(lastEdge), cell.edgeIds().getValue(lastEdge)};
         proposal = selectLighterKey(proposal, key);
@@ -82,6 +87,10 @@ final class PassLimits {
   /** Returns the edge index at which this pass ends in {@code cell}, and counts it as scanned. */
   int advanceCell(int slot, PackedCell cell) {
     scannedCounts[slot] = cell.countEdgesUpTo(limit[0], limit[1]);
+    return scannedCounts[slot];
+  }
+
+  int getScannedCount(int slot) {
     return scannedCounts[slot];
   }
 

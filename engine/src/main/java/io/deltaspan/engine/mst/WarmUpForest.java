@@ -2,7 +2,9 @@ package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.runtime.DiscardingWorker;
+import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
+import java.util.Set;
 
 /**
  * Forests of two cells per worker, whose results are discarded. They make the JIT compiler compile
@@ -26,10 +28,11 @@ public final class WarmUpForest {
 
   private WarmUpForest() {}
 
-  /** Collective: does nothing on a small snapshot. */
+  /** Collective: does nothing on a small snapshot, or on one whose cells are not contracted. */
   public static void runIfWorthwhile(Worker worker, AssignedSnapshot snapshot) {
     int workerCount = worker.getExchange().getWorkerCount();
-    if (snapshot.layout().edgeCount() >= MIN_EDGES_PER_WORKER * workerCount) {
+    if (snapshot.layout().edgeCount() >= MIN_EDGES_PER_WORKER * workerCount
+        && !ForestOptions.createDefault(Set.of()).prefersFilter(snapshot.layout())) {
       for (int run = 0; run < RUN_COUNT; run++) {
         var _ = runSample(worker, snapshot);
       }
@@ -47,6 +50,8 @@ public final class WarmUpForest {
     }
     return ForestRunner.runForest(
         new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes()),
-        new AssignedSnapshot(snapshot.layout(), snapshot.parts(), rankOfCell));
+        new AssignedSnapshot(snapshot.layout(), snapshot.parts(), rankOfCell),
+        ForestOptions.createDefault(Remedy.collectEnabled(worker.getExchange()))
+            .withMaxContractedCutShare(1));
   }
 }

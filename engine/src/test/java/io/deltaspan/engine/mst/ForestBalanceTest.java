@@ -30,6 +30,16 @@ class ForestBalanceTest {
     assertThat(measureImbalance(graph, snapshot, Remedy.DEDUPLICATED_QUERIES)).isGreaterThan(LIMIT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"GIANT_COMPONENT", "TIED_GIANT_COMPONENT"})
+  void balancesAGiantComponentInTheFilter(SkewedWorkload workload) {
+    TestGraph graph = workload.createGraph(2 * SIDE_LENGTH, 1);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, WORKER_COUNT, NO_HUBS, 1);
+    assertThat(measureImbalance(graph, snapshot, 0)).isBetween(1.0, LIMIT);
+    assertThat(measureImbalance(graph, snapshot, 0, Remedy.DEDUPLICATED_QUERIES))
+        .isGreaterThan(LIMIT);
+  }
+
   @Test
   void balancesTheQueriesOfAChainThatMergesInOneRound() {
     TestGraph chain =
@@ -54,7 +64,14 @@ class ForestBalanceTest {
 
   private static double measureImbalance(
       TestGraph graph, TestSnapshot snapshot, Remedy... disabled) {
-    ForestOptions options = TestForests.createOptions(64, MIN_MEASURED_ROUND_BYTES, disabled);
+    return measureImbalance(graph, snapshot, 1, disabled);
+  }
+
+  private static double measureImbalance(
+      TestGraph graph, TestSnapshot snapshot, double maxCutShare, Remedy... disabled) {
+    ForestOptions options =
+        TestForests.createOptions(64, MIN_MEASURED_ROUND_BYTES, disabled)
+            .withMaxContractedCutShare(maxCutShare);
     return TestForests.computeCheckedForest(graph, snapshot, WORKER_COUNT, 0, options)
         .output()
         .counters()

@@ -43,6 +43,9 @@ class ForestRunnerTest {
       // From one pass to about eight.
       long budgetBytes = (2048L * graph.edges().getEdgeCount() / workerCount) >> random.nextInt(5);
       TestForests.computeCheckedForest(graph, snapshot, workerCount, seed, options, budgetBytes);
+      // The filter needs about 120 bytes per edge, with which its passes are limited by memory.
+      TestForests.computeCheckedForest(
+          graph, snapshot, workerCount, seed, options.withMaxContractedCutShare(-1), budgetBytes);
     }
   }
 
@@ -128,6 +131,21 @@ class ForestRunnerTest {
   }
 
   @Test
+  void sendsFewerBytesWithTheFilterOnAGraphWithoutLocality() {
+    TestGraph graph =
+        TestGraph.fromTriples(false, new SplittableRandom(4).longs(3 << 16, 0, 1 << 14).toArray());
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 16, NO_HUBS, 1);
+    WorkCounters contracted =
+        TestForests.computeCheckedForest(graph, snapshot, 16, 0, ROUNDS_ONLY).output().counters();
+    WorkCounters filtered =
+        TestForests.computeCheckedForest(
+                graph, snapshot, 16, 0, ROUNDS_ONLY.withMaxContractedCutShare(0.25))
+            .output()
+            .counters();
+    assertThat(filtered.bytesSent()).isLessThan(contracted.bytesSent() / 4);
+  }
+
+  @Test
   void sendsFewerFramesWithOwnersByCellOnAGraphWithLocality() {
     TestGraph graph = SkewedWorkload.UNIFORM.createGraph(160, 1);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 64, NO_HUBS, 0);
@@ -144,7 +162,11 @@ class ForestRunnerTest {
 
   private static void assertForest(TestGraph graph, long componentCount, long... expectedEdgeIds) {
     for (int cellCount : new int[] {1, 5}) {
-      for (ForestOptions options : List.of(TestForests.createOptions(4096, 1), ROUNDS_ONLY)) {
+      for (ForestOptions options :
+          List.of(
+              TestForests.createOptions(4096, 1),
+              ROUNDS_ONLY,
+              ROUNDS_ONLY.withMaxContractedCutShare(-1))) {
         TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, cellCount, NO_HUBS, 2);
         TestForests.Computed forest =
             TestForests.computeCheckedForest(graph, snapshot, cellCount, 2, options);

@@ -32,7 +32,7 @@ final class TestForests {
   static ForestOptions createOptions(int baseCaseCount, long minRoundBytes, Remedy... disabled) {
     Set<Remedy> remedies = java.util.EnumSet.allOf(Remedy.class);
     remedies.removeAll(List.of(disabled));
-    return new ForestOptions(baseCaseCount, remedies, minRoundBytes);
+    return new ForestOptions(baseCaseCount, remedies, minRoundBytes, 1);
   }
 
   static Computed computeCheckedForest(
