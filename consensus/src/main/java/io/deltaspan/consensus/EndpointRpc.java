@@ -44,15 +44,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries one member's Raft messages over the node's {@link RpcEndpoint}, until it is closed. */
 final class EndpointRpc implements RaftServerRpc, ServerFactory {
-  /** Whether a member is writing to its log, and its current term. */
-  record ProbeReply(boolean writing, long term) {
+  /**
+   * The state of a member.
+   *
+   * @param writing whether it is writing to its log
+   * @param abandoned whether the leader of {@code term} refuses its connections
+   * @param nextIndex the index after its last flushed entry
+   */
+  record ProbeReply(boolean writing, long term, boolean abandoned, long nextIndex) {
     byte[] encode() {
-      return new ByteWriter().putByte(writing ? 1 : 0).putVarLong(term).toByteArray();
+      return new ByteWriter()
+          .putByte(writing ? 1 : 0)
+          .putVarLong(term)
+          .putByte(abandoned ? 1 : 0)
+          .putVarLong(nextIndex)
+          .toByteArray();
     }
 
     static ProbeReply decode(byte[] bytes) {
       ByteReader input = new ByteReader(bytes);
-      return new ProbeReply(input.getByte() != 0, input.getVarLong());
+      return new ProbeReply(
+          input.getByte() != 0, input.getVarLong(), input.getByte() != 0, input.getVarLong());
     }
   }
 
@@ -76,6 +88,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   private volatile boolean closed;
   private volatile boolean receivedWrite;
   private volatile long leaderContactNanos;
+  private volatile long abandonedTerm = -1;
 
   EndpointRpc(
       RpcEndpoint endpoint, long generation, LogSettings settings, StorageSync storageSync) {
@@ -126,11 +139,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     }
     byte[] response =
         switch (message.kind()) {
-          case PROBE ->
-              new ProbeReply(
-                      appendLock.isLocked(),
-                      target.getDivision(RatisTypes.GROUP_ID).getInfo().getCurrentTerm())
-                  .encode();
+          case PROBE -> describeMember(target.getDivision(RatisTypes.GROUP_ID)).encode();
           case REQUEST_VOTE ->
               target
                   .requestVote(RequestVoteRequestProto.parseFrom(message.payload()))
@@ -144,6 +153,19 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         };
     checkOpen();
     return response;
+  }
+
+  private ProbeReply describeMember(RaftServer.Division division) {
+    long term = division.getInfo().getCurrentTerm();
+    return new ProbeReply(
+        appendLock.isLocked(),
+        term,
+        abandonedTerm == term,
+        division.getRaftLog().getFlushIndex() + 1);
+  }
+
+  void setAbandonedTerm(long term) {
+    abandonedTerm = term;
   }
 
   private byte[] handleWrite(RaftServer target, RaftMessage message) throws IOException {

@@ -50,6 +50,7 @@ final class RaftMember {
   private final RaftServer.Division division;
   private final LocalRaftClient client;
   private final LogScrubber scrubber;
+  private final EarlyElection earlyElection;
 
   /** Starts the server. {@code initialMembers} is empty for a member that a leader will add. */
   RaftMember(
@@ -92,6 +93,7 @@ final class RaftMember {
     }
     // Restoring a large state may have taken longer than the leader timeout.
     rpc.recordLeaderContact();
+    earlyElection = new EarlyElection(this, division, rpc, settings);
     scrubber = new LogScrubber(directory, division, adapter, rpc, settings);
     Thread.ofPlatform().name("voter-scrubber").daemon().start(scrubber::runChecks);
   }
@@ -131,6 +133,10 @@ final class RaftMember {
     if (last != null) {
       watchdog.checkFlushProgress(division.getRaftLog().getFlushIndex(), last.getIndex());
     }
+  }
+
+  void checkLeader() {
+    earlyElection.checkLeader();
   }
 
   /** Returns whether the files hold the committed entry at {@code position}, or soon do. */

@@ -227,6 +227,7 @@ public final class RatisLog implements ReplicatedLog {
       RaftMember member = host.findMember().orElse(null);
       if (member != null) {
         member.checkFlushProgress();
+        member.checkLeader();
         member.stepDownWithoutQuorum();
         startMaintenance(member);
       }

@@ -41,6 +41,19 @@ final class RatisLogTest extends FormedClusterTest {
   }
 
   @Test
+  void replacesAKilledLeaderWithoutWaitingForTheElectionTimeout() {
+    int leader = cluster.awaitLeader().index();
+    cluster.awaitEqualStates(0, 1, 2, 3, 4);
+    // The scaled election timeout exceeds the test's.
+    IntStream.range(0, 5).forEach(index -> cluster.getNode(index).endpoint().setTimeoutScale(1000));
+
+    cluster.killNodes(leader);
+
+    cluster.commitCommands(3);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
   void keepsASilentLeaderWhileTheTimeoutsAreScaled() throws InterruptedException {
     int leader = cluster.awaitLeader().index();
     IntStream.range(0, 5).forEach(index -> cluster.getNode(index).endpoint().setTimeoutScale(100));
