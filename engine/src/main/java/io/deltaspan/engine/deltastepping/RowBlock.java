@@ -16,22 +16,30 @@ import java.util.List;
  * One search of a {@link RowTable}: the sources that are the lanes of one {@link RowStore}.
  *
  * <p>Its buckets have a size instead of a width, as in ρ-stepping (Dong, Gu, Sun and Zhang, 2021).
- * A pass takes the rows of a cell whose smallest changed lane is among the smallest, and relaxes
- * all their changed lanes. Passes follow each other until the cell has used its share of arcs for
+ * A pass takes the rows of a range whose smallest changed lane is among the smallest, and relaxes
+ * all their changed lanes. Passes follow each other until the range has used its share of arcs for
  * the superstep. No Δ has to be found, and all workers have equal work.
  */
 final class RowBlock {
-  /** The bytes of a row beside its lanes: three lane masks, a priority and three bits. */
-  static final int STATE_BYTES_PER_ROW = 4 * Long.BYTES + 1;
+  /** The bytes of a row beside its lanes: two lane masks, a priority and two bits. */
+  static final int STATE_BYTES_PER_ROW = 3 * Long.BYTES + 1;
 
-  /** The share of its arcs that a cell scans in a superstep, if it has the work. */
-  private static final double SUPERSTEP_SHARE = 0.25;
+  /** The rows of a range. With their neighbors they fit a core's cache. */
+  private static final int RANGE_LENGTH = 4096;
 
-  /** The share of the waiting rows that a pass takes. */
-  private static final double PASS_SHARE = 0.25;
+  /**
+   * The share of its arcs that a range scans in a superstep, if none or if all of the arcs are
+   * local. A small share repeats less work, and a large one finds more rows in the cache.
+   */
+  private static final double CUT_SHARE = 0.07;
 
-  /** A cell may scan at least this many arcs in a superstep. */
-  private static final int MIN_CELL_SCAN_COUNT = 1000;
+  private static final double LOCAL_SHARE = 0.2;
+
+  /** A range may scan at least this many arcs in a superstep. */
+  private static final int MIN_RANGE_SCAN_COUNT = 1000;
+
+  /** The share of a range's waiting rows that a pass takes. */
+  private static final double PASS_SHARE = 0.4;
 
   /** The rows whose cache misses overlap. */
   private static final int BATCH_LENGTH = 32;
@@ -46,15 +54,14 @@ final class RowBlock {
   private final List<Seed> seeds = new ArrayList<>();
   private final RowQueue queue;
   private final long[] reachedLanes;
-  private final long[] unsentLanes;
-  private final long[] unsentRows;
-  private final long[] update;
+  private final byte[] update;
   private final int[] batch = new int[BATCH_LENGTH + Long.SIZE];
 
   /** The relaxations of this superstep, by lane, and those that are a lane's first. */
   private long relaxationCount;
 
   private long reachedCount;
+  private boolean hasSent;
 
   /** The arcs scanned so far, each for any number of lanes. */
   private long scanCount;
@@ -66,14 +73,12 @@ final class RowBlock {
   RowBlock(RowGraph graph, DistanceLayout layout, int blockIndex, int laneCount) {
     this.graph = graph;
     this.blockIndex = blockIndex;
-    int rowCount = graph.getRowCount();
+    int rowCount = graph.rowCount;
     store = RowStore.create(layout, rowCount, laneCount);
     marks = new RowMarks(rowCount);
     queue = new RowQueue(marks);
     reachedLanes = new long[rowCount];
-    unsentLanes = new long[rowCount];
-    unsentRows = new long[queue.countTiles()];
-    update = new long[(1 + laneCount) * layout.getWordCount()];
+    update = store.createUpdate();
   }
 
   void addSeed(int row, int lane, long[] distance) {
@@ -102,34 +107,40 @@ final class RowBlock {
   void relaxBuckets(Exchange exchange, Exchange.Outbox outbox, SuperstepReport report) {
     relaxationCount = 0;
     reachedCount = 0;
-    int[] starts = graph.rangeStarts;
+    hasSent = false;
     // The hubs come first, with what their homes sent, and last, with what the cells offer.
-    relaxRange(graph.getFirstHubRow(), graph.getRowCount());
-    for (int range = 0; range < starts.length - 1; range++) {
-      relaxRange(starts[range], starts[range + 1]);
-      exchange.checkAborted();
-    }
-    runPass(0, queue.countTiles(), 0);
+    relaxRanges(exchange, outbox, graph.firstHubRow, graph.rowCount);
+    relaxRanges(exchange, outbox, 0, graph.firstHubRow);
+    relaxRanges(exchange, outbox, graph.firstHubRow, graph.rowCount);
+    runPass(outbox, 0, queue.countTiles(), 0);
     // A pending distance of 0 keeps the search going, in its lane type.
-    report.addPendingDistance(blockIndex, sendUpdates(outbox) ? 0 : queue.findMinimum());
+    report.addPendingDistance(blockIndex, hasSent ? 0 : queue.findMinimum());
     long repeatedCount = relaxationCount - reachedCount;
     report.addVisit(blockIndex, 0, relaxationCount, repeatedCount, reachedCount);
     exchange.recordWork(relaxationCount, repeatedCount);
   }
 
-  private void relaxRange(int fromRow, int toRow) {
+  private void relaxRanges(Exchange exchange, Exchange.Outbox outbox, int fromRow, int toRow) {
+    for (int row = fromRow; row < toRow; row += RANGE_LENGTH) {
+      relaxRange(outbox, row, Math.min(toRow, row + RANGE_LENGTH));
+      exchange.checkAborted();
+    }
+  }
+
+  private void relaxRange(Exchange.Outbox outbox, int fromRow, int toRow) {
     int fromTile = fromRow / Long.SIZE;
     int toTile = Math.ceilDiv(toRow, Long.SIZE);
-    long arcCount = graph.countArcs(fromRow, toRow);
-    double rowsPerArc = (double) (toRow - fromRow) / Math.max(1, arcCount);
-    long endCount = scanCount + (long) (SUPERSTEP_SHARE * arcCount) + MIN_CELL_SCAN_COUNT;
-    runPass(fromTile, toTile, 0);
+    int localCount = graph.localArcs.countArcs(fromRow, toRow);
+    int cutCount = graph.cutArcs.countArcs(fromRow, toRow);
+    double rowsPerArc = (double) (toRow - fromRow) / Math.max(1L, (long) localCount + cutCount);
+    long endCount = scanCount + (long) (LOCAL_SHARE * localCount + CUT_SHARE * cutCount) + MIN_RANGE_SCAN_COUNT;
+    runPass(outbox, fromTile, toTile, 0);
     while (scanCount < endCount) {
       double maxRowCount = (endCount - scanCount) * rowsPerArc;
       long limit =
           Math.min(
               store.getCapacity(), queue.selectLimit(fromTile, toTile, PASS_SHARE, maxRowCount));
-      if (!runPass(fromTile, toTile, limit) && limit == store.getCapacity()) {
+      if (!runPass(outbox, fromTile, toTile, limit) && limit == store.getCapacity()) {
         return;
       }
     }
@@ -139,7 +150,7 @@ final class RowBlock {
    * Relaxes the rows that have a changed lane below {@code limit}, and defers the other improved
    * ones. Returns whether it relaxed any.
    */
-  private boolean runPass(int fromTile, int toTile, long limit) {
+  private boolean runPass(Exchange.Outbox outbox, int fromTile, int toTile, long limit) {
     int relaxedCount = 0;
     for (int tile = fromTile; tile < toTile; ) {
       int length = 0;
@@ -149,7 +160,7 @@ final class RowBlock {
         }
       }
       length = selectDueRows(length, limit);
-      relaxRows(length);
+      relaxRows(outbox, length);
       relaxedCount += length;
     }
     return relaxedCount > 0;
@@ -176,63 +187,48 @@ final class RowBlock {
     return dueCount;
   }
 
-  private void relaxRows(int length) {
+  private void relaxRows(Exchange.Outbox outbox, int length) {
     long sum = 0;
     for (int index = 0; index < length; index++) {
       int row = batch[index];
-      sum += graph.localArcs.prefetchArcs(row) + reachedLanes[row] + unsentLanes[row];
+      sum += graph.localArcs.prefetchArcs(row) + reachedLanes[row] + graph.cutArcs.prefetchArcs(row);
     }
     prefetchSink += sum;
     for (int index = 0; index < length; index++) {
-      relaxRow(batch[index]);
+      relaxRow(outbox, batch[index]);
     }
   }
 
-  private void relaxRow(int row) {
+  private void relaxRow(Exchange.Outbox outbox, int row) {
     long changed = marks.changedLanes[row];
     long lanes = store.removeSaturatedLanes(row, changed);
     marks.changedLanes[row] = changed & ~lanes;
     if (lanes != changed) {
       queue.deferRow(row, store.getCapacity());
     }
-    int localCount = graph.localArcs.countArcs(row);
-    int cutCount = graph.cutArcs.countArcs(row);
-    store.relaxArcs(row, lanes, graph.localArcs, marks);
+    int localCount = graph.localArcs.countArcs(row, row + 1);
+    int cutCount = graph.cutArcs.countArcs(row, row + 1);
+    if (localCount != 0) {
+ store.relaxArcs(row, lanes, graph.localArcs, marks);
+}
     scanCount += localCount + cutCount;
-    relaxationCount += (long) localCount * Long.bitCount(lanes);
+    relaxationCount += (long) (localCount + cutCount) * Long.bitCount(lanes);
     reachedCount += (long) (localCount + cutCount) * Long.bitCount(lanes & ~reachedLanes[row]);
     reachedLanes[row] |= lanes;
-    unsentLanes[row] |= lanes;
-    unsentRows[row >>> 6] |= (long) (-cutCount >>> 31) << row;
-  }
-
-  /** Sends the relaxed lanes over each cut arc. Returns whether there were any. */
-  private boolean sendUpdates(Exchange.Outbox outbox) {
-    boolean hasSent = false;
-    for (int tile = 0; tile < unsentRows.length; tile++) {
-      for (long rows = unsentRows[tile]; rows != 0; rows &= rows - 1) {
-        sendRow(outbox, tile * Long.SIZE + Long.numberOfTrailingZeros(rows));
-        hasSent = true;
-      }
-      unsentRows[tile] = 0;
+    if (cutCount != 0) {
+      sendRow(outbox, row, lanes);
     }
-    return hasSent;
   }
 
-  private void sendRow(Exchange.Outbox outbox, int row) {
+  private void sendRow(Exchange.Outbox outbox, int row, long lanes) {
     RowArcs arcs = graph.cutArcs;
-    long lanes = unsentLanes[row];
-    unsentLanes[row] = 0;
+    hasSent = true;
     store.packLanes(row, lanes, update);
-    int length = store.countUpdateWords(lanes);
+    int length = store.countUpdateBytes(lanes);
     for (int arc = arcs.getFirstArc(row), end = arcs.getFirstArc(row + 1); arc < end; arc++) {
-      store.packWeight(arcs, arc, update);
+      store.packWeight(arcs, arc, lanes, update);
       ByteWriter output = outbox.beginRecord(graph.cutRanks[arc]);
-      output.putInt(RowTable.packHeader(blockIndex, arcs.getTarget(arc))).putLong(lanes);
-      for (int word = 0; word < length; word++) {
-        output.putLong(update[word]);
-      }
+      output.putInt(RowTable.packHeader(blockIndex, arcs.getTarget(arc))).putLong(lanes).putBytes(update, 0, length);
     }
-    relaxationCount += (long) arcs.countArcs(row) * Long.bitCount(lanes);
   }
 }

@@ -23,9 +23,8 @@ final class RowGraph {
     void acceptArc(int row, int targetRank, int targetRow, long[] weight);
   }
 
-  /** The first row of each of this worker's cells, then that of the hubs, then the row count. */
-  final int[] rangeStarts;
-
+  final int firstHubRow;
+  final int rowCount;
   final RowArcs localArcs;
 
   /** The arcs to rows of other workers, and the rank of each. */
@@ -46,23 +45,23 @@ final class RowGraph {
   RowGraph(Exchange exchange, int[] rankOfCell, List<SearchGraph> graphs, int wordCount) {
     this.rankOfCell = rankOfCell;
     rank = exchange.getRank();
-    rangeStarts = new int[graphs.size() + 2];
     long[] firstRows = new long[rankOfCell.length];
-    for (int index = 0; index < graphs.size(); index++) {
-      CellLayout layout = graphs.get(index).getLayout();
-      firstRows[layout.cellIndex()] = rangeStarts[index];
-      rangeStarts[index + 1] = Math.addExact(rangeStarts[index], layout.firstHub());
+    int nextRow = 0;
+    for (SearchGraph graph : graphs) {
+      firstRows[graph.getLayout().cellIndex()] = nextRow;
+      nextRow = Math.addExact(nextRow, graph.getLayout().firstHub());
     }
+    firstHubRow = nextRow;
     firstRowOfCell =
         Arrays.stream(exchange.allReduce(firstRows, Exchange.Reducer.SUM))
             .mapToInt(Math::toIntExact)
             .toArray();
     graphs.forEach(graph -> Arrays.stream(graph.getLayout().hubIndexes()).forEach(this::addHub));
     linkHubs(exchange);
-    rangeStarts[graphs.size() + 1] = getFirstHubRow() + rowOfHub.size();
+    rowCount = firstHubRow + rowOfHub.size();
 
-    localArcs = new RowArcs(getRowCount(), wordCount);
-    cutArcs = new RowArcs(getRowCount(), wordCount);
+    localArcs = new RowArcs(rowCount, wordCount);
+    cutArcs = new RowArcs(rowCount, wordCount);
     visitArcs(
         graphs,
         wordCount,
@@ -82,21 +81,6 @@ final class RowGraph {
         });
   }
 
-  int getRowCount() {
-    return rangeStarts[rangeStarts.length - 1];
-  }
-
-  long countArcs(int fromRow, int toRow) {
-    return (long) localArcs.getFirstArc(toRow)
-        - localArcs.getFirstArc(fromRow)
-        + cutArcs.getFirstArc(toRow)
-        - cutArcs.getFirstArc(fromRow);
-  }
-
-  int getFirstHubRow() {
-    return rangeStarts[rangeStarts.length - 2];
-  }
-
   /** Returns the row of an owned vertex or a mirror of one of this worker's cells. */
   int findRow(CellLayout layout, int localIndex) {
     return localIndex < layout.firstHub()
@@ -105,7 +89,7 @@ final class RowGraph {
   }
 
   private int addHub(int hub) {
-    rowOfHub.putIfAbsent(hub, getFirstHubRow() + rowOfHub.size());
+    rowOfHub.putIfAbsent(hub, firstHubRow + rowOfHub.size());
     return rowOfHub.get(hub);
   }
 

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping;
 
+import static io.deltaspan.common.LittleEndian.LONG;
 import static io.deltaspan.engine.deltastepping.rows.RowStore.MAX_LANE_COUNT;
 
 import io.deltaspan.common.ByteReader;
@@ -9,6 +10,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -23,11 +25,13 @@ import java.util.stream.IntStream;
  * vertex after about equally many hops (journal/row-search.md). Sources are sorted by address, so
  * that the lanes of a {@link RowBlock} are near each other.
  *
- * <p>A record is a header and an update of the {@link RowStore}, in that block's lane type.
+ * <p>A record is an int with the row and the block, a lane mask, and an update of the {@link RowStore}, in that block's lane type.
  */
 public final class RowTable implements DistanceTable {
   private static final int BLOCK_BITS = 4;
   public static final int MAX_SOURCE_COUNT = MAX_LANE_COUNT << BLOCK_BITS;
+
+  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
   /** The records whose cache misses overlap. */
   private static final int BATCH_LENGTH = 64;
@@ -49,8 +53,9 @@ public final class RowTable implements DistanceTable {
   private final int[] laneOfSource;
 
   private final int[] headers = new int[BATCH_LENGTH];
-  private final long[] laneMasks = new long[BATCH_LENGTH];
-  private final long[] updates;
+
+  /** A padded copy of the frame that is being received. */
+  private byte[] frame = new byte[0];
 
   /** Keeps the compiler from removing the loads that prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -88,7 +93,6 @@ public final class RowTable implements DistanceTable {
                 layout,
                 index,
                 Math.min(MAX_LANE_COUNT, sourceCount - index * MAX_LANE_COUNT)));
-    updates = new long[BATCH_LENGTH * (1 + MAX_LANE_COUNT) * layout.getWordCount()];
   }
 
   /** Returns the memory of {@code graphs} and of a table of them without its lanes. */
@@ -222,42 +226,40 @@ public final class RowTable implements DistanceTable {
 
   @Override
   public void receiveUpdates(ByteReader records) {
-    while (records.hasRemaining()) {
-      int count = readBatch(records);
-      prefetchBatch(count);
-      mergeBatch(count);
+    int length = records.getRemaining();
+    frame = ByteArrays.grow(frame, length + RowStore.UPDATE_PADDING, 0);
+    records.getBytes(frame, length);
+    for (int position = 0; position < length; ) {
+      position = mergeRecords(position, prefetchRecords(position, length));
     }
   }
 
-  private int readBatch(ByteReader records) {
+  /** Loads the rows of the next records into the cache, and returns where those records end. */
+  private int prefetchRecords(int from, int frameLength) {
     int count = 0;
-    for (int offset = 0; count < BATCH_LENGTH && records.hasRemaining(); count++) {
-      headers[count] = records.getInt();
-      laneMasks[count] = records.getLong();
-      int end = offset + getBlock(headers[count]).store.countUpdateWords(laneMasks[count]);
-      for (; offset < end; offset++) {
-        updates[offset] = records.getLong();
-      }
+    int position = from;
+    for (; count < BATCH_LENGTH && position < frameLength; count++) {
+      headers[count] = (int) (long) LONG.get(frame, position);
+      long lanes = (long) LONG.get(frame, position + Integer.BYTES);
+      position += HEADER_BYTES + getBlock(headers[count]).store.countUpdateBytes(lanes);
     }
-    return count;
-  }
-
-  private void prefetchBatch(int count) {
     long sum = 0;
     for (int index = 0; index < count; index++) {
-      RowBlock block = getBlock(headers[index]);
-      sum += block.prefetchRow(headers[index] >>> BLOCK_BITS);
+      sum += getBlock(headers[index]).prefetchRow(headers[index] >>> BLOCK_BITS);
     }
     prefetchSink += sum;
+    return position;
   }
 
-  private void mergeBatch(int count) {
-    for (int index = 0, offset = 0; index < count; index++) {
+  private int mergeRecords(int from, int to) {
+    for (int index = 0, position = from; position < to; index++) {
       RowBlock block = getBlock(headers[index]);
-      long lanes = laneMasks[index];
-      block.store.mergeUpdate(headers[index] >>> BLOCK_BITS, lanes, updates, offset, block.marks);
-      offset += block.store.countUpdateWords(lanes);
+      long lanes = (long) LONG.get(frame, position + Integer.BYTES);
+      position += HEADER_BYTES;
+      block.store.mergeUpdate(headers[index] >>> BLOCK_BITS, lanes, frame, position, block.marks);
+      position += block.store.countUpdateBytes(lanes);
     }
+    return to;
   }
 
   @Override

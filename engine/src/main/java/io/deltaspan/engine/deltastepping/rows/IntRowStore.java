@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping.rows;
 
+import static io.deltaspan.engine.VectorSupport.SHAPE;
 import static jdk.incubator.vector.IntVector.broadcast;
 import static jdk.incubator.vector.IntVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.LT;
@@ -7,6 +8,7 @@ import static jdk.incubator.vector.VectorOperators.MIN;
 
 import io.deltaspan.format.DistanceLayout;
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
@@ -14,6 +16,7 @@ import jdk.incubator.vector.VectorSpecies;
 /** Rows of non-negative 32-bit lanes. */
 final class IntRowStore extends RowStore {
   private static final VectorSpecies<Integer> SPECIES = VectorSpecies.of(int.class, SHAPE);
+  private static final VectorSpecies<Byte> BYTE_SPECIES = VectorSpecies.of(byte.class, SHAPE);
   private static final int LENGTH = SPECIES.length();
   private static final int SATURATION = Integer.MAX_VALUE - 1;
 
@@ -61,23 +64,65 @@ final class IntRowStore extends RowStore {
 
   @Override
   void relaxVectors(int row, long lanes, RowArcs arcs, RowMarks marks) {
-    int[] rows = values;
-    int tailIndex = findIndex(row);
-    long vectorStarts = findVectorStarts(lanes, LENGTH);
-    for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
-      int target = arcs.getTarget(arc);
-      int headIndex = findIndex(target);
-      int weight = arcs.getNarrowWeight(arc);
-      long improved = 0;
-      for (long rest = vectorStarts; rest != 0; rest &= rest - 1) {
-        int lane = Long.numberOfTrailingZeros(rest);
-        IntVector tail = fromArray(SPECIES, rows, tailIndex + lane);
-        IntVector head = fromArray(SPECIES, rows, headIndex + lane);
-        IntVector sum = broadcast(SPECIES, SATURATION).sub(tail).max(0).min(weight).add(tail);
-        head.min(sum).intoArray(rows, headIndex + lane);
-        improved |= sum.compare(LT, head).toLong() << lane;
-      }
-      marks.markLanes(target, improved);
+    for (long rest = findVectorStarts(lanes, 2 * LENGTH); rest != 0; rest &= rest - 1) {
+      relaxPair(row, Long.numberOfTrailingZeros(rest), arcs, marks);
     }
+  }
+
+  /** Relaxes two vectors from {@code lane} on. Most arcs improve neither, and store nothing. */
+  private void relaxPair(int row, int lane, RowArcs arcs, RowMarks marks) {
+    int[] rows = values;
+    int[] pairs = arcs.arcs;
+    int first = firstIndex + lane;
+    int stride = rowStride;
+    IntVector tail0 = fromArray(SPECIES, rows, first + row * stride);
+    IntVector tail1 = fromArray(SPECIES, rows, first + row * stride + LENGTH);
+    IntVector headroom0 = computeHeadroom(tail0);
+    IntVector headroom1 = computeHeadroom(tail1);
+    for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
+      int index = first + pairs[2 * arc] * stride;
+      IntVector weight = broadcast(SPECIES, pairs[2 * arc + 1]);
+      IntVector sum0 = weight.min(headroom0).add(tail0);
+      IntVector sum1 = weight.min(headroom1).add(tail1);
+      IntVector head0 = fromArray(SPECIES, rows, index);
+      IntVector head1 = fromArray(SPECIES, rows, index + LENGTH);
+      long improved = sum0.compare(LT, head0).toLong() | sum1.compare(LT, head1).toLong() << LENGTH;
+      if (improved != 0) {
+        head0.min(sum0).intoArray(rows, index);
+        head1.min(sum1).intoArray(rows, index + LENGTH);
+        marks.markLanes(pairs[2 * arc], improved << lane);
+      }
+    }
+  }
+
+  /** Returns what can be added to each lane before it saturates; 0 for an unreachable one. */
+  private static IntVector computeHeadroom(IntVector distances) {
+    return broadcast(SPECIES, SATURATION).sub(distances).max(0);
+  }
+
+  @Override
+  void packVectors(int row, long lanes, byte[] update) {
+    for (int lane = 0; lane < wordStride; lane += LENGTH) {
+      fromArray(SPECIES, values, findIndex(row) + lane)
+          .compress(VectorMask.fromLong(SPECIES, lanes >>> lane))
+          .reinterpretAsBytes()
+          .intoArray(update, Long.bitCount(lanes & (1L << lane) - 1) * Integer.BYTES);
+    }
+  }
+
+  @Override
+  long mergeVectors(int row, long lanes, byte[] updates, int offset, long weight) {
+    long improved = 0;
+    for (int lane = 0; lane < wordStride; lane += LENGTH) {
+      int position = offset + Long.bitCount(lanes & (1L << lane) - 1) * Integer.BYTES;
+      VectorMask<Integer> mask = VectorMask.fromLong(SPECIES, lanes >>> lane);
+      IntVector tail = ByteVector.fromArray(BYTE_SPECIES, updates, position).reinterpretAsInts().expand(mask);
+      IntVector sum = broadcast(SPECIES, (int) weight).min(computeHeadroom(tail)).add(tail);
+      IntVector head = fromArray(SPECIES, values, findIndex(row) + lane);
+      VectorMask<Integer> smaller = sum.compare(LT, head).and(mask);
+      head.blend(sum, smaller).intoArray(values, findIndex(row) + lane);
+      improved |= smaller.toLong() << lane;
+    }
+    return improved;
   }
 }

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping.rows;
 
+import static io.deltaspan.engine.VectorSupport.SHAPE;
 import static io.deltaspan.format.WeightFormat.OVERFLOW;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import static jdk.incubator.vector.LongVector.broadcast;
@@ -52,23 +53,39 @@ sealed class LongRowStore extends RowStore permits PairRowStore {
 
   @Override
   void relaxVectors(int row, long lanes, RowArcs arcs, RowMarks marks) {
-    long[] rows = values;
-    int tailIndex = findIndex(row);
-    long vectorStarts = findVectorStarts(lanes, LENGTH);
-    for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
-      int target = arcs.getTarget(arc);
-      int headIndex = findIndex(target);
-      long weight = arcs.getWeightWord(arc, 0);
-      long improved = 0;
-      for (long rest = vectorStarts; rest != 0; rest &= rest - 1) {
-        int lane = Long.numberOfTrailingZeros(rest);
-        LongVector tail = fromArray(SPECIES, rows, tailIndex + lane);
-        LongVector head = fromArray(SPECIES, rows, headIndex + lane);
-        LongVector sum = broadcast(SPECIES, OVERFLOW).sub(tail).max(0L).min(weight).add(tail);
-        head.min(sum).intoArray(rows, headIndex + lane);
-        improved |= sum.compare(LT, head).toLong() << lane;
-      }
-      marks.markLanes(target, improved);
+    for (long rest = findVectorStarts(lanes, 2 * LENGTH); rest != 0; rest &= rest - 1) {
+      relaxPair(row, Long.numberOfTrailingZeros(rest), arcs, marks);
     }
+  }
+
+  /** Relaxes two vectors from {@code lane} on. Most arcs improve neither, and store nothing. */
+  private void relaxPair(int row, int lane, RowArcs arcs, RowMarks marks) {
+    long[] rows = values;
+    int[] pairs = arcs.arcs;
+    int first = firstIndex + lane;
+    int stride = rowStride;
+    LongVector tail0 = fromArray(SPECIES, rows, first + row * stride);
+    LongVector tail1 = fromArray(SPECIES, rows, first + row * stride + LENGTH);
+    LongVector headroom0 = computeHeadroom(tail0);
+    LongVector headroom1 = computeHeadroom(tail1);
+    for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
+      int index = first + pairs[2 * arc] * stride;
+      LongVector weight = broadcast(SPECIES, arcs.getWeightWord(arc, 0));
+      LongVector sum0 = weight.min(headroom0).add(tail0);
+      LongVector sum1 = weight.min(headroom1).add(tail1);
+      LongVector head0 = fromArray(SPECIES, rows, index);
+      LongVector head1 = fromArray(SPECIES, rows, index + LENGTH);
+      long improved = sum0.compare(LT, head0).toLong() | sum1.compare(LT, head1).toLong() << LENGTH;
+      if (improved != 0) {
+        head0.min(sum0).intoArray(rows, index);
+        head1.min(sum1).intoArray(rows, index + LENGTH);
+        marks.markLanes(pairs[2 * arc], improved << lane);
+      }
+    }
+  }
+
+  /** Returns what can be added to each lane before it saturates; 0 for an unreachable one. */
+  static LongVector computeHeadroom(LongVector distances) {
+    return broadcast(SPECIES, OVERFLOW).sub(distances).max(0L);
   }
 }

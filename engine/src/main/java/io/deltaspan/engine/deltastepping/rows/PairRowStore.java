@@ -32,7 +32,7 @@ final class PairRowStore extends LongRowStore {
     int lowOffset = wordStride;
     LongVector tailKeys = fromArray(SPECIES, rows, findIndex(row) + lane);
     LongVector tailLows = fromArray(SPECIES, rows, findIndex(row) + lane + lowOffset);
-    LongVector headroom = broadcast(SPECIES, OVERFLOW).sub(tailKeys).max(0L);
+    LongVector headroom = computeHeadroom(tailKeys);
     for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
       int target = arcs.getTarget(arc);
       int index = findIndex(target) + lane;
@@ -49,9 +49,11 @@ final class PairRowStore extends LongRowStore {
       // A subtraction with borrow compares both words.
       VectorMask<Long> smaller =
           lows.sub(headLows).lanewise(ASHR, 63).add(keys).compare(LT, headKeys);
+      if (smaller.anyTrue()) {
       headKeys.blend(keys, smaller).intoArray(rows, index);
       headLows.blend(lows, smaller).intoArray(rows, index + lowOffset);
       marks.markLanes(target, smaller.toLong() << lane);
+}
     }
   }
 }

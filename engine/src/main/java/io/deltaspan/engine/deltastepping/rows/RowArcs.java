@@ -12,7 +12,7 @@ public final class RowArcs {
   final int[] starts;
 
   /** Per arc: the target, and the weight's key, saturated at {@link Integer#MAX_VALUE}. */
-  private int[] arcs = new int[0];
+  int[] arcs = new int[0];
 
   /** The words of each weight; empty if every weight is one word that {@link #arcs} holds. */
   private long[] words = new long[0];
@@ -57,8 +57,8 @@ public final class RowArcs {
     return starts[row];
   }
 
-  public int countArcs(int row) {
-    return starts[row + 1] - starts[row];
+  public int countArcs(int fromRow, int toRow) {
+    return starts[toRow] - starts[fromRow];
   }
 
   public int getTarget(int arc) {
@@ -73,10 +73,6 @@ public final class RowArcs {
       sum += arcs[Math.min(2 * starts[row] + line * INTS_PER_LINE, end)];
     }
     return sum;
-  }
-
-  int getNarrowWeight(int arc) {
-    return arcs[2 * arc + 1];
   }
 
   long getWeightWord(int arc, int word) {

@@ -1,9 +1,10 @@
 package io.deltaspan.engine.deltastepping.rows;
 
+import static io.deltaspan.common.LittleEndian.LONG;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.format.DistanceLayout;
-import jdk.incubator.vector.VectorShape;
+import io.deltaspan.engine.VectorSupport;
 
 /**
  * The distances of up to {@link #MAX_LANE_COUNT} sources: a row per vertex, and in it a lane per
@@ -14,22 +15,17 @@ import jdk.incubator.vector.VectorShape;
  * those are the sentinels of the {@link DistanceLayout}. A narrower store is exact below its
  * saturation, and {@link #widenLanes} replaces it when the search gets there.
  *
- * <p>An <em>update</em> is a weight followed by the distances of some lanes, packed into longs.
+ * <p>An <em>update</em> is the distances of some lanes and then a weight, all in the lane type. It
+ * must be followed by {@link #UPDATE_PADDING} bytes.
  */
 public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRowStore {
   public static final int MAX_LANE_COUNT = Long.SIZE;
 
-  /** Tests set this property to run the kernels of other processors, emulated if necessary. */
-  static final VectorShape SHAPE =
-      VectorShape.forBitSize(
-          Integer.getInteger("deltaspan.vectorBits", VectorShape.preferredShape().vectorBitSize()));
-
-  /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
-  private static final boolean HAS_VECTOR_INTRINSICS =
-      !System.getProperty("java.vm.info", "").contains("emulated-client");
-
   /** Fewer lanes are scalar, so that their rows need no padding. */
-  public static final int MIN_VECTOR_LANE_COUNT = 3;
+  private static final int MIN_VECTOR_LANE_COUNT = 8;
+
+  /** A vector may be loaded from the last byte of an update. */
+  public static final int UPDATE_PADDING = 64;
 
   private static final int CACHE_LINE_BYTES = 64;
 
@@ -55,7 +51,10 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
   private final int wordCount;
   private final long valueMask;
   private final boolean isVectorized;
-  private final long[] scalarUpdate;
+  private final boolean isCompressing;
+  private final int distanceBytes;
+  private final byte[] scalarUpdate;
+  private final long[] weightWords;
   private final long[] distance;
   private final long[] sum;
 
@@ -67,13 +66,17 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     this.saturation = saturation;
     wordCount = layout.getWordCount();
     valueMask = -1L >>> -laneBits;
-    int lineLength = CACHE_LINE_BYTES * Byte.SIZE / laneBits;
+    // The kernels take two vectors at a time.
+    int pairLength = 2 * CACHE_LINE_BYTES * Byte.SIZE / laneBits;
     boolean isPadded = laneCount >= MIN_VECTOR_LANE_COUNT && wordCount <= 2;
-    isVectorized = isPadded && HAS_VECTOR_INTRINSICS;
-    wordStride = isPadded ? Math.ceilDiv(laneCount, lineLength) * lineLength : laneCount;
+    isVectorized = isPadded && VectorSupport.HAS_INTRINSICS;
+    wordStride = isPadded ? Math.ceilDiv(laneCount, pairLength) * pairLength : laneCount;
     rowStride = wordStride * wordCount;
     firstIndex = (CACHE_LINE_BYTES - ARRAY_HEADER_BYTES) * Byte.SIZE / laneBits;
-    scalarUpdate = new long[countUpdateWords(-1)];
+    isCompressing = isVectorized && laneBits < Long.SIZE && VectorSupport.HAS_COMPRESSION;
+    distanceBytes = wordCount * laneBits / Byte.SIZE;
+    scalarUpdate = createUpdate();
+    weightWords = new long[wordCount];
     distance = new long[wordCount];
     sum = new long[wordCount];
   }
@@ -124,6 +127,16 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
 
   /** The SIMD form of {@link #relaxArcs}, which also relaxes the other lanes of each vector. */
   abstract void relaxVectors(int row, long lanes, RowArcs arcs, RowMarks marks);
+
+  /** The SIMD form of {@link #packLanes}, for lanes of less than 64 bits. */
+  void packVectors(int row, long lanes, byte[] update) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** The SIMD form of {@link #mergeValues}, for the same lanes. */
+  long mergeVectors(int row, long lanes, byte[] updates, int offset, long weight) {
+    throw new UnsupportedOperationException();
+  }
 
   /** Returns the priority from which a search must call {@link #widenLanes}. */
   public final long getCapacity() {
@@ -195,7 +208,7 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     }
     packLanes(row, lanes, scalarUpdate);
     for (int arc = arcs.starts[row]; arc < arcs.starts[row + 1]; arc++) {
-      packWeight(arcs, arc, scalarUpdate);
+      packWeight(arcs, arc, lanes, scalarUpdate);
       mergeUpdate(arcs.getTarget(arc), lanes, scalarUpdate, 0, marks);
     }
   }
@@ -207,34 +220,36 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     marks.markLanes(row, lowerDistance(findIndex(row) + lane) ? 1L << lane : 0);
   }
 
-  public final int countUpdateWords(long lanes) {
-    return ((1 + Long.bitCount(lanes)) * wordCount * laneBits + Long.SIZE - 1) >>> 6;
+  /** Returns a buffer for one update. */
+  public final byte[] createUpdate() {
+    return new byte[(1 + laneCount) * wordCount * Long.BYTES + UPDATE_PADDING];
+  }
+
+  public final int countUpdateBytes(long lanes) {
+    return (1 + Long.bitCount(lanes)) * distanceBytes;
   }
 
   /** Stores the distances of an update. */
-  public final void packLanes(int row, long lanes, long[] update) {
-    int start = findIndex(row);
-    if (wordCount > 1) {
-      int index = 1;
-      for (long rest = lanes; rest != 0; rest &= rest - 1, index++) {
-        loadDistance(start + Long.numberOfTrailingZeros(rest), update, index);
-      }
+  public final void packLanes(int row, long lanes, byte[] update) {
+    if (isCompressing) {
+      packVectors(row, lanes, update);
       return;
     }
-    long word = 0;
-    int bit = laneBits;
-    for (long rest = lanes; rest != 0; rest &= rest - 1, bit += laneBits) {
-      long value = getElement(start + Long.numberOfTrailingZeros(rest));
-      word = (word & (1L << bit) - 1) | value << bit;
-      update[bit >>> 6] = word;
+    int position = 0;
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      int index = findIndex(row) + Long.numberOfTrailingZeros(rest);
+      for (int word = 0; word < wordCount; word++, position += laneBits / Byte.SIZE) {
+        LONG.set(update, position, getElement(index + word * wordStride));
+      }
     }
   }
 
-  /** Replaces the weight of an update. */
-  public final void packWeight(RowArcs arcs, int arc, long[] update) {
-    update[0] = (update[0] & ~valueMask) | Math.min(arcs.getWeightWord(arc, 0), saturation);
+  /** Replaces the weight of an update of {@code lanes}. */
+  public final void packWeight(RowArcs arcs, int arc, long lanes, byte[] update) {
+    int position = Long.bitCount(lanes) * distanceBytes;
+    LONG.set(update, position, Math.min(arcs.getWeightWord(arc, 0), saturation));
     for (int word = 1; word < wordCount; word++) {
-      update[word] = arcs.getWeightWord(arc, word);
+      LONG.set(update, position + word * Long.BYTES, arcs.getWeightWord(arc, word));
     }
   }
 
@@ -243,33 +258,54 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     return getElement(findIndex(row)) + getElement(findIndex(row + 1) - 1);
   }
 
-  /** Lowers a row by the update at {@code offset}, a multiple of the word count, and marks it. */
-  public final void mergeUpdate(int row, long lanes, long[] updates, int offset, RowMarks marks) {
-    int start = findIndex(row);
+  /** Lowers a row by the update at {@code offset}, and marks what improves. */
+  public final void mergeUpdate(int row, long lanes, byte[] updates, int offset, RowMarks marks) {
+    int weightOffset = offset + Long.bitCount(lanes) * distanceBytes;
+    long weight = (long) LONG.get(updates, weightOffset) & valueMask;
+    marks.markLanes(
+        row,
+        isCompressing
+            ? mergeVectors(row, lanes, updates, offset, weight)
+            : wordCount == 1
+                ? mergeValues(row, lanes, updates, offset, weight)
+                : mergeWords(row, lanes, updates, offset, weightOffset));
+  }
+
+  /** Returns the improved lanes, and has no branch on them. */
+  private long mergeValues(int row, long lanes, byte[] updates, int offset, long weight) {
     long improved = 0;
-    if (wordCount > 1) {
-      int first = offset / wordCount;
-      int index = first + 1;
-      for (long rest = lanes; rest != 0; rest &= rest - 1, index++) {
-        int lane = Long.numberOfTrailingZeros(rest);
-        if (layout.add(updates[offset], updates[index * wordCount]) <= getElement(start + lane)) {
-          layout.addDistances(updates, first, updates, index, sum, 0);
-          improved |= lowerDistance(start + lane) ? 1L << lane : 0;
-        }
-      }
-    } else {
-      long weight = updates[offset] & valueMask;
-      int bit = laneBits;
-      for (long rest = lanes; rest != 0; rest &= rest - 1, bit += laneBits) {
-        int lane = Long.numberOfTrailingZeros(rest);
-        long value = updates[offset + (bit >>> 6)] >>> bit & valueMask;
-        long current = getElement(start + lane);
-        long gain = Math.min(layout.add(value, weight), saturation) - current;
-        setElement(start + lane, current + (gain & gain >> 63));
-        improved |= gain >>> 63 << lane;
+    int position = offset;
+    for (long rest = lanes; rest != 0; rest &= rest - 1, position += distanceBytes) {
+      int lane = Long.numberOfTrailingZeros(rest);
+      long value = (long) LONG.get(updates, position) & valueMask;
+      long current = getElement(findIndex(row) + lane);
+      long gain = Math.min(layout.add(value, weight), saturation) - current;
+      setElement(findIndex(row) + lane, current + (gain & gain >> 63));
+      improved |= gain >>> 63 << lane;
+    }
+    return improved;
+  }
+
+  private long mergeWords(int row, long lanes, byte[] updates, int offset, int weightOffset) {
+    readWords(updates, weightOffset, weightWords);
+    long improved = 0;
+    int position = offset;
+    for (long rest = lanes; rest != 0; rest &= rest - 1, position += distanceBytes) {
+      int lane = Long.numberOfTrailingZeros(rest);
+      long key = layout.add((long) LONG.get(updates, position), weightWords[0]);
+      if (key <= getElement(findIndex(row) + lane)) {
+        readWords(updates, position, sum);
+        layout.addDistances(sum, 0, weightWords, 0, sum, 0);
+        improved |= lowerDistance(findIndex(row) + lane) ? 1L << lane : 0;
       }
     }
-    marks.markLanes(row, improved);
+    return improved;
+  }
+
+  private static void readWords(byte[] input, int offset, long[] words) {
+    for (int word = 0; word < words.length; word++) {
+      words[word] = (long) LONG.get(input, offset + word * Long.BYTES);
+    }
   }
 
   private void loadDistance(int index, long[] output, int outputIndex) {
