@@ -20,6 +20,15 @@ class ErrorResponse(Model):
     message: str
 
 
+class Search(Model):
+    """How shortest paths from ``source_count`` sources are computed, why, and roughly how fast."""
+
+    method: str
+    reason: str
+    source_count: int
+    expected_seconds: float
+
+
 class Snapshot(Model):
     """A stored graph. ``notes`` tell how the input was read."""
 
@@ -34,6 +43,7 @@ class Snapshot(Model):
     size_bytes: int
     index_state: str
     index_job_id: str | None = None
+    search: Search | None = None
     base: str | None = None
     user: str
     created_at: datetime
@@ -91,6 +101,7 @@ class Job(Model):
     metrics: JobMetrics
     error: ErrorResponse | None = None
     indexed: bool | None = None
+    search: Search | None = None
     notes: list[str] = []
 
     @property

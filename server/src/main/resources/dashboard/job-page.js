@@ -34,6 +34,10 @@ function describeSummary(summary) {
   return null;
 }
 
+function describeSearch({ method, reason, expected_seconds }) {
+  return `Method ${method}, expected to take about ${expected_seconds} s: ${reason}.`;
+}
+
 function renderHeading(job) {
   const facts = [
     `${job.kind} on ${job.snapshot}`,
@@ -45,6 +49,7 @@ function renderHeading(job) {
     createElement("a", { href: "#/" }, "← Cluster"),
     createElement("h1", {}, job.job_id, createBadge(job.state), renderProgress(job)),
     createNote(facts.filter((fact) => fact !== null).join(" · ")),
+    ...(job.search ? [createNote(describeSearch(job.search))] : []),
   ];
 }
 

@@ -28,6 +28,15 @@ const SNAPSHOT_COLUMNS = [
     render: (snapshot) => `${snapshot.directed ? "" : "un"}directed, ${snapshot.weight_type}`,
   },
   { title: "Index", render: (snapshot) => createBadge(snapshot.index_state) },
+  {
+    title: "Search",
+    render: ({ search }) =>
+      createElement(
+        "span",
+        { title: search.reason },
+        `${search.method}, about ${search.expected_seconds} s for ${search.source_count} sources`,
+      ),
+  },
   createNumericColumn("Vertices", (snapshot) => formatCount(snapshot.vertex_count)),
   createNumericColumn("Edges", (snapshot) => formatCount(snapshot.edge_count)),
   createNumericColumn("Cells", (snapshot) => formatCount(snapshot.cell_count)),

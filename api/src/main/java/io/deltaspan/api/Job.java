@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param state queued, running, complete, failed or cancelled
  * @param summary present only when complete
  * @param indexed for an sssp job that has not failed or been cancelled, whether it uses the index
+ * @param search for the same jobs, the method, its reason and the expected time
  * @param notes what the user should know about how the job runs
  */
 public record Job(
@@ -26,6 +27,7 @@ public record Job(
     Metrics metrics,
     @Nullable ErrorResponse error,
     @Nullable Boolean indexed,
+    @Nullable Search search,
     List<String> notes) {
 
   /**

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexState none, building, ready, failed, or unused if a plain search is as fast
  * @param sizeBytes size of one replica, without the index and without the parts that it shares with
  *     its base
+ * @param search how a job of 500 sources would run now
  * @param base the snapshot from which it was derived, which may have been deleted since
  * @param user who loaded it
  * @param notes what the user should know about how the input was read
@@ -32,6 +33,7 @@ public record Snapshot(
     String indexState,
     @Nullable String indexJobId,
     long indexSizeBytes,
+    Search search,
     @Nullable String base,
     String user,
     String createdAt,

@@ -1,6 +1,7 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.Job;
+import io.deltaspan.api.Search;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.DeltaspanException;
@@ -13,6 +14,9 @@ import picocli.CommandLine.Spec;
 
 /** What every command shares: the global options, and the handling of jobs. */
 abstract class BaseCommand {
+  /** A job that is expected to take this long says so when it is submitted. */
+  private static final double MIN_ANNOUNCED_SECONDS = 30;
+
   @Spec CommandLine.Model.CommandSpec commandSpec;
 
   private final Set<String> printedNotes = new HashSet<>();
@@ -43,6 +47,14 @@ abstract class BaseCommand {
     DeltaspanClient client = createClient();
     Job job = options.submitJob(client, kind, request);
     printNotes(job.notes());
+    Search search = job.search();
+    if (search != null && search.expectedSeconds() >= MIN_ANNOUNCED_SECONDS) {
+      getConsole()
+          .printNote(
+              "note: the job is expected to take about %d s with the method %s: %s"
+                  .formatted(
+                      Math.round(search.expectedSeconds()), search.method(), search.reason()));
+    }
     if (options.noWait) {
       getConsole().printResult(job, job.jobId());
     } else {
@@ -63,7 +75,8 @@ abstract class BaseCommand {
                   + name
                   + "' builds it");
     }
-    getConsole().printResult(snapshot, TextFormats.tabulateFields(snapshot).toString());
+    getConsole()
+        .printResult(snapshot, TextFormats.tabulateFields(snapshot, snapshot.search()).toString());
   }
 
   /** Prints each note once per command. */

@@ -34,7 +34,7 @@ final class TextFormats {
 
   static String formatJob(Job job) {
     Object[] sections =
-        Stream.of(job, job.progress(), job.error(), job.metrics(), job.summary())
+        Stream.of(job, job.search(), job.progress(), job.error(), job.metrics(), job.summary())
             .filter(Objects::nonNull)
             .toArray();
     TextTable fields = tabulateFields(sections);
@@ -75,7 +75,13 @@ final class TextFormats {
     TextTable table =
         new TextTable()
             .addRow(
-                "snapshot", "vertex_count", "edge_count", "directed", "index_state", "created_at");
+                "snapshot",
+                "vertex_count",
+                "edge_count",
+                "directed",
+                "index_state",
+                "created_at",
+                "method");
     for (Snapshot snapshot : snapshots) {
       table.addRow(
           snapshot.snapshot(),
@@ -83,7 +89,8 @@ final class TextFormats {
           snapshot.edgeCount(),
           snapshot.directed(),
           snapshot.indexState(),
-          snapshot.createdAt());
+          snapshot.createdAt(),
+          snapshot.search().method());
     }
     return table.toString();
   }

@@ -231,6 +231,7 @@ class HistoryCheckerTest {
         null,
         null,
         null,
+        null,
         List.of());
   }
 

@@ -6,6 +6,7 @@ import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +55,7 @@ class IndexTest {
         cluster.loadFile(file, direction, "--weight-type", weightType, "--wait-for-index");
     Snapshot snapshot = cluster.run("snapshot", "show", name, "--json").decodeJson(Snapshot.class);
     assertThat(snapshot.indexState()).isEqualTo(expectedState);
+    assertThat(snapshot.search().method().equals("index")).isEqualTo(expectedState.equals("ready"));
     return name;
   }
 
@@ -110,6 +113,9 @@ class IndexTest {
     Job plain = cluster.runJob("sssp", name, "--sources-file", sourcesFile, "--no-index");
 
     assertThat(indexed.indexed()).isTrue();
+    assertThat(indexed.search().method()).isEqualTo("index");
+    assertThat(indexed.search().sourceCount()).isEqualTo(9);
+    assertThat(plain.search().reason()).contains("no_index");
     OracleAssertions.assertDistances(cluster, indexed, graph, sources);
     assertThat(indexed.summary()).isEqualTo(plain.summary());
     List<String> targets = drawVertices(2, 40);
@@ -137,7 +143,37 @@ class IndexTest {
   void float64SnapshotRunsWithoutShortcuts() throws IOException {
     TestGraph graph = createGrid(true, 1000);
     String name = loadIndexed(graph, "float64", "unused");
-    OracleAssertions.assertDistances(
-        cluster, cluster.runJob("sssp", name, "--source", 77), graph, List.of("77"));
+    Job job = cluster.runJob("sssp", name, "--source", 77);
+    OracleAssertions.assertDistances(cluster, job, graph, List.of("77"));
+    assertThat(job.search().method()).isEqualTo("delta_stepping");
+    assertThat(cluster.run("job", "show", job.jobId()).listLines())
+        .anyMatch(line -> line.startsWith("reason") && line.contains("rounds every addition"));
+  }
+
+  /** Many hubs leave a large core, and a random graph gets no index. */
+  @ParameterizedTest
+  @CsvSource({"terminals, 17, ready, index", "random, 16, unused, source_lanes"})
+  void searchesSmallWorldGraphInLanes(
+      String shape, int scale, String expectedState, String expectedMethod) throws IOException {
+    GraphGenerator generator = GraphGenerator.create(shape, scale, 4);
+    TestGraph graph =
+        TestGraph.concatenateBatches(
+            IntStream.range(0, generator.getBlockCount())
+                .mapToObj(generator::generateBlock)
+                .toList());
+    String name = loadIndexed(graph, "auto", expectedState);
+    List<String> sources =
+        Arrays.stream(graph.drawVertexIds(10, new SplittableRandom(1)))
+            .distinct()
+            .mapToObj(Long::toString)
+            .toList();
+    Job job =
+        cluster.runJob(
+            "sssp", name, "--sources-file", cluster.writeFile(String.join("\n", sources)));
+    assertThat(job.search().method()).isEqualTo(expectedMethod);
+    // A replicated search of the top graph has no supersteps.
+    assertThat(job.metrics().superstepCount()).isGreaterThan(5);
+    OracleAssertions.assertDistances(cluster, job, graph, sources);
+    assertThat(cluster.runJob("verify", job.jobId()).summary().valid()).isTrue();
   }
 }

@@ -70,6 +70,7 @@ final class StubNode implements AutoCloseable {
         null,
         error,
         null,
+        null,
         List.of());
   }
 

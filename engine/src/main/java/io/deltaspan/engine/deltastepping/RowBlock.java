@@ -133,7 +133,8 @@ final class RowBlock {
     int localCount = graph.localArcs.countArcs(fromRow, toRow);
     int cutCount = graph.cutArcs.countArcs(fromRow, toRow);
     double rowsPerArc = (double) (toRow - fromRow) / Math.max(1L, (long) localCount + cutCount);
-    long endCount = scanCount + (long) (LOCAL_SHARE * localCount + CUT_SHARE * cutCount) + MIN_RANGE_SCAN_COUNT;
+    long endCount =
+        scanCount + (long) (LOCAL_SHARE * localCount + CUT_SHARE * cutCount) + MIN_RANGE_SCAN_COUNT;
     runPass(outbox, fromTile, toTile, 0);
     while (scanCount < endCount) {
       double maxRowCount = (endCount - scanCount) * rowsPerArc;
@@ -191,7 +192,8 @@ final class RowBlock {
     long sum = 0;
     for (int index = 0; index < length; index++) {
       int row = batch[index];
-      sum += graph.localArcs.prefetchArcs(row) + reachedLanes[row] + graph.cutArcs.prefetchArcs(row);
+      sum +=
+          graph.localArcs.prefetchArcs(row) + reachedLanes[row] + graph.cutArcs.prefetchArcs(row);
     }
     prefetchSink += sum;
     for (int index = 0; index < length; index++) {
@@ -209,8 +211,8 @@ final class RowBlock {
     int localCount = graph.localArcs.countArcs(row, row + 1);
     int cutCount = graph.cutArcs.countArcs(row, row + 1);
     if (localCount != 0) {
- store.relaxArcs(row, lanes, graph.localArcs, marks);
-}
+      store.relaxArcs(row, lanes, graph.localArcs, marks);
+    }
     scanCount += localCount + cutCount;
     relaxationCount += (long) (localCount + cutCount) * Long.bitCount(lanes);
     reachedCount += (long) (localCount + cutCount) * Long.bitCount(lanes & ~reachedLanes[row]);
@@ -228,7 +230,10 @@ final class RowBlock {
     for (int arc = arcs.getFirstArc(row), end = arcs.getFirstArc(row + 1); arc < end; arc++) {
       store.packWeight(arcs, arc, lanes, update);
       ByteWriter output = outbox.beginRecord(graph.cutRanks[arc]);
-      output.putInt(RowTable.packHeader(blockIndex, arcs.getTarget(arc))).putLong(lanes).putBytes(update, 0, length);
+      output
+          .putInt(RowTable.packHeader(blockIndex, arcs.getTarget(arc)))
+          .putLong(lanes)
+          .putBytes(update, 0, length);
     }
   }
 }

@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
  * vertex after about equally many hops (journal/row-search.md). Sources are sorted by address, so
  * that the lanes of a {@link RowBlock} are near each other.
  *
- * <p>A record is an int with the row and the block, a lane mask, and an update of the {@link RowStore}, in that block's lane type.
+ * <p>A record is an int with the row and the block, a lane mask, and an update of the {@link
+ * RowStore}, in that block's lane type.
  */
 public final class RowTable implements DistanceTable {
   private static final int BLOCK_BITS = 4;

@@ -14,6 +14,7 @@ import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Computes and stores one wave by a {@link RowTable} of the whole snapshot, which suits a graph
@@ -28,12 +29,22 @@ public final class RowWaveRunner {
 
   private RowWaveRunner() {}
 
-  /** Collective: does what {@link WaveRunner#runWave} does. */
-  public static WaveOutput runWave(Worker worker, AssignedSnapshot snapshot, WaveRequest request) {
+  /**
+   * Collective: does what {@link WaveRunner#runWave} does, unless a lane does not fit the memory.
+   */
+  public static Optional<WaveOutput> runWave(
+      Worker worker, AssignedSnapshot snapshot, WaveRequest request) {
+    List<SearchGraph> graphs = SearchGraph.loadOwned(worker.getExchange(), snapshot);
+    return describeCosts(graphs).fitsMemory(worker)
+        ? Optional.of(runWave(worker, snapshot, request, graphs))
+        : Optional.empty();
+  }
+
+  private static WaveOutput runWave(
+      Worker worker, AssignedSnapshot snapshot, WaveRequest request, List<SearchGraph> graphs) {
     Exchange exchange = worker.getExchange();
     WeightFormat format = snapshot.layout().weightFormat();
     DistanceLayout arithmetic = format.toDistanceLayout();
-    List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
     int width = describeCosts(graphs).chooseWidth(worker, request);
     // Equal addresses keep the lanes in the order of the sources, in which they are stored.
     RowTable table = new RowTable(exchange, snapshot.rankOfCell(), graphs, format, new long[width]);

@@ -3,6 +3,7 @@ package io.deltaspan.engine.deltastepping;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.result.WavePart;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
 
@@ -30,6 +31,12 @@ public record WaveWidth(
 
   /** Bounds the barrier's operand, which has six words per source. */
   static final int MAX_WIDTH = 1024;
+
+  /** Collective: returns whether one source fits the memory budget of every worker. */
+  public boolean fitsMemory(Worker worker) {
+    long bytes = fixedBytes + bytesPerSource + WavePart.getMaxColumnBytes(largestColumnLength);
+    return Reductions.minValue(worker.getExchange(), worker.getMemoryBudgetBytes() - bytes) >= 0;
+  }
 
   /**
    * Collective: returns the width, the same on all workers.

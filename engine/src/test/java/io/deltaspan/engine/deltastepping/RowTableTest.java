@@ -104,7 +104,7 @@ class RowTableTest {
                 workerCount,
                 orderSeed,
                 wave,
-                worker -> RowWaveRunner.runWave(worker, assigned, request))
+                worker -> RowWaveRunner.runWave(worker, assigned, request).orElseThrow())
             .getFirst();
     assertThat(output.sources()).hasSize(sourceIds.length);
     SequentialDijkstra oracle = new SequentialDijkstra(graph);

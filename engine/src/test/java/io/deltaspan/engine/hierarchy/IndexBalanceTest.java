@@ -50,7 +50,7 @@ class IndexBalanceTest {
                 WORKER_COUNT,
                 0,
                 new MemoryArtifact(),
-                worker -> CoreWaveRunner.runWave(worker, snapshot, index, request))
+                worker -> CoreWaveRunner.runWave(worker, snapshot, index, request).orElseThrow())
             .getFirst();
     assertThat(output.sources()).hasSize(SOURCE_COUNT);
     return output.counters();

@@ -123,7 +123,7 @@ public record IndexedJobs(
             workerCount,
             orderSeed,
             wave,
-            worker -> CoreWaveRunner.runWave(worker, assigned, index, request))
+            worker -> CoreWaveRunner.runWave(worker, assigned, index, request).orElseThrow())
         .getFirst();
   }
 

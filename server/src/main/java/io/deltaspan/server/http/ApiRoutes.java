@@ -144,7 +144,7 @@ public record ApiRoutes(
                 .serve(
                     request ->
                         ListQueries.streamSnapshots(request, control)
-                            .map(this::describeSnapshot)
+                            .map(CatalogViews.createDescriber(control))
                             .iterator()),
             declare(READER, "GET /v1/snapshots/{name}", "getSnapshot", "One snapshot.")
                 .withResponse(Snapshot.class)
@@ -239,7 +239,7 @@ public record ApiRoutes(
   }
 
   private Snapshot describeSnapshot(SnapshotRecord snapshot) {
-    return CatalogViews.describeSnapshot(snapshot, node.getControlPlane());
+    return CatalogViews.createDescriber(node.getControlPlane()).apply(snapshot);
   }
 
   private UploadedChunk storeUpload(ApiRequest request) {

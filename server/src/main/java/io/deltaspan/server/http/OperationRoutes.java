@@ -162,9 +162,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
         METRICS_TYPE,
         ClusterMetrics.formatMetrics(
             CatalogViews.describeCluster(control.getClusterView()),
-            control
-                .streamSnapshots("")
-                .map(snapshot -> CatalogViews.describeSnapshot(snapshot, control)),
+            control.streamSnapshots("").map(CatalogViews.createDescriber(control)),
             control.getTotals()));
   }
 

@@ -11,17 +11,29 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.server.record.IndexState;
 import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.server.record.SearchPlan;
 import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.storage.StorageNode;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 
 /** Presents snapshots and nodes in the API's terms. */
 public final class CatalogViews {
+  private static final int TYPICAL_SOURCE_COUNT = 500;
+
   private CatalogViews() {}
 
-  public static Snapshot describeSnapshot(SnapshotRecord snapshot, ControlPlane control) {
+  /** Returns a function that describes any number of snapshots with one view of the cluster. */
+  public static Function<SnapshotRecord, Snapshot> createDescriber(ControlPlane control) {
+    int workerCount = SearchPlan.countWorkers(control.getClusterView().nodes());
+    return snapshot -> describeSnapshot(snapshot, control, workerCount);
+  }
+
+  private static Snapshot describeSnapshot(
+      SnapshotRecord snapshot, ControlPlane control, int workerCount) {
+    IndexState state = IndexState.readState(snapshot, control);
     LoadDetail detail = StepOutput.decodeDetail(snapshot.load(), LoadDetail.class);
     SnapshotLayout layout = detail.layout();
     WeightFormat format = layout.weightFormat();
@@ -38,9 +50,12 @@ public final class CatalogViews {
         layout.boundaryVertexCount(),
         layout.cutEdgeCount(),
         StepOutput.decode(snapshot.load()).sizeBytes(),
-        IndexState.readState(snapshot, control).name().toLowerCase(Locale.ROOT),
+        state.name().toLowerCase(Locale.ROOT),
         snapshot.indexJobId(),
         snapshot.index() == null ? 0 : StepOutput.decode(snapshot.index()).sizeBytes(),
+        SearchPlan.create(
+                snapshot, false, state == IndexState.BUILDING, TYPICAL_SOURCE_COUNT, workerCount)
+            .describeSearch(),
         detail.derivation() == null ? null : detail.derivation().base(),
         snapshot.user(),
         Instant.ofEpochMilli(snapshot.createdAtMillis()).toString(),

@@ -28,6 +28,7 @@ import io.deltaspan.server.record.IndexState;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.server.record.MstSpec;
+import io.deltaspan.server.record.SearchPlan;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.VerifySpec;
 import io.deltaspan.tables.generate.GraphGenerator;
@@ -339,7 +340,13 @@ public record JobSubmitter(
             sources.addresses(),
             delta,
             request.noIndex(),
-            indexable && !usesIndex && index != IndexState.UNUSED);
+            indexable && !usesIndex && index != IndexState.UNUSED,
+            SearchPlan.create(
+                snapshot,
+                request.noIndex(),
+                usesIndex,
+                sources.keys().length,
+                SearchPlan.countWorkers(control.getClusterView().nodes())));
     Footprint footprint = Footprint.estimateSssp(layout, sourceNames.size(), usesIndex);
     return submission.createRequest(snapshot, null, usesIndex, footprint, spec);
   }

@@ -63,6 +63,7 @@ public final class JobViews {
         totals.indexUse() == JobTotals.IndexUse.NOT_APPLICABLE
             ? null
             : totals.indexUse() == JobTotals.IndexUse.USED,
+        totals.plan() == null ? null : totals.plan().describeSearch(),
         listNotes(job, totals));
   }
 

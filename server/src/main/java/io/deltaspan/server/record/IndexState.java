@@ -14,7 +14,10 @@ public enum IndexState {
   NONE,
   BUILDING,
   READY,
-  /** Built, but a plain search is as fast: the graph contracts poorly, or every addition rounds. */
+  /**
+   * Not built, since a plain search is as fast: the graph contracts poorly, or every addition
+   * rounds.
+   */
   UNUSED,
   FAILED;
 

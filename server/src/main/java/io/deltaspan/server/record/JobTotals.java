@@ -9,12 +9,14 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a list of jobs shows of a job's details. The catalog keeps it, in about 50 bytes, when they
  * move into a blob.
  *
  * @param sourceCount 0 unless the job is a running or complete shortest-path job
+ * @param plan that of the last wave of such a job
  */
 public record JobTotals(
     long superstepCount,
@@ -27,7 +29,8 @@ public record JobTotals(
     long resultBytes,
     int sourceCount,
     int storedSourceCount,
-    IndexUse indexUse) {
+    IndexUse indexUse,
+    @Nullable SearchPlan plan) {
   private static final int FORMAT_VERSION = 1;
 
   /** How a job has used the index or, before its first step, will. The order is a stored format. */
@@ -63,7 +66,8 @@ public record JobTotals(
         outputs.stream().mapToLong(StepOutput::sizeBytes).sum(),
         spec == null ? 0 : spec.sourceIds().length,
         waves.stream().mapToInt(wave -> wave.wave().sources().size()).sum(),
-        spec == null ? IndexUse.NOT_APPLICABLE : findIndexUse(job, spec, waves));
+        spec == null ? IndexUse.NOT_APPLICABLE : findIndexUse(job, spec, waves),
+        spec == null ? null : waves.isEmpty() ? spec.plan() : waves.getLast().plan());
   }
 
   private static IndexUse findIndexUse(JobRecord job, SsspSpec spec, List<SsspDetail> waves) {
@@ -91,24 +95,26 @@ public record JobTotals(
         input.getVarLong(),
         input.getVarInt(),
         input.getVarInt(),
-        IndexUse.values()[input.getByte()]);
+        IndexUse.values()[input.getByte()],
+        input.hasRemaining() ? SearchPlan.read(input) : null);
   }
 
   @SuppressWarnings("EnumOrdinal")
   public byte[] encode() {
-    return new ByteWriter()
-        .putByte(FORMAT_VERSION)
-        .putVarLong(superstepCount)
-        .putVarLong(bytesSent)
-        .putVarLong(frameCount)
-        .putLong(Double.doubleToLongBits(relaxationsPerArc))
-        .putLong(Double.doubleToLongBits(workImbalance))
-        .putLong(Double.doubleToLongBits(receiveImbalance))
-        .putVarLong(stepCount)
-        .putVarLong(resultBytes)
-        .putVarLong(sourceCount)
-        .putVarLong(storedSourceCount)
-        .putByte(indexUse.ordinal())
-        .toByteArray();
+    ByteWriter output =
+        new ByteWriter()
+            .putByte(FORMAT_VERSION)
+            .putVarLong(superstepCount)
+            .putVarLong(bytesSent)
+            .putVarLong(frameCount)
+            .putLong(Double.doubleToLongBits(relaxationsPerArc))
+            .putLong(Double.doubleToLongBits(workImbalance))
+            .putLong(Double.doubleToLongBits(receiveImbalance))
+            .putVarLong(stepCount)
+            .putVarLong(resultBytes)
+            .putVarLong(sourceCount)
+            .putVarLong(storedSourceCount)
+            .putByte(indexUse.ordinal());
+    return (plan == null ? output : plan.write(output)).toByteArray();
   }
 }

@@ -3,6 +3,7 @@ package io.deltaspan.server.record;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.format.WeightFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The distinct sources of a shortest-path job, in the order given.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param sourceIds each source's value in {@code Cell.vertexIds}
  * @param delta an encoded weight, or 0 for automatic
  * @param indexMissing whether the job was to start without an index that would have helped
+ * @param plan at the submission; null in a job of release 0.1.0
  */
 public record SsspSpec(
     WeightFormat weightFormat,
@@ -19,7 +21,8 @@ public record SsspSpec(
     long[] sourceAddresses,
     long delta,
     boolean noIndex,
-    boolean indexMissing) {
+    boolean indexMissing,
+    @Nullable SearchPlan plan) {
   public static SsspSpec decode(JobRecord job) {
     return job.request().spec().unpackStrictly(SsspSpec.class);
   }

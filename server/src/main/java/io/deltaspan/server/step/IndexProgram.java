@@ -44,9 +44,7 @@ final class IndexProgram implements StepProgram {
 
   IndexProgram(StepContext context, WarmUpMarkers warmUps) {
     snapshot = context.assignSnapshot();
-    if (IndexBuilder.isWorthBuilding(snapshot.layout())) {
-      warmUps.startWarmUp(snapshot.layout(), context.getReadableNodes().size());
-    }
+    warmUps.startWarmUp(snapshot.layout(), context.getReadableNodes().size());
     interleavedSnapshot = context.assignSnapshot(CellAssigner.Order.INTERLEAVED);
     this.context = context;
     // The second input is the index of the snapshot's base, which has no parts if none was worth

@@ -16,6 +16,7 @@ import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.server.record.IndexState;
 import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.server.record.SearchPlan;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
 import java.util.List;
@@ -23,7 +24,7 @@ import java.util.List;
 /** Computes the next wave of a job's sources with the index, as a task stage. */
 final class IndexedWaveProgram implements TaskStageProgram {
   /** {@code remainingCount} includes the sources of this wave. */
-  record Parameters(long indexArtifactId, WavePlan wave, int remainingCount) {}
+  record Parameters(long indexArtifactId, WavePlan wave, int remainingCount, SearchPlan plan) {}
 
   private final StepContext context;
   private final Parameters parameters;
@@ -65,7 +66,17 @@ final class IndexedWaveProgram implements TaskStageProgram {
         StagePlan.Execution.TASKS,
         StagePlan.Output.RESULT,
         draft.plan().inputIds(),
-        PackedJson.pack(new Parameters(indexArtifactId, wave, remaining.length)));
+        PackedJson.pack(
+            new Parameters(
+                indexArtifactId,
+                wave,
+                remaining.length,
+                SearchPlan.create(
+                    context.getSnapshot(),
+                    false,
+                    false,
+                    SsspSpec.decode(draft.job()).sourceAddresses().length,
+                    workerCount))));
   }
 
   @Override
@@ -89,7 +100,7 @@ final class IndexedWaveProgram implements TaskStageProgram {
     WaveOutput sweeps = SweepTotals.decodeWave(layout.weightFormat(), parameters.wave(), totals);
     WaveOutput wave = new WaveOutput(sweeps.sources(), sweeps.counters().add(counters));
     return new StepProgram.Outcome(
-        new SsspDetail(wave, parameters.indexArtifactId(), false),
+        new SsspDetail(wave, parameters.indexArtifactId(), false, parameters.plan()),
         wave.counters(),
         wave.sources().size() == parameters.remainingCount());
   }

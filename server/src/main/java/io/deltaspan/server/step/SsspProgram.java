@@ -1,7 +1,10 @@
 package io.deltaspan.server.step;
 
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.SearchMethod;
+import io.deltaspan.engine.deltastepping.RowWaveRunner;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
 import io.deltaspan.engine.deltastepping.WaveRunner;
@@ -10,16 +13,20 @@ import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.IndexState;
+import io.deltaspan.server.record.SearchPlan;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.StepOutput;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Computes the next wave of a job's sources as a collective step: without an index, or with one
  * whose top graph is too large for the {@link IndexedWaveProgram}.
  */
 final class SsspProgram implements StepProgram {
+  private final SsspSpec spec;
+  private final SnapshotRecord record;
   private final AssignedSnapshot snapshot;
   private final AssignedSnapshot interleavedSnapshot;
   private final ArtifactReader artifacts;
@@ -29,13 +36,13 @@ final class SsspProgram implements StepProgram {
 
   SsspProgram(StepContext context) {
     JobRecord job = context.getJob();
-    SsspSpec spec = SsspSpec.decode(job);
+    spec = SsspSpec.decode(job);
+    record = context.getSnapshot();
     snapshot = context.assignSnapshot();
     artifacts = context.getReader();
-    indexArtifactId = spec.noIndex() ? 0 : IndexState.findUsableIndex(context.getSnapshot());
-    indexMissing = !spec.noIndex() && IndexState.lacksIndex(context.getSnapshot());
-    interleavedSnapshot =
-        indexArtifactId == 0 ? context.assignSnapshot(CellAssigner.Order.INTERLEAVED) : snapshot;
+    indexArtifactId = spec.noIndex() ? 0 : IndexState.findUsableIndex(record);
+    indexMissing = !spec.noIndex() && IndexState.lacksIndex(record);
+    interleavedSnapshot = context.assignSnapshot(CellAssigner.Order.INTERLEAVED);
     long[] remaining = listRemainingSources(job);
     SsspDetail previous =
         remaining.length == spec.sourceAddresses().length
@@ -55,19 +62,38 @@ final class SsspProgram implements StepProgram {
 
   @Override
   public Outcome runWorker(Worker worker) {
-    WaveOutput wave =
-        indexArtifactId == 0
-            ? runPlainWave(worker)
-            : CoreWaveRunner.runWave(
-                worker, snapshot, artifacts.openArtifact(indexArtifactId), request);
-    boolean lastStep = wave.sources().size() == request.sourceAddresses().length;
-    return new Outcome(
-        new SsspDetail(wave, indexArtifactId, indexMissing), wave.counters(), lastStep);
+    int workerCount = worker.getExchange().getWorkerCount();
+    int sourceCount = spec.sourceAddresses().length;
+    SearchPlan plan = SearchPlan.create(record, spec.noIndex(), false, sourceCount, workerCount);
+    if (indexArtifactId != 0) {
+      Optional<WaveOutput> wave =
+          CoreWaveRunner.runWave(
+              worker, snapshot, artifacts.openArtifact(indexArtifactId), request);
+      if (wave.isPresent()) {
+        return describeWave(wave.get(), indexArtifactId, plan);
+      }
+      plan =
+          SearchPlan.planPlainSearch(
+              snapshot.layout(), SearchPlan.Reason.LOW_MEMORY, sourceCount, workerCount);
+    }
+    return describeWave(runPlainWave(worker, plan.method()), 0, plan);
   }
 
-  private WaveOutput runPlainWave(Worker worker) {
-    boolean interleaved =
-        Remedy.collectEnabled(worker.getExchange()).contains(Remedy.INTERLEAVED_CELLS);
-    return WaveRunner.runWave(worker, interleaved ? interleavedSnapshot : snapshot, request);
+  private Outcome describeWave(WaveOutput wave, long usedIndexId, SearchPlan plan) {
+    boolean lastStep = wave.sources().size() == request.sourceAddresses().length;
+    return new Outcome(
+        new SsspDetail(wave, usedIndexId, indexMissing, plan), wave.counters(), lastStep);
+  }
+
+  private WaveOutput runPlainWave(Worker worker, SearchMethod method) {
+    AssignedSnapshot assigned =
+        Remedy.collectEnabled(worker.getExchange()).contains(Remedy.INTERLEAVED_CELLS)
+            ? interleavedSnapshot
+            : snapshot;
+    Optional<WaveOutput> wave =
+        method == SearchMethod.SOURCE_LANES
+            ? RowWaveRunner.runWave(worker, assigned, request)
+            : Optional.empty();
+    return wave.orElseGet(() -> WaveRunner.runWave(worker, assigned, request));
   }
 }

@@ -116,7 +116,8 @@ final class IntRowStore extends RowStore {
     for (int lane = 0; lane < wordStride; lane += LENGTH) {
       int position = offset + Long.bitCount(lanes & (1L << lane) - 1) * Integer.BYTES;
       VectorMask<Integer> mask = VectorMask.fromLong(SPECIES, lanes >>> lane);
-      IntVector tail = ByteVector.fromArray(BYTE_SPECIES, updates, position).reinterpretAsInts().expand(mask);
+      IntVector tail =
+          ByteVector.fromArray(BYTE_SPECIES, updates, position).reinterpretAsInts().expand(mask);
       IntVector sum = broadcast(SPECIES, (int) weight).min(computeHeadroom(tail)).add(tail);
       IntVector head = fromArray(SPECIES, values, findIndex(row) + lane);
       VectorMask<Integer> smaller = sum.compare(LT, head).and(mask);

@@ -50,10 +50,10 @@ final class PairRowStore extends LongRowStore {
       VectorMask<Long> smaller =
           lows.sub(headLows).lanewise(ASHR, 63).add(keys).compare(LT, headKeys);
       if (smaller.anyTrue()) {
-      headKeys.blend(keys, smaller).intoArray(rows, index);
-      headLows.blend(lows, smaller).intoArray(rows, index + lowOffset);
-      marks.markLanes(target, smaller.toLong() << lane);
-}
+        headKeys.blend(keys, smaller).intoArray(rows, index);
+        headLows.blend(lows, smaller).intoArray(rows, index + lowOffset);
+        marks.markLanes(target, smaller.toLong() << lane);
+      }
     }
   }
 }

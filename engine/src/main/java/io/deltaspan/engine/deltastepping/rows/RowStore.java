@@ -3,8 +3,8 @@ package io.deltaspan.engine.deltastepping.rows;
 import static io.deltaspan.common.LittleEndian.LONG;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
-import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.engine.VectorSupport;
+import io.deltaspan.format.DistanceLayout;
 
 /**
  * The distances of up to {@link #MAX_LANE_COUNT} sources: a row per vertex, and in it a lane per

@@ -93,7 +93,8 @@ final class ShortRowStore extends RowStore {
       ShortVector sum1 = weight.lanewise(UMIN, headroom1).add(tail1);
       ShortVector head0 = fromArray(SPECIES, rows, index);
       ShortVector head1 = fromArray(SPECIES, rows, index + LENGTH);
-      long improved = sum0.compare(ULT, head0).toLong() | sum1.compare(ULT, head1).toLong() << LENGTH;
+      long improved =
+          sum0.compare(ULT, head0).toLong() | sum1.compare(ULT, head1).toLong() << LENGTH;
       if (improved != 0) {
         head0.lanewise(UMIN, sum0).intoArray(rows, index);
         head1.lanewise(UMIN, sum1).intoArray(rows, index + LENGTH);
@@ -123,8 +124,10 @@ final class ShortRowStore extends RowStore {
     for (int lane = 0; lane < wordStride; lane += LENGTH) {
       int position = offset + Long.bitCount(lanes & (1L << lane) - 1) * Short.BYTES;
       VectorMask<Short> mask = VectorMask.fromLong(SPECIES, lanes >>> lane);
-      ShortVector tail = ByteVector.fromArray(BYTE_SPECIES, updates, position).reinterpretAsShorts().expand(mask);
-      ShortVector sum = broadcast(SPECIES, (short) weight).lanewise(UMIN, computeHeadroom(tail)).add(tail);
+      ShortVector tail =
+          ByteVector.fromArray(BYTE_SPECIES, updates, position).reinterpretAsShorts().expand(mask);
+      ShortVector sum =
+          broadcast(SPECIES, (short) weight).lanewise(UMIN, computeHeadroom(tail)).add(tail);
       ShortVector head = fromArray(SPECIES, values, findIndex(row) + lane);
       VectorMask<Short> smaller = sum.compare(ULT, head).and(mask);
       head.blend(sum, smaller).intoArray(values, findIndex(row) + lane);

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.hierarchy.build;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.SearchMethod;
 import io.deltaspan.engine.deltastepping.GhostValues;
 import io.deltaspan.engine.deltastepping.SearchGraph;
 import io.deltaspan.engine.hierarchy.CoreCell;
@@ -39,12 +40,6 @@ import java.util.stream.IntStream;
  * starts from all edges, so an edge returns when its witness has changed, in whichever cell.
  */
 public final class IndexBuilder {
-  /** An index is useful if the snapshot has at least this many times the arcs of the top graph. */
-  private static final int MIN_ARC_REDUCTION = 2;
-
-  /** A power-law graph has at least one hub among this many vertices. */
-  private static final int MAX_POWER_LAW_VERTICES_PER_HUB = 10_000;
-
   /**
    * With wide borders, upper levels cannot make up for cells that keep this share of their edges.
    */
@@ -84,10 +79,8 @@ public final class IndexBuilder {
    */
   public static boolean isWorthBuilding(SnapshotLayout layout) {
     return layout.weightFormat().toDistanceLayout().isAssociative()
-        && MIN_ARC_REDUCTION * layout.cutEdgeCount() <= layout.edgeCount()
-        // A power-law graph cuts few edges, as hub edges are not cut, but it does not contract.
-        && (layout.hubCount() <= layout.vertexCount() / MAX_POWER_LAW_VERTICES_PER_HUB
-            || layout.boundaryVertexCount() <= layout.vertexCount() / 4);
+        && layout.cutEdgeCount() <= layout.edgeCount() / 2
+        && !SearchMethod.isPowerLaw(layout);
   }
 
   /**
@@ -230,9 +223,6 @@ public final class IndexBuilder {
     List<CoreCell> cores = cells.stream().map(BuiltPart::core).toList();
     long coreEdgeCount = cores.stream().mapToLong(core -> core.sources().length).sum();
     long coreArcCount = Reductions.sumValue(exchange, arcsPerEdge * coreEdgeCount);
-    long snapshotArcCount =
-        Reductions.sumValue(
-            exchange, arcsPerEdge * cells.stream().mapToLong(BuiltPart::inputEdgeCount).sum());
     long totalSweepArcCount =
         Reductions.sumValue(exchange, cells.stream().mapToLong(BuiltPart::sweepArcCount).sum());
     LevelPlanner planner =
@@ -276,7 +266,7 @@ public final class IndexBuilder {
         topArcCount,
         totalSweepArcCount,
         WorkCounters.collectTraffic(exchange),
-        MIN_ARC_REDUCTION * topArcCount <= snapshotArcCount);
+        true);
   }
 
   /** Collective: merges and contracts each of {@code groups}; {@code cores} are of any members. */

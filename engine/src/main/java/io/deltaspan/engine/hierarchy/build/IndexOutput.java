@@ -8,7 +8,7 @@ import io.deltaspan.runtime.WorkCounters;
  * @param coreVertexCount vertices that were not contracted
  * @param coreArcCount arcs of the core graph, shortcuts included
  * @param sweepArcCount arcs that the sweeps of all cells relax for one source
- * @param useful false if an indexed run would not be faster than a plain one
+ * @param useful false if no index was built, or if release 0.1.0 built one that it did not use
  */
 public record IndexOutput(
     long coreVertexCount,

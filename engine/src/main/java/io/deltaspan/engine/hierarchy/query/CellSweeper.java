@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import io.deltaspan.engine.VectorSupport;
 import io.deltaspan.engine.hierarchy.simd.LaneSweep;
 import io.deltaspan.engine.hierarchy.simd.OffsetLaneSweep;
 import io.deltaspan.engine.hierarchy.simd.PairLaneSweep;
@@ -27,11 +28,13 @@ public final class CellSweeper {
 
   public CellSweeper(DistanceLayout layout) {
     this.layout = layout;
-    laneSweeps = LaneSweep.HAS_INTRINSICS ? createLaneSweeps(layout) : List.of();
+    laneSweeps = VectorSupport.HAS_INTRINSICS ? createLaneSweeps(layout) : List.of();
     narrowedSweep =
-        LaneSweep.HAS_INTRINSICS && layout.getWordCount() > 2 ? new NarrowedSweep(layout) : null;
+        VectorSupport.HAS_INTRINSICS && layout.getWordCount() > 2
+            ? new NarrowedSweep(layout)
+            : null;
     tripleSweep =
-        LaneSweep.HAS_INTRINSICS && TripleLaneSweep.isApplicable(layout)
+        VectorSupport.HAS_INTRINSICS && TripleLaneSweep.isApplicable(layout)
             ? new TripleLaneSweep(layout)
             : null;
   }
@@ -49,7 +52,7 @@ public final class CellSweeper {
 
   /** Returns how many sources one call should sweep: a multiple of the block width. */
   public static int choosePassWidth(SweepProgram program, long memoryBudgetBytes) {
-    if (!LaneSweep.HAS_INTRINSICS || program.inArcs().wordCount > 1) {
+    if (!VectorSupport.HAS_INTRINSICS || program.inArcs().wordCount > 1) {
       return DistanceRows.BLOCK_WIDTH;
     }
     long inputBytes =

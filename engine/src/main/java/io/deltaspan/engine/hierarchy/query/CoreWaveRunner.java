@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -120,10 +121,13 @@ public final class CoreWaveRunner {
     return NANOS_PER_LANE_ARC * (double) firstLevel.remainingArcCount();
   }
 
-  /** Collective: computes a prefix of the request's sources. */
-  public static WaveOutput runWave(
+  /** Collective: computes a prefix of the request's sources, unless one exceeds the memory. */
+  public static Optional<WaveOutput> runWave(
       Worker worker, AssignedSnapshot snapshot, PartSource indexParts, WaveRequest request) {
-    return new CoreWaveRunner(worker, snapshot, indexParts).runWave(request);
+    CoreWaveRunner runner = new CoreWaveRunner(worker, snapshot, indexParts);
+    return runner.describeCosts().fitsMemory(worker)
+        ? Optional.of(runner.runWave(request))
+        : Optional.empty();
   }
 
   private WaveOutput runWave(WaveRequest request) {

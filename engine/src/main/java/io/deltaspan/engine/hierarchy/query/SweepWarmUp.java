@@ -5,8 +5,9 @@ import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
 import com.sun.management.ThreadMXBean;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.VectorSupport;
+import io.deltaspan.engine.deltastepping.rows.RowWarmUp;
 import io.deltaspan.engine.hierarchy.GroupIndex;
-import io.deltaspan.engine.hierarchy.simd.LaneSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.SweepArcs;
@@ -61,7 +62,7 @@ public final class SweepWarmUp {
    * has done so before, or has no optimizing compiler.
    */
   public static boolean startWarmUp(boolean hasExactSums) {
-    boolean isNeeded = LaneSweep.HAS_INTRINSICS && STARTED_KINDS.add(hasExactSums);
+    boolean isNeeded = VectorSupport.HAS_INTRINSICS && STARTED_KINDS.add(hasExactSums);
     if (isNeeded) {
       Thread.ofPlatform().name("warm-up").daemon().start(new SweepWarmUp(hasExactSums)::runRounds);
     }
@@ -85,6 +86,7 @@ public final class SweepWarmUp {
   }
 
   private void runRound() {
+    RowWarmUp.runRound(layout, random);
     for (long scale : layout.isFixedPoint() ? WEIGHT_SCALES : new long[] {1}) {
       SweepProgram program = createProgram(scale);
       for (int sourceCount : SOURCE_COUNTS) {

@@ -98,16 +98,6 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
     return new UpwardSearch(positions, distances, EMPTY.coreDistances);
   }
 
-  /** Starts {@code source} in the search of the next level where this search ends. */
-  void addSeeds(DistanceLayout layout, LevelSearch search, int source, int cellIndex) {
-    int wordCount = layout.getWordCount();
-    for (int coreIndex = 0; coreIndex * wordCount < coreDistances.length; coreIndex++) {
-      if (coreDistances[coreIndex * wordCount] != UNREACHABLE) {
-        search.addSeed(source, cellIndex, coreIndex, layout.getDistance(coreDistances, coreIndex));
-      }
-    }
-  }
-
   /** Returns the last position up to {@code from} that is reached, but at least {@code floor}. */
   private static int findReachedPosition(
       int[] slots, long[] values, int wordCount, int from, int floor) {

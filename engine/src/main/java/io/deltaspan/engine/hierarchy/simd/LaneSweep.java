@@ -2,6 +2,7 @@ package io.deltaspan.engine.hierarchy.simd;
 
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
+import io.deltaspan.engine.VectorSupport;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.SweepSummary;
 import io.deltaspan.engine.hierarchy.query.SweepTask;
@@ -18,16 +19,7 @@ import org.jspecify.annotations.Nullable;
  * reaches them early, and a block's distances are summarized while they are in the cache.
  */
 public abstract sealed class LaneSweep permits OffsetLaneSweep, WordLaneSweep {
-  /** Tests set this property to run the kernels of other processors, emulated if necessary. */
-  static final String VECTOR_BITS_PROPERTY = "deltaspan.vectorBits";
-
-  static final VectorShape SHAPE =
-      VectorShape.forBitSize(
-          Integer.getInteger(VECTOR_BITS_PROPERTY, VectorShape.preferredShape().vectorBitSize()));
-
-  /** Without the optimizing compiler, as on tiny nodes, every vector operation allocates. */
-  public static final boolean HAS_INTRINSICS =
-      !System.getProperty("java.vm.info", "").contains("emulated-client");
+  static final VectorShape SHAPE = VectorSupport.SHAPE;
 
   /** Fewer sources are faster in the scalar sweep. */
   static final int MIN_SOURCE_COUNT = 3;

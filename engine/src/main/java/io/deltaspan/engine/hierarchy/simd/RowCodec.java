@@ -10,6 +10,7 @@ import static jdk.incubator.vector.VectorOperators.S2L;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import io.deltaspan.common.LittleEndian;
+import io.deltaspan.engine.VectorSupport;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
@@ -44,7 +45,7 @@ public final class RowCodec {
 
   /** No vector holds the shorts of fewer than four longs. */
   private static final boolean USES_VECTORS =
-      LaneSweep.HAS_INTRINSICS && LaneSweep.SHAPE.vectorBitSize() == VECTOR_BITS;
+      VectorSupport.HAS_INTRINSICS && LaneSweep.SHAPE.vectorBitSize() == VECTOR_BITS;
 
   private byte[] bytes = new byte[0];
 

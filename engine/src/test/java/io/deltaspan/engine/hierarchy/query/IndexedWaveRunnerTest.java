@@ -77,8 +77,7 @@ class IndexedWaveRunnerTest {
     SplittableRandom random = new SplittableRandom(1);
     TestGraph graph = scaleWeights(createGrid(200, false, random), 300_000, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, NO_HUBS, 0);
-    assertThat(verifyJob(graph, snapshot, graph.drawVertexIds(4, random), 2, 0).output().useful())
-        .isTrue();
+    verifyJob(graph, snapshot, graph.drawVertexIds(4, random), 2, 0);
   }
 
   /** The worker counts give one searcher per worker, and fewer searchers than workers. */
@@ -163,13 +162,12 @@ class IndexedWaveRunnerTest {
   }
 
   @Test
-  void reportsGraphWithoutInteriorAsNotUseful() {
+  void searchesGraphWithoutInteriorThatIsNotWorthAnIndex() {
     SplittableRandom random = new SplittableRandom(2);
     TestGraph graph = createGrid(12, false, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 30, NO_HUBS, 1);
     assertThat(IndexBuilder.isWorthBuilding(snapshot.layout())).isFalse();
-    assertThat(verifyJob(graph, snapshot, graph.drawVertexIds(3, random), 40, 3).output().useful())
-        .isFalse();
+    verifyJob(graph, snapshot, graph.drawVertexIds(3, random), 40, 3);
   }
 
   @Test
