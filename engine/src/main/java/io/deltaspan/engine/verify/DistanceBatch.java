@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** One worker's check of the distances from at most 64 consecutive sources, its lanes. */
 final class DistanceBatch {
+  /** A block is read in one SIMD sweep, whose rows take as much memory again. */
+  private static final int READ_BLOCK_WIDTH = 16;
+
   private final Exchange exchange;
   private final AssignedSnapshot snapshot;
   private final DistanceLayout arithmetic;
@@ -57,9 +60,14 @@ final class DistanceBatch {
       long[] sourceAddresses, StoredDistances stored, CopyLinks links) {
     for (int slot = 0; slot < layouts.size(); slot++) {
       supports.add(new CellSupport(layouts.get(slot).getLocalCount()));
-      for (int lane = 0; lane < laneCount; lane++) {
+      for (int first = 0; first < laneCount; first += READ_BLOCK_WIDTH) {
         exchange.checkAborted();
-        readLane(stored, slot, lane, sourceAddresses[firstSource + lane]);
+        int count = Math.min(READ_BLOCK_WIDTH, laneCount - first);
+        long[][] block =
+            stored.readBlock(layouts.get(slot).cellIndex(), firstSource + first, count);
+        for (int lane = first; lane < first + count; lane++) {
+          readLane(block[lane - first], slot, lane, sourceAddresses[firstSource + lane]);
+        }
       }
     }
     links.mergeIntoCopies(distances, wordCount);
@@ -87,9 +95,8 @@ final class DistanceBatch {
     return snapshot.parts().getDecoded(layouts.get(slot).cellIndex(), PartSource.CELL_ARCS);
   }
 
-  private void readLane(StoredDistances stored, int slot, int lane, long sourceAddress) {
+  private void readLane(long[] owned, int slot, int lane, long sourceAddress) {
     CellLayout layout = layouts.get(slot);
-    long[] owned = stored.readDistances(layout.cellIndex(), firstSource + lane);
     if (owned.length != layout.ownedCount() * wordCount) {
       violations.addViolation(
           () ->

@@ -4,6 +4,8 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.Part;
+import io.deltaspan.format.PartSource;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -86,6 +88,13 @@ public record Cell(
   public static long[] decodeOwnedIds(byte[] content) {
     CellSections sections = CellSections.open(content);
     return Arrays.copyOf(sections.vertexIds().getPackedLongs(), sections.layout().ownedCount());
+  }
+
+  /** Returns the ids of all local indexes, and reads only their section where the cell has one. */
+  public static long[] readVertexIds(PartSource cells, int cellIndex) {
+    return Part.readSection(cells, cellIndex, CellSections.VERTEX_IDS)
+        .orElseGet(() -> CellSections.open(cells.readPart(cellIndex)).vertexIds())
+        .getPackedLongs();
   }
 
   /** Decodes only the ids of the rows. */

@@ -16,7 +16,7 @@ record CellSections(
     CellLayout layout, ByteReader vertexIds, ByteReader edges, @Nullable ByteReader arcCodes) {
   private static final String FORMAT_NAME = "cell";
   private static final String LAYOUT = "layout";
-  private static final String VERTEX_IDS = "vertex_ids";
+  static final String VERTEX_IDS = "vertex_ids";
   private static final String EDGES = "edges";
 
   /** Both a section and a feature flag. */

@@ -13,6 +13,7 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
 import io.deltaspan.server.record.SsspSpec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -99,14 +100,26 @@ public final class DistanceResult {
 
   /** Returns the unrounded distances of the cell's owned vertices, after checking their minimum. */
   public long[] readWords(int cellIndex, int sourceIndex) {
-    Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
-    decodedColumnCount.increment();
-    long[] words = wave.getValue().readWords(cellIndex, sourceIndex - wave.getKey());
-    verifyMinimum(
-        arithmetic.roundDistances(words, words.length / arithmetic.getWordCount()),
-        readMinimum(cellIndex, sourceIndex),
-        cellIndex);
-    return words;
+    return readWords(cellIndex, new int[] {sourceIndex})[0];
+  }
+
+  /** Returns the same for each of the ascending {@code sourceIndexes}. */
+  public long[][] readWords(int cellIndex, int[] sourceIndexes) {
+    List<long[]> columns = new ArrayList<>();
+    waveOfFirstSource.forEach(
+        (firstSource, wave) -> {
+          int[] sources = selectWaveSources(sourceIndexes, firstSource, wave);
+          decodedColumnCount.add(sources.length);
+          columns.addAll(wave.readWords(cellIndex, sources));
+        });
+    for (int index = 0; index < sourceIndexes.length; index++) {
+      long[] words = columns.get(index);
+      verifyMinimum(
+          arithmetic.roundDistances(words, words.length / arithmetic.getWordCount()),
+          readMinimum(cellIndex, sourceIndexes[index]),
+          cellIndex);
+    }
+    return columns.toArray(long[][]::new);
   }
 
   /** See {@link StoredWave#openColumn}. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,10 +80,20 @@ final class StoredWave {
             .findGroup(cellIndex);
   }
 
-  long[] readWords(int cellIndex, int source) {
-    return indexedReader != null
-        ? indexedReader.readWords(cellIndex, source)
-        : plainReader.readWords(cellIndex, source);
+  /** Returns the unrounded distances of all owned vertices, for each of {@code sources}. */
+  List<long[]> readWords(int cellIndex, int[] sources) {
+    IndexedWaveReader reader = indexedReader;
+    if (reader != null && sources.length > 1) {
+      int[] vertices = IntStream.range(0, layout.cellVertexCounts()[cellIndex]).toArray();
+      return List.of(reader.readTables(new int[] {cellIndex}, List.of(vertices), sources)[0]);
+    }
+    return Arrays.stream(sources)
+        .mapToObj(
+            source ->
+                reader != null
+                    ? reader.readWords(cellIndex, source)
+                    : plainReader.readWords(cellIndex, source))
+        .toList();
   }
 
   /**

@@ -8,6 +8,7 @@ import io.deltaspan.engine.deltastepping.SourceTotals;
 import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.engine.verify.DistanceVerifier;
 import io.deltaspan.engine.verify.ForestVerifier;
+import io.deltaspan.engine.verify.StoredDistances;
 import io.deltaspan.engine.verify.Verdict;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.runtime.WorkCounters;
@@ -87,7 +88,17 @@ final class VerifyProgram implements StepProgram {
             Arrays.stream(indexes)
                 .mapToLong(index -> stored.getSpec().sourceAddresses()[index])
                 .toArray(),
-            (cell, source) -> stored.readWords(cell, indexes[source]));
+            new StoredDistances() {
+              @Override
+              public long[] readDistances(int cell, int source) {
+                return stored.readWords(cell, indexes[source]);
+              }
+
+              @Override
+              public long[][] readBlock(int cell, int first, int length) {
+                return stored.readWords(cell, Arrays.copyOfRange(indexes, first, first + length));
+              }
+            });
     List<String> mismatches = new ArrayList<>();
     for (int source = 0; source < result.summaries().size(); source++) {
       DistanceVerifier.Summary expected = result.summaries().get(source);

@@ -11,6 +11,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * @param rows per requested position, its target row, or the complement of a mirror's core index
  */
 record SweepTargets(int[] positions, int[] rows) {
+  /** The cache misses of a tile's rows overlap, and the rows then stay cached for all columns. */
+  private static final int TILE_ROW_COUNT = 128;
+
   static SweepTargets create(SweepProgram program, int[] requestedPositions) {
     int ownedCount = program.getPositionCount();
     int[] rowOfPosition = new int[ownedCount];
@@ -54,12 +57,15 @@ record SweepTargets(int[] positions, int[] rows) {
   long[][] gatherColumns(DistanceRows targetRows) {
     int wordCount = targetRows.getWordCount();
     long[] distances = targetRows.getArray();
+    int rowLength = targetRows.getWidth() * wordCount;
     long[][] columns = new long[targetRows.getWidth()][rows.length * wordCount];
-    for (int index = 0; index < rows.length; index++) {
-      int offset = rows[index] * columns.length * wordCount;
-      for (long[] column : columns) {
-        for (int word = 0; word < wordCount; word++) {
-          column[index * wordCount + word] = distances[offset++];
+    for (int start = 0; start < rows.length; start += TILE_ROW_COUNT) {
+      int end = Math.min(rows.length, start + TILE_ROW_COUNT);
+      for (int offset = 0; offset < rowLength; offset++) {
+        long[] column = columns[offset / wordCount];
+        int word = offset % wordCount;
+        for (int index = start; index < end; index++) {
+          column[index * wordCount + word] = distances[rows[index] * rowLength + offset];
         }
       }
     }

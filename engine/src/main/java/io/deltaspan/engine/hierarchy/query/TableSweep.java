@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cell with few targets gets a {@link RestrictedSweep}, which cannot yield the cell's
  * checksum. Everything that it uses is verified otherwise: its inputs by the group's checksum, and
- * its stored seeds by repeating their search, and its program by the whole sweep of one source,
- * which must match both the checksum and the restricted sweep.
+ * its stored seeds by repeating their search, and the decoding of programs by the whole sweep of
+ * one source in the first such cell, which must match both the checksum and the restricted sweep.
  */
 final class TableSweep {
   /** With fewer positions per target, a restricted sweep retains most of a cell. */
@@ -30,6 +30,7 @@ final class TableSweep {
   private final int[] cellIndexes;
   private final List<int[]> localIndexes;
   private final DistanceRows targetRows;
+  private boolean isVerified;
 
   TableSweep(StoredGroup group, int[] cellIndexes, List<int[]> localIndexes) {
     this.group = group;
@@ -46,13 +47,11 @@ final class TableSweep {
     int doneCount = 0;
     for (int[] block : GroupSweep.cutBlocks(sources)) {
       groupSweep.sweepSources(block);
-      boolean isLastBlock = doneCount + block.length == sources.length;
       for (int member = 0; member < cells.length; member++) {
         if (doneCount == 0) {
           cells[member] = new CellTable(member, sources.length);
         }
-        long[][] columns =
-            cells[member].sweepBlock(block, groupSweep.gatherCoreRows(member), isLastBlock);
+        long[][] columns = cells[member].sweepBlock(block, groupSweep.gatherCoreRows(member));
         System.arraycopy(columns, 0, tables[member], doneCount, block.length);
       }
       doneCount += block.length;
@@ -65,7 +64,6 @@ final class TableSweep {
     private final int cellIndex;
     private final SweepTargets targets;
     private final @Nullable RestrictedSweep restricted;
-    private boolean isVerified;
 
     CellTable(int member, int sourceCount) {
       cellIndex = cellIndexes[member];
@@ -86,7 +84,7 @@ final class TableSweep {
       return CellIndex.loadPart(group.indexParts(), cellIndex).program();
     }
 
-    long[][] sweepBlock(int[] block, DistanceRows coreRows, boolean isLastBlock) {
+    long[][] sweepBlock(int[] block, DistanceRows coreRows) {
       StoredColumns stored =
           StoredColumns.read(group.layout(), group.waveParts(), cellIndex, block);
       if (restricted == null) {
@@ -97,7 +95,7 @@ final class TableSweep {
       long[][] columns = targets.gatherColumns(targetRows);
       int[] lanes =
           IntStream.range(0, block.length).filter(lane -> hasDoubtfulSeeds(stored, lane)).toArray();
-      if (lanes.length > 0 || (isLastBlock && !isVerified)) {
+      if (lanes.length > 0 || !isVerified) {
         verifyLanes(lanes.length > 0 ? lanes : new int[1], stored, coreRows, columns);
         isVerified = true;
       }
