@@ -2,6 +2,7 @@ package io.deltaspan.engine.verify;
 
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.ExactSum;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
 final class DistanceBatch {
   /** A block is read in one SIMD sweep, whose rows take as much memory again. */
   private static final int READ_BLOCK_WIDTH = 16;
+
+  /** Fewer lanes do not repay {@link #sortBySource}. */
+  private static final int MIN_SORTED_LANE_COUNT = 4;
 
   private final Exchange exchange;
   private final AssignedSnapshot snapshot;
@@ -72,7 +76,7 @@ final class DistanceBatch {
     }
     links.mergeIntoCopies(distances, wordCount);
     for (int slot = 0; slot < layouts.size(); slot++) {
-      Cell cell = getCell(slot);
+      Cell cell = laneCount < MIN_SORTED_LANE_COUNT ? getCell(slot) : sortBySource(getCell(slot));
       long[] weights = arithmetic.convertWeights(cell.weights());
       for (int lane = 0; lane < laneCount; lane++) {
         exchange.checkAborted();
@@ -93,6 +97,28 @@ final class DistanceBatch {
 
   private Cell getCell(int slot) {
     return snapshot.parts().getDecoded(layouts.get(slot).cellIndex(), PartSource.CELL_ARCS);
+  }
+
+  /** In their stored order, by weight, edges read distances from all over the cell. */
+  private static Cell sortBySource(Cell cell) {
+    int[] starts = new int[cell.layout().getLocalCount() + 1];
+    for (int source : cell.edgeSources()) {
+      starts[source + 1]++;
+    }
+    for (int vertex = 1; vertex < starts.length; vertex++) {
+      starts[vertex] += starts[vertex - 1];
+    }
+    int[] order = new int[cell.getEdgeCount()];
+    for (int edge = 0; edge < order.length; edge++) {
+      order[starts[cell.edgeSources()[edge]]++] = edge;
+    }
+    return new Cell(
+        cell.layout(),
+        cell.vertexIds(),
+        RadixSort.permute(cell.edgeSources(), order),
+        RadixSort.permute(cell.edgeTargets(), order),
+        RadixSort.permute(cell.weights(), order),
+        RadixSort.permute(cell.edgeIds(), order));
   }
 
   private void readLane(long[] owned, int slot, int lane, long sourceAddress) {

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  */
 final class VerifyProgram implements StepProgram {
   /** Edges times sources per worker and step, which keeps a step to a few seconds. */
-  private static final long WORK_PER_WORKER = 200_000_000;
+  private static final long WORK_PER_WORKER = 400_000_000;
 
   private static final Pattern VERTEX_KEY = Pattern.compile("(?<=vertex )\\d+");
 
