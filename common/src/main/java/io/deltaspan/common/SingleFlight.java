@@ -13,27 +13,24 @@ import java.util.function.Supplier;
 public final class SingleFlight<K, V> {
   private final Map<K, CompletableFuture<Optional<V>>> loads = new ConcurrentHashMap<>();
 
-  /** If a loader fails, only its own thread gets the failure, and a waiting thread loads next. */
+  /** If a loader fails, only its own thread gets the failure, and the waiting ones load at once. */
   public V getOrLoad(Map<K, V> cache, K key, Supplier<? extends V> loader) {
     V value = cache.get(key);
-    while (value == null) {
-      CompletableFuture<Optional<V>> load = new CompletableFuture<>();
-      CompletableFuture<Optional<V>> running = loads.putIfAbsent(key, load);
-      if (running != null) {
-        value = Futures.awaitResult(running).orElse(null);
-        continue;
-      }
-      try {
-        value = cache.get(key);
-        if (value == null) {
-          value = loader.get();
-          cache.put(key, value);
-        }
-      } finally {
-        loads.remove(key);
-        load.complete(Optional.ofNullable(value));
-      }
+    if (value != null) {
+      return value;
     }
-    return value;
+    CompletableFuture<Optional<V>> load = new CompletableFuture<>();
+    CompletableFuture<Optional<V>> running = loads.putIfAbsent(key, load);
+    try {
+      value = running == null ? cache.get(key) : Futures.awaitResult(running).orElse(null);
+      if (value == null) {
+        value = loader.get();
+        cache.put(key, value);
+      }
+      return value;
+    } finally {
+      loads.remove(key, load);
+      load.complete(Optional.ofNullable(value));
+    }
   }
 }

@@ -5,6 +5,9 @@ import com.github.benmanes.caffeine.cache.CacheLoader;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.common.SingleFlight;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.NodeRecord;
@@ -20,7 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -39,6 +43,9 @@ public final class CatalogLocator implements ReplicaLocator {
 
   private static final String NODES_KEY = "nodes";
 
+  /** A failed read waits this long for the leader, and may be repeated on several nodes. */
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
+
   private final ControlPlane control;
   private final LoadingCache<String, Map<Integer, NodeRecord>> nodes;
   private final LoadingCache<Long, ArtifactRecord> artifacts =
@@ -50,7 +57,7 @@ public final class CatalogLocator implements ReplicaLocator {
               new CacheLoader<>() {
                 @Override
                 public ArtifactRecord load(Long artifactId) {
-                  return shareTable(control.getArtifacts(List.of(artifactId)).getFirst());
+                  return fetchArtifact(artifactId);
                 }
 
                 @Override
@@ -66,9 +73,7 @@ public final class CatalogLocator implements ReplicaLocator {
   /** The latest table of each id, so that cached artifacts share one instance of it. */
   private final Cache<Long, PlacementTable> tables = Caffeine.newBuilder().weakValues().build();
 
-  /** The origins of an artifact's parts never change. */
-  private final Cache<Long, Optional<PartOrigins>> origins =
-      Caffeine.newBuilder().maximumSize(10_000).build();
+  private final SingleFlight<Long, ArtifactRecord> loads = new SingleFlight<>();
 
   public CatalogLocator(ControlPlane control, Supplier<List<NodeRecord>> knownNodes) {
     this.control = control;
@@ -86,10 +91,37 @@ public final class CatalogLocator implements ReplicaLocator {
 
   @Override
   public BlobId resolveBlob(BlobId part) {
-    return origins
-        .get(part.artifactId(), id -> Optional.ofNullable(artifacts.get(id).origins()))
-        .map(runs -> new BlobId(runs.findArtifactId(part.partIndex()), part.partIndex()))
-        .orElse(part);
+    PartOrigins origins = getArtifact(part.artifactId()).origins();
+    return origins == null
+        ? part
+        : new BlobId(origins.findArtifactId(part.partIndex()), part.partIndex());
+  }
+
+  private ArtifactRecord getArtifact(long artifactId) {
+    return loads.getOrLoad(artifacts.asMap(), artifactId, () -> fetchArtifact(artifactId));
+  }
+
+  private ArtifactRecord fetchArtifact(long artifactId) {
+    return shareTable(control.getArtifacts(List.of(artifactId)).getFirst());
+  }
+
+  /** Other reads keep the cached placements meanwhile. */
+  private void refreshPlacements(long artifactId) {
+    CompletableFuture<Boolean> refresh =
+        CompletableFuture.supplyAsync(
+            () -> {
+              artifacts.put(artifactId, fetchArtifact(artifactId));
+              nodes.put(NODES_KEY, indexNodes(control.getClusterView().nodes()));
+              return true;
+            },
+            Thread::startVirtualThread);
+    if (!Futures.awaitResult(
+        refresh.completeOnTimeout(false, REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "a read of artifact %d failed, and no leader has told where its copies are now"
+              .formatted(artifactId));
+    }
   }
 
   /** Returns the holders that are not known to be down. */
@@ -105,11 +137,10 @@ public final class CatalogLocator implements ReplicaLocator {
 
   private List<NodeRecord> findHolderRecords(BlobId id, boolean refresh) {
     if (refresh) {
-      artifacts.invalidate(id.artifactId());
-      nodes.put(NODES_KEY, indexNodes(control.getClusterView().nodes()));
+      refreshPlacements(id.artifactId());
     }
     Map<Integer, NodeRecord> nodeOfId = nodes.get(NODES_KEY);
-    return Arrays.stream(artifacts.get(id.artifactId()).findHolderIds(id.partIndex()))
+    return Arrays.stream(getArtifact(id.artifactId()).findHolderIds(id.partIndex()))
         .mapToObj(nodeOfId::get)
         .filter(Objects::nonNull)
         .sorted(Comparator.comparing(record -> record.state() == NodeRecord.State.DOWN))
@@ -119,7 +150,8 @@ public final class CatalogLocator implements ReplicaLocator {
   public Placements exportPlacements(List<Long> artifactIds) {
     Map<Long, PlacementTable> tableOfId = new HashMap<>();
     List<ArtifactRecord> records = new ArrayList<>();
-    for (ArtifactRecord artifact : artifacts.getAll(artifactIds).values()) {
+    for (long artifactId : artifactIds) {
+      ArtifactRecord artifact = getArtifact(artifactId);
       tableOfId.merge(
           artifact.table().id(),
           artifact.table(),

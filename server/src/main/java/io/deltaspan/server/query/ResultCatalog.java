@@ -23,7 +23,6 @@ import io.deltaspan.storage.BlobId;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -31,6 +30,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +60,14 @@ public final class ResultCatalog {
             "job " + job.jobId() + " is a spanning tree and has no distances");
       }
       return distances;
+    }
+
+    List<Long> listArtifactIds() {
+      Stream<Long> resultIds =
+          distances == null
+              ? Stream.of(job.steps().getFirst().artifactId())
+              : distances.listArtifactIds().stream();
+      return Stream.concat(Stream.of(snapshot.load().artifactId()), resultIds).toList();
     }
 
     /** Returns a blob of the result, on whose holders the cell's reads run. */
@@ -106,6 +114,7 @@ public final class ResultCatalog {
           .build();
 
   private final SingleFlight<String, Result> loads = new SingleFlight<>();
+  private final SingleFlight<String, byte[]> encodings = new SingleFlight<>();
   private final Cache<String, byte[]> descriptions =
       Caffeine.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofSeconds(10)).build();
 
@@ -121,7 +130,9 @@ public final class ResultCatalog {
     this.locator = locator;
     this.artifacts = artifacts;
     this.resolver = resolver;
-    endpoint.register(DESCRIBE, jobId -> descriptions.get(jobId, this::encodeDescription));
+    endpoint.register(
+        DESCRIBE,
+        jobId -> encodings.getOrLoad(descriptions.asMap(), jobId, () -> encodeDescription(jobId)));
   }
 
   /** Returns how often this node has decoded the distances of one source in one cell for a read. */
@@ -190,15 +201,12 @@ public final class ResultCatalog {
     // Waiting for a load here could wait for the caller's, if that node is asked in turn.
     Result result =
         Objects.requireNonNullElseGet(results.getIfPresent(jobId), () -> fetchResult(jobId));
-    List<Long> artifactIds = new ArrayList<>(List.of(result.snapshot().load().artifactId()));
-    artifactIds.addAll(
-        result.distances() == null
-            ? List.of(result.job().steps().getFirst().artifactId())
-            : result.distances().listArtifactIds());
     return Json.encode(
         PackedJson.pack(
             new Description(
-                result.job(), result.snapshot(), locator.exportPlacements(artifactIds))));
+                result.job(),
+                result.snapshot(),
+                locator.exportPlacements(result.listArtifactIds()))));
   }
 
   private Result fetchResult(String jobId) {
@@ -206,7 +214,10 @@ public final class ResultCatalog {
     decoders.acquireUninterruptibly();
     try {
       JobRecord job = control.getJob(jobId);
-      return createResult(job, control.getSnapshot(job.request().snapshotName()));
+      Result result = createResult(job, control.getSnapshot(job.request().snapshotName()));
+      // From here on, a read of the result needs no leader.
+      var _ = locator.exportPlacements(result.listArtifactIds());
+      return result;
     } finally {
       decoders.release();
     }
@@ -235,7 +246,7 @@ public final class ResultCatalog {
         return read.get();
       } catch (DeltaspanException failure) {
         if (failure.getCode() == ErrorCode.DATA_LOST) {
-          checkJob(reference.jobId());
+          var _ = checker.runChecked(reference.jobId(), () -> true);
         }
         throw failure;
       }
