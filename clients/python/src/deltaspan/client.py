@@ -26,7 +26,9 @@ from deltaspan.loading import (
 )
 from deltaspan.messages import translate_options
 from deltaspan.models import ClusterStatus, Job, JobState, Priority, PrunePlan, Snapshot
+from deltaspan.outputs import FileFormat
 from deltaspan.results import MstResult, SsspResult
+from deltaspan.rows import Rows
 from deltaspan.session import Session
 from deltaspan.tokens import TokenMethods
 from deltaspan.transport import Transport, create_post, format_path, logger
@@ -288,6 +290,22 @@ class Client(ExportMethods, TokenMethods):
     def get_snapshot(self, name: str) -> Snapshot:
         body = self._transport.fetch_path(format_path("snapshots", name))
         return Snapshot.model_validate_json(body)
+
+    def select_edges(self, snapshot: Snapshot | str) -> Rows:
+        """Return the snapshot's edges with their ids, as a table that ``load_snapshot`` reads."""
+        return Rows(self._session, format_path("snapshots", _get_name(snapshot)), {})
+
+    def export_snapshot(
+        self,
+        snapshot: Snapshot | str,
+        path: str | os.PathLike[str],
+        *,
+        file_format: FileFormat | None = None,
+        verbatim_ids: bool = False,
+    ) -> Path:
+        """Write the same bytes as ``deltaspan snapshot export``; see ``Rows.export_file``."""
+        edges = self.select_edges(snapshot)
+        return edges.export_file(path, file_format=file_format, verbatim_ids=verbatim_ids)
 
     def delete_snapshot(self, snapshot: Snapshot | str) -> None:
         """Delete a snapshot. Its jobs must be deleted first."""

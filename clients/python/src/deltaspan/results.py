@@ -143,7 +143,7 @@ class SsspResult(_Result):
             "max_distance": values.format_weight(max_distance),
             "nearest": nearest,
         }
-        return Rows(self._session, self.job_id, filters)
+        return Rows(self._session, format_path("jobs", self.job_id), filters)
 
     def get_distance_table(
         self, targets: VertexIds, *, sources: VertexIds | None = None
@@ -236,7 +236,7 @@ class MstResult(_Result):
 
     def select_rows(self) -> Rows:
         """Select the rows ``edge_id, source, target, weight``, one per edge of the forest."""
-        return Rows(self._session, self.job_id, {})
+        return Rows(self._session, format_path("jobs", self.job_id), {})
 
     def get_edges(self) -> pd.DataFrame:
         """Return the rows of :meth:`select_rows`."""

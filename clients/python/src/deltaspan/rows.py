@@ -10,13 +10,14 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, TypeVar
 
 from deltaspan.connector import MAX_CONNECTION_COUNT
+from deltaspan.errors import InvalidInputError
 from deltaspan.exports import CellPieces, ExportPlan, ServerExport
 from deltaspan.messages import translate_options
 from deltaspan.outputs import FileFormat, infer_format, open_output
 from deltaspan.parallel import map_in_order
 from deltaspan.parts import parse_path
 from deltaspan.session import POLL_MILLIS, Session
-from deltaspan.transport import create_post, format_path, logger
+from deltaspan.transport import create_post, logger
 from deltaspan.values import convert_to_pandas
 
 if TYPE_CHECKING:
@@ -34,11 +35,11 @@ def _log_notes(notes: list[str]) -> None:
 
 
 class Rows:
-    """A selection of a result's rows. Each method reads them from the cluster again."""
+    """Rows of a result or a snapshot. Each method reads them from the cluster again."""
 
-    def __init__(self, session: Session, job_id: str, filters: Mapping[str, Any]) -> None:
+    def __init__(self, session: Session, path: str, filters: Mapping[str, Any]) -> None:
         self._session = session
-        self._job_path = format_path("jobs", job_id)
+        self._path = path
         self._filters = filters
 
     def to_pandas(self) -> pd.DataFrame:
@@ -97,7 +98,9 @@ class Rows:
 
         An export of more than ``max_size`` bytes, by default 256 GiB, is refused before it starts.
         """
-        path = f"{self._job_path}/server-export?wait_millis={POLL_MILLIS}"
+        if not self._path.startswith("/v1/jobs/"):
+            raise InvalidInputError("only the result of a job can be exported on the server")
+        path = f"{self._path}/server-export?wait_millis={POLL_MILLIS}"
         selection = self._create_export(file_format, verbatim_ids)
         fields = {"name": name, "export": selection, "max_size_bytes": max_size}
         with self._session.create_bar("export", None, unit="part") as bar:
@@ -118,13 +121,13 @@ class Rows:
     ) -> Generator[T, None, None]:
         """Fetch and decode the pieces in parallel, each from a node that stores its cell."""
         transport = self._session.transport
-        request = create_post(f"{self._job_path}/export-plan", export)
+        request = create_post(f"{self._path}/export-plan", export)
         plan = ExportPlan.model_validate_json(transport.send_request(request))
         _log_notes(plan.notes)
 
         def fetch_piece(piece: tuple[CellPieces, dict[str, Any]]) -> T:
             cell, body = piece
-            request = create_post(f"{self._job_path}/export-piece", body)
+            request = create_post(f"{self._path}/export-piece", body)
             rotation = cell.cell + body.get("index", 0)
             return decode_piece(transport.send_request(request, cell.http_addresses, rotation))
 
@@ -145,7 +148,7 @@ class Rows:
 
     def _write_stream(self, export: Mapping[str, Any], file: IO[bytes]) -> None:
         """Joining Parquet pieces means rewriting their footers, which is left to one node."""
-        request = create_post(f"{self._job_path}/export", export, streamed=True)
+        request = create_post(f"{self._path}/export", export, streamed=True)
         with (
             closing(self._session.transport.stream_response(request)) as blocks,
             self._session.create_bar("export", None, unit="B", unit_scale=True) as bar,

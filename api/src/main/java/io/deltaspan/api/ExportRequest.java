@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param nearest one row per vertex, with its nearest source; ties go to the job's earlier source
  * @param format {@code csv}, the default, or {@code parquet}
  * @param verbatimIds in CSV, does not escape text ids that a spreadsheet would run as formulas
+ * @param snapshotId set by the plan of a snapshot's export, so that all pieces are of that snapshot
  */
 public record ExportRequest(
     @Nullable List<String> sources,
@@ -19,7 +20,22 @@ public record ExportRequest(
     @Nullable String maxDistance,
     @Nullable Boolean nearest,
     @Nullable String format,
-    @Nullable Boolean verbatimIds) {
+    @Nullable Boolean verbatimIds,
+    @Nullable Long snapshotId) {
+
+  public ExportRequest(
+      @Nullable List<String> sources,
+      @Nullable List<String> targets,
+      @Nullable String maxDistance,
+      @Nullable Boolean nearest,
+      @Nullable String format,
+      @Nullable Boolean verbatimIds) {
+    this(sources, targets, maxDistance, nearest, format, verbatimIds, null);
+  }
+
+  public ExportRequest withSnapshotId(long id) {
+    return new ExportRequest(sources, targets, maxDistance, nearest, format, verbatimIds, id);
+  }
 
   /** Selects every row for each source, not only for the nearest. */
   public ExportRequest(

@@ -113,11 +113,7 @@ final class ExportCommand extends BaseCommand implements Runnable {
       ServerExport export = createClient().exportOnServer(jobId, request, listener);
       console.printResult(export, export.directory());
     } else if (outputFile != null) {
-      requireUsage(
-          format != null || !UNKNOWN_EXTENSION.matcher(outputFile.toString()).find(),
-          "the extension of "
-              + outputFile
-              + " names no format; end the name in .csv or .parquet, or pass --format");
+      requireKnownExtension(outputFile, format);
       ExportRequest request = createRequest(outputFile.toString());
       DeltaspanClient client = createClient();
       if (console.writeFile(
@@ -128,11 +124,25 @@ final class ExportCommand extends BaseCommand implements Runnable {
     }
   }
 
-  private ExportRequest createRequest(String outputName) {
+  static void requireKnownExtension(Path outputFile, @Nullable String format) {
+    requireUsage(
+        format != null || !UNKNOWN_EXTENSION.matcher(outputFile.toString()).find(),
+        "the extension of "
+            + outputFile
+            + " names no format; end the name in .csv or .parquet, or pass --format");
+  }
+
+  /** Returns {@code format}, or else the one that the name implies. */
+  static String selectFormat(String outputName, @Nullable String format) {
     requireUsage(
         !UNSUPPORTED_NAME.matcher(outputName).matches(),
         "the output is " + outputName + ", but only Parquet and uncompressed CSV can be written");
-    String impliedFormat = PARQUET_NAME.matcher(outputName).matches() ? "parquet" : "csv";
+    return Objects.requireNonNullElse(
+        format, PARQUET_NAME.matcher(outputName).matches() ? "parquet" : "csv");
+  }
+
+  private ExportRequest createRequest(String outputName) {
+    String selectedFormat = selectFormat(outputName, format);
     List<String> sourceIds =
         lists.collectVertexIds(sources, sourcesFile, this::fetchSnapshot, getConsole());
     requireUsage(sourceIds == null || !sourceIds.isEmpty(), sourcesFile + " lists no source");
@@ -141,7 +151,7 @@ final class ExportCommand extends BaseCommand implements Runnable {
         lists.collectVertexIds(null, targetsFile, this::fetchSnapshot, getConsole()),
         maxDistance,
         nearest,
-        Objects.requireNonNullElse(format, impliedFormat),
+        selectedFormat,
         verbatimIds);
   }
 

@@ -1,8 +1,10 @@
 package io.deltaspan.cli;
 
+import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.client.DeltaspanClient;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "List, show, derive, reindex and delete snapshots.",
+    description = "List, show, derive, export, reindex and delete snapshots.",
     subcommands = DeriveCommand.class,
     synopsisSubcommandLabel = "COMMAND",
     footer = {"%nExample:", "  deltaspan snapshot show roads --json"})
@@ -43,6 +45,45 @@ final class SnapshotCommand extends BaseCommand {
   void showSnapshot(
       @Parameters(paramLabel = "NAME", description = "The snapshot's name.") String name) {
     reportSnapshot(createClient(), name, false);
+  }
+
+  @Command(
+      name = "export",
+      description = "Write a snapshot's edges, with their ids, as a table that 'load' reads.",
+      footer = {"%nExample:", "  deltaspan snapshot export roads --output roads.parquet"})
+  void exportSnapshot(
+      @Parameters(paramLabel = "NAME", description = "The snapshot's name.") String name,
+      @Option(
+              names = "--output",
+              required = true,
+              paramLabel = "FILE",
+              description = "A file, or - for standard output.")
+          Path outputFile,
+      @Option(
+              names = "--format",
+              paramLabel = "csv|parquet",
+              description = "The format (default: by the extension).")
+          @Nullable String format,
+      @Option(names = "--verbatim-ids", description = ExportCommand.VERBATIM_IDS_DESCRIPTION)
+          boolean verbatimIds) {
+    ExportCommand.requireKnownExtension(outputFile, format);
+    ExportRequest request =
+        new ExportRequest(
+            null,
+            null,
+            null,
+            null,
+            ExportCommand.selectFormat(outputFile.toString(), format),
+            verbatimIds);
+    DeltaspanClient client = createClient();
+    Console console = getConsole();
+    if (console.writeFile(
+            outputFile,
+            output ->
+                client.exportSnapshot(name, request, output, console.createProgressListener(name)))
+        && console.json()) {
+      console.printResult(Map.of("output", outputFile.toString()), "");
+    }
   }
 
   @Command(

@@ -28,6 +28,7 @@ import io.deltaspan.server.query.ReadResources;
 import io.deltaspan.server.query.ResultCatalog;
 import io.deltaspan.server.query.ScatterGather;
 import io.deltaspan.server.query.ServerExports;
+import io.deltaspan.server.query.SnapshotExporter;
 import io.deltaspan.server.query.VertexResolver;
 import io.deltaspan.server.step.LoadInputs;
 import io.deltaspan.server.step.NodeStepDriver;
@@ -191,7 +192,8 @@ public final class NodeServer implements AutoCloseable {
         new ResultRoutes(
             new DistanceQuery(results, resolver, holders, resources),
             planner,
-            new ServerExports(config.exportDirectory(), planner, holders, node::getKnownNodes));
+            new ServerExports(config.exportDirectory(), planner, holders, node::getKnownNodes),
+            new SnapshotExporter(control, locator, artifacts, holders, resources));
     scheduleHourly(resultRoutes.serverExports()::deleteAbandonedExports);
     return new ApiRoutes(
         node,

@@ -107,6 +107,19 @@ class DerivedSnapshotTest {
 
     void assertResults(TestCluster cluster, String name) {
       TestGraph graph = toGraph();
+      OracleAssertions.assertRows(
+          cluster.run("snapshot", "export", name, "--output", "-").requireSuccess().listLines(),
+          "edge_id,source,target,weight",
+          rows.entrySet().stream()
+              .map(
+                  row ->
+                      "%d,%d,%d,%d"
+                          .formatted(
+                              row.getKey(),
+                              row.getValue()[0],
+                              row.getValue()[1],
+                              row.getValue()[2]))
+              .toList());
       List<String> sources =
           LongStream.concat(
                   Arrays.stream(graph.drawVertexIds(2, random)), LongStream.of(nextVertexId - 1))

@@ -157,6 +157,10 @@ class OpenApiTest {
         comparison.formatted("b907e3d934aafe121c100e0090407a7b1a016f0d548114b356a8676c59c10dce"));
     callOperation(200, "POST /v1/prune-plan", "{'created_before': '2026-01-31T00:00:00Z'}");
     callOperation(200, "POST /v1/snapshots/described/reindex", "");
+    callOperation(200, "POST /v1/snapshots/described/export", "{}");
+    callOperation(200, "POST /v1/snapshots/described/export-plan", "{}");
+    callOperation(
+        200, "POST /v1/snapshots/described/export-piece", "{'export': {}, 'cell': 0, 'index': 0}");
     getBody("/v1/jobs?state=complete&limit=2");
     getBody(search + "/trace");
     getBody(search + "/distance?source=0&vertex=2");

@@ -2,13 +2,20 @@ package io.deltaspan.tables;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.tables.parquet.ParquetColumn;
 import io.deltaspan.tables.parquet.ParquetJoiner;
+import io.deltaspan.tables.parquet.ParquetRowWriter;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The file formats of exports. */
@@ -46,6 +53,25 @@ public enum TableFormat {
 
   public TableJoiner createJoiner(OutputStream output) {
     return this == PARQUET ? new ParquetJoiner(output) : new CsvJoiner(output);
+  }
+
+  /** Returns a whole file with the rows that {@code producer} writes. */
+  public byte[] encodeTable(
+      List<ParquetColumn> columns,
+      WeightFormat weightFormat,
+      boolean verbatimIds,
+      Consumer<RowWriter> producer) {
+    if (this == PARQUET) {
+      ParquetRowWriter rows = new ParquetRowWriter(columns);
+      producer.accept(rows);
+      return rows.finishFile();
+    }
+    FastByteArrayOutputStream output = new FastByteArrayOutputStream();
+    CsvRowWriter rows = new CsvRowWriter(output, weightFormat, ',', verbatimIds);
+    rows.writeHeader(columns.stream().map(ParquetColumn::name).collect(Collectors.joining(",")));
+    producer.accept(rows);
+    rows.flush();
+    return Arrays.copyOf(output.array, output.length);
   }
 
   /** Returns one file with the rows of {@code tables}, of which there is at least one. */

@@ -295,7 +295,17 @@ public final class DeltaspanClient {
   public void exportResult(
       String jobId, ExportRequest request, OutputStream output, ProgressListener listener)
       throws IOException {
-    createDownloader(jobId).download(request, output, listener);
+    createDownloader(getJobPath(jobId)).download(request, output, listener);
+  }
+
+  /**
+   * Writes a snapshot's edges as a table that a load reads. After a failure {@code output} holds
+   * only a prefix.
+   */
+  public void exportSnapshot(
+      String name, ExportRequest request, OutputStream output, ProgressListener listener)
+      throws IOException {
+    createDownloader("/v1/snapshots/" + encode(name)).download(request, output, listener);
   }
 
   /** Writes a result in the request's format; {@code file} appears only when it is whole. */
@@ -343,11 +353,9 @@ public final class DeltaspanClient {
     sendWithoutResponse("DELETE", "/v1/server-exports/" + encode(name));
   }
 
-  private ExportDownloader createDownloader(String jobId) {
+  private ExportDownloader createDownloader(String path) {
     return new ExportDownloader(
-        transport,
-        getJobPath(jobId),
-        Math.min(MAX_EXPORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 4));
+        transport, path, Math.min(MAX_EXPORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 4));
   }
 
   public List<Snapshot> listSnapshots() {

@@ -25,16 +25,16 @@ final class ExportDownloader {
   private static final int MAX_WINDOW_SIZE = 96;
 
   private final FailoverTransport transport;
-  private final String jobPath;
+  private final String resourcePath;
   private final long memoryBytes;
   private final PieceReader pieceReader = new PieceReader();
   private final LoadBalancer balancer = new LoadBalancer();
   private final AtomicLong largestPieceBytes = new AtomicLong();
 
   /** Buffers about {@code memoryBytes} of pieces, and at least one. */
-  ExportDownloader(FailoverTransport transport, String jobPath, long memoryBytes) {
+  ExportDownloader(FailoverTransport transport, String resourcePath, long memoryBytes) {
     this.transport = transport;
-    this.jobPath = jobPath;
+    this.resourcePath = resourcePath;
     this.memoryBytes = memoryBytes;
   }
 
@@ -86,7 +86,7 @@ final class ExportDownloader {
   private <T> HttpCall<T> createCall(String path, Object body, HttpCall.ResponseReader<T> reader) {
     return new HttpCall<>(
         "POST",
-        jobPath + path,
+        resourcePath + path,
         HttpCall.Body.encodeJson(body),
         null,
         HttpCall.DATA_TIMEOUT,

@@ -15,12 +15,16 @@ import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.server.query.DistanceQuery;
 import io.deltaspan.server.query.ExportPlanner;
 import io.deltaspan.server.query.ServerExports;
+import io.deltaspan.server.query.SnapshotExporter;
 import io.deltaspan.tables.TableFormat;
 import java.util.List;
 
-/** The requests that read a job's result; see docs/results.md. */
+/** The requests that read a job's result or a snapshot's edges; see docs/results.md. */
 public record ResultRoutes(
-    DistanceQuery distances, ExportPlanner planner, ServerExports serverExports) {
+    DistanceQuery distances,
+    ExportPlanner planner,
+    ServerExports serverExports,
+    SnapshotExporter edges) {
   private static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet"};
 
   /** A path's search may take a sixteenth of the node's memory budget. */
@@ -95,6 +99,30 @@ public record ResultRoutes(
                         request.getWaitTimeout())),
         declare(
                 READER,
+                "POST /v1/snapshots/{name}/export",
+                "exportSnapshot",
+                "Streams the edges of a snapshot, as a table that a load reads.")
+            .withContent(TABLE_TYPES)
+            .serveJson(ExportRequest.class, BodyLimit.SMALL, this::exportSnapshot),
+        declare(
+                READER,
+                "POST /v1/snapshots/{name}/export-plan",
+                "planSnapshotExport",
+                "The pieces of a snapshot's export, for a parallel download.")
+            .withResponse(ExportPlan.class)
+            .serveJson(
+                ExportRequest.class,
+                BodyLimit.SMALL,
+                (request, export) -> edges.planExport(request.getPathParameter(), export)),
+        declare(
+                READER,
+                "POST /v1/snapshots/{name}/export-piece",
+                "exportSnapshotPiece",
+                "One piece of the plan of a snapshot's export, as a whole file.")
+            .withContent(TABLE_TYPES)
+            .serveJson(ExportPiece.class, BodyLimit.SMALL, this::exportSnapshotPiece),
+        declare(
+                READER,
                 "GET /v1/server-exports",
                 "listServerExports",
                 "The server-side exports that are running or interrupted, by name.")
@@ -125,6 +153,19 @@ public record ResultRoutes(
     request.holdReservation(planner.pieces().reservePiece(jobId, piece));
     return new Route.Content(
         getContentType(piece.export()), planner.pieces().fetchPiece(jobId, piece));
+  }
+
+  private Route.StreamedContent exportSnapshot(ApiRequest request, ExportRequest export) {
+    String name = request.getPathParameter();
+    ExportPlan plan = edges.planExport(name, export);
+    return new Route.StreamedContent(
+        getContentType(export), output -> edges.writeExport(name, plan, output));
+  }
+
+  private Route.Content exportSnapshotPiece(ApiRequest request, ExportPiece piece) {
+    request.holdReservation(edges.reservePiece());
+    byte[] table = edges.fetchPiece(request.getPathParameter(), piece);
+    return new Route.Content(getContentType(piece.export()), table);
   }
 
   private static String getContentType(ExportRequest export) {

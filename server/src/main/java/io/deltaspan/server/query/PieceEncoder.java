@@ -11,12 +11,9 @@ import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.tables.CsvIdNote;
-import io.deltaspan.tables.CsvRowWriter;
 import io.deltaspan.tables.RowWriter;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.parquet.ParquetColumn;
-import io.deltaspan.tables.parquet.ParquetRowWriter;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -30,7 +27,6 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -230,19 +226,13 @@ final class PieceEncoder {
   }
 
   private byte[] encodeRows(PieceCuts.Rows selected, TableReader reader) {
-    List<ParquetColumn> columns = listColumns();
-    if (selection.format() == TableFormat.PARQUET) {
-      ParquetRowWriter rows = new ParquetRowWriter(columns);
-      writeRows(rows, selected, reader);
-      return rows.finishFile();
-    }
-    FastByteArrayOutputStream output = new FastByteArrayOutputStream();
-    CsvRowWriter rows =
-        new CsvRowWriter(output, result.layout().weightFormat(), ',', selection.verbatimIds());
-    rows.writeHeader(columns.stream().map(ParquetColumn::name).collect(Collectors.joining(",")));
-    writeRows(rows, selected, reader);
-    rows.flush();
-    return Arrays.copyOf(output.array, output.length);
+    return selection
+        .format()
+        .encodeTable(
+            listColumns(),
+            result.layout().weightFormat(),
+            selection.verbatimIds(),
+            rows -> writeRows(rows, selected, reader));
   }
 
   private List<ParquetColumn> listColumns() {

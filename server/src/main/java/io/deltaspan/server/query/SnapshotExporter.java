@@ -1,0 +1,315 @@
+package io.deltaspan.server.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.OrderedWindow;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.server.artifact.ArtifactReader;
+import io.deltaspan.server.artifact.CatalogLocator;
+import io.deltaspan.server.query.ScatterGather.Request;
+import io.deltaspan.server.query.ScatterGather.Workload;
+import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.tables.CsvIdNote;
+import io.deltaspan.tables.RowWriter;
+import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.TableJoiner;
+import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.parquet.ParquetColumn;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exports the edges of a snapshot as a table that a load reads. A piece is a range of one cell's
+ * rows, without the second copies of cut edges, so rows are ordered by cell, weight and edge id.
+ */
+public final class SnapshotExporter {
+  /** Everything that a holder needs to encode the pieces of one snapshot. */
+  private record Source(
+      long artifactId,
+      WeightFormat weightFormat,
+      @Nullable TextIds textIds,
+      boolean hasReverseWeights) {}
+
+  private record Task(Source source, ExportPiece piece) {}
+
+  /** The pieces of a cell have {@code rowsPerPiece} stored rows each. */
+  private record CellSize(int rowsPerPiece, Map<CsvIdNote, String> idNotes) {}
+
+  private record Description(Source source, SnapshotLayout layout) {}
+
+  private static final int MAX_WINDOW_SIZE = 16;
+  private static final int MAX_MEASURED_CELL_COUNT = 256;
+
+  private final ControlPlane control;
+  private final CatalogLocator locator;
+  private final ArtifactReader artifacts;
+  private final ScatterGather holders;
+  private final ReadResources resources;
+  private final ScatterGather.Service<Task, byte[]> encoding;
+  private final ScatterGather.Service<Task, CellSize> measuring;
+  private final Cache<Long, Description> descriptions =
+      Caffeine.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofSeconds(10)).build();
+
+  public SnapshotExporter(
+      ControlPlane control,
+      CatalogLocator locator,
+      ArtifactReader artifacts,
+      ScatterGather holders,
+      ReadResources resources) {
+    this.control = control;
+    this.locator = locator;
+    this.artifacts = artifacts;
+    this.holders = holders;
+    this.resources = resources;
+    RpcMethod.Codec<Task> codec = RpcMethod.Codec.forJson(Task.class);
+    encoding =
+        holders.registerService(
+            new RpcMethod<>("edges.encode", codec, RpcMethod.Codec.BYTES),
+            task ->
+                resources
+                    .exports()
+                    .submitTask(
+                        3L * PieceCuts.MAX_PIECE_BYTES,
+                        () -> encodePiece(task.source(), task.piece())));
+    measuring =
+        holders.registerService(
+            new RpcMethod<>("edges.measure", codec, RpcMethod.Codec.forJson(CellSize.class)),
+            task ->
+                resources.tables().submitTask(0, () -> measureCell(task.source(), task.piece())));
+  }
+
+  public ExportPlan planExport(String name, ExportRequest request) {
+    ExportSelection.requireValid(
+        request.sources() == null
+            && request.targets() == null
+            && request.maxDistance() == null
+            && !Boolean.TRUE.equals(request.nearest()),
+        "the export of a snapshot takes only format and verbatim_ids");
+    var _ = TableFormat.parse(request.format());
+    Description description = describeSnapshot(control.getSnapshot(name));
+    Source source = description.source();
+    ExportRequest export = request.withSnapshotId(source.artifactId());
+    int[] edgeCounts = description.layout().cellEdgeCounts();
+    List<CellSize> sizes =
+        IntStream.range(0, edgeCounts.length)
+            .mapToObj(cell -> createRequest(source, new ExportPiece(export, cell, 0, null)))
+            .gather(Gatherers.windowFixed(MAX_MEASURED_CELL_COUNT))
+            .flatMap(
+                requests ->
+                    source.textIds() == null
+                        ? requests.stream().map(each -> measureCell(source, each.content().piece()))
+                        : holders.gatherResponses(Workload.TABLE, measuring, requests).stream())
+            .toList();
+    List<ExportPlan.CellPieces> cells = new ArrayList<>();
+    Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
+    long maxPieceBytes = 0;
+    for (int cell = 0; cell < edgeCounts.length; cell++) {
+      int rowsPerPiece = sizes.get(cell).rowsPerPiece();
+      sizes.get(cell).idNotes().forEach(idNotes::putIfAbsent);
+      maxPieceBytes =
+          Math.max(
+              maxPieceBytes,
+              (long) PieceCuts.MAX_PIECE_BYTES
+                  / rowsPerPiece
+                  * Math.min(rowsPerPiece, edgeCounts[cell]));
+      if (edgeCounts[cell] > 0) {
+        List<String> addresses =
+            locator.findLiveHolders(new BlobId(source.artifactId(), cell)).stream()
+                .map(NodeRecord::httpAddress)
+                .toList();
+        cells.add(
+            new ExportPlan.CellPieces(
+                cell, Math.ceilDiv(edgeCounts[cell], rowsPerPiece), null, addresses, null));
+      }
+    }
+    return new ExportPlan(export, cells, 1024 + maxPieceBytes, CsvIdNote.describeExamples(idNotes));
+  }
+
+  /** Reserves the memory in which a piece waits for its client. */
+  public MemoryPool.Reservation reservePiece() {
+    return resources.reserveResponse(PieceCuts.MAX_PIECE_BYTES);
+  }
+
+  /** Returns a client's piece as a whole file. */
+  public byte[] fetchPiece(String name, ExportPiece piece) {
+    ExportSelection.requireValid(piece.export() != null, "a piece needs the plan's export");
+    Description description = findPlanned(name, piece.export());
+    ExportSelection.requireValid(
+        piece.cell() >= 0 && piece.cell() < description.layout().countCells(),
+        "the snapshot has no cell " + piece.cell());
+    return holders
+        .gatherResponses(
+            Workload.BULK, encoding, List.of(createRequest(description.source(), piece)))
+        .getFirst();
+  }
+
+  /** Streams a whole export, and writes nothing until its first piece is encoded. */
+  public void writeExport(String name, ExportPlan plan, OutputStream output) throws IOException {
+    Source source = findPlanned(name, plan.export()).source();
+    ScatterGather.Read read = holders.startRead(Workload.BULK);
+    int windowSize =
+        resources.fitWindow(plan.pieceSizeBytes(), Math.min(plan.countPieces(), MAX_WINDOW_SIZE));
+    TableJoiner joiner = TableFormat.parse(plan.export().format()).createJoiner(output);
+    try (MemoryPool.Reservation _ = resources.reserveResponse(windowSize * plan.pieceSizeBytes())) {
+      OrderedWindow.runTasks(
+          plan.streamPieces().iterator(),
+          () -> windowSize,
+          piece -> read.scatterRequests(encoding, List.of(createRequest(source, piece))),
+          tables -> joiner.appendTable(tables.getFirst()));
+      joiner.finishFile();
+    }
+  }
+
+  /** Fails if the name has been given to another snapshot, so that no export mixes two. */
+  private Description findPlanned(String name, ExportRequest export) {
+    Description description =
+        export.snapshotId() == null ? null : descriptions.getIfPresent(export.snapshotId());
+    if (description == null) {
+      description = describeSnapshot(control.getSnapshot(name));
+    }
+    if (export.snapshotId() != null && export.snapshotId() != description.source().artifactId()) {
+      throw new DeltaspanException(
+          ErrorCode.NOT_FOUND, "snapshot " + name + " was deleted during its export");
+    }
+    return description;
+  }
+
+  private Description describeSnapshot(SnapshotRecord snapshot) {
+    LoadDetail detail = LoadDetail.decode(snapshot);
+    Map<ColumnRole, String> columns = Objects.requireNonNullElse(detail.columnNames(), Map.of());
+    boolean hasReverseWeights =
+        detail.layout().directed()
+            && (columns.containsKey(ColumnRole.REVERSE_WEIGHT)
+                || columns.containsKey(ColumnRole.DIRECTION));
+    Description description =
+        new Description(
+            new Source(
+                snapshot.load().artifactId(),
+                detail.layout().weightFormat(),
+                detail.textIds(),
+                hasReverseWeights),
+            detail.layout());
+    descriptions.put(snapshot.load().artifactId(), description);
+    return description;
+  }
+
+  private static Request<Task> createRequest(Source source, ExportPiece piece) {
+    return new Request<>(new BlobId(source.artifactId(), piece.cell()), new Task(source, piece));
+  }
+
+  private @Nullable VertexNames findNames(Source source, int cell) {
+    return source.textIds() == null
+        ? null
+        : new VertexResolver.NameSource(
+                artifacts.openArtifact(source.artifactId()), source.textIds())
+            .getNames(cell);
+  }
+
+  private static int countRowsPerPiece(@Nullable VertexNames names) {
+    int idBytes = names == null ? ExportSelection.MAX_NUMBER_BYTES : names.findMaxLength();
+    return PieceCuts.MAX_PIECE_BYTES / (2 * idBytes + 3 * ExportSelection.MAX_NUMBER_BYTES);
+  }
+
+  private CellSize measureCell(Source source, ExportPiece piece) {
+    VertexNames names = findNames(source, piece.cell());
+    Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
+    if (names != null && TableFormat.parse(piece.export().format()) == TableFormat.CSV) {
+      for (int vertex = 0; vertex < names.offsets().length - 1; vertex++) {
+        CsvIdNote.recordExample(
+            idNotes, names.getName(vertex), Boolean.TRUE.equals(piece.export().verbatimIds()));
+      }
+    }
+    return new CellSize(countRowsPerPiece(names), idNotes);
+  }
+
+  private byte[] encodePiece(Source source, ExportPiece piece) {
+    Cell cell =
+        artifacts.openArtifact(source.artifactId()).getDecoded(piece.cell(), PartSource.CELL_ROWS);
+    VertexNames names = findNames(source, piece.cell());
+    int rowsPerPiece = countRowsPerPiece(names);
+    long start = (long) piece.index() * rowsPerPiece;
+    ExportSelection.requireValid(
+        start >= 0 && start < Math.max(1, cell.getEdgeCount()),
+        "the cell has no piece with index " + piece.index());
+    List<ParquetColumn> columns =
+        new ArrayList<>(
+            List.of(
+                ParquetColumn.forIds("edge_id", false, false),
+                ParquetColumn.forIds("source", names != null, false),
+                ParquetColumn.forIds("target", names != null, false)));
+    for (String column :
+        source.hasReverseWeights() ? List.of("weight", "reverse_weight") : List.of("weight")) {
+      columns.add(
+          ParquetColumn.forWeights(
+              column, source.weightFormat(), WeightFormat.OVERFLOW, source.hasReverseWeights()));
+    }
+    return TableFormat.parse(piece.export().format())
+        .encodeTable(
+            columns,
+            source.weightFormat(),
+            Boolean.TRUE.equals(piece.export().verbatimIds()),
+            rows -> {
+              for (int edge = (int) start;
+                  edge < Math.min(start + rowsPerPiece, cell.getEdgeCount());
+                  edge++) {
+                if (cell.edgeSources()[edge] < cell.layout().getFirstGhost()) {
+                  rows.addId(cell.edgeIds()[edge]);
+                  addVertex(rows, cell, names, cell.edgeSources()[edge]);
+                  addVertex(rows, cell, names, cell.edgeTargets()[edge]);
+                  addArc(rows, cell, edge, false);
+                  if (source.hasReverseWeights()) {
+                    addArc(rows, cell, edge, true);
+                  }
+                  rows.endRow();
+                }
+              }
+            });
+  }
+
+  private static void addVertex(
+      RowWriter rows, Cell cell, @Nullable VertexNames names, int vertex) {
+    if (names == null) {
+      rows.addVertexId(vertex, cell.vertexIds()[vertex]);
+    } else {
+      rows.addVertexName(vertex, names.bytes(), names.offsets()[vertex], names.getLength(vertex));
+    }
+  }
+
+  private static void addArc(RowWriter rows, Cell cell, int edge, boolean reverse) {
+    long weight =
+        ArcCodes.decodeWeight(
+            cell.weights()[edge], cell.arcCodes() == null ? 0 : cell.arcCodes()[edge], reverse);
+    if (weight == EdgeBatch.NO_ARC) {
+      rows.addEmpty();
+    } else {
+      rows.addWeight(weight);
+    }
+  }
+}
