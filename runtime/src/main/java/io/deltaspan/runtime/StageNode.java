@@ -21,6 +21,11 @@ public interface StageNode {
    */
   int[] listHolderIds(int snapshotPart);
 
+  /** Returns the factor for timeouts, which is above 1 where many nodes share a processor. */
+  default int getTimeoutScale() {
+    return 1;
+  }
+
   /** Calls {@link TaskSet#handleRequest} on a node, after the stage has started there. */
   CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout);
 

@@ -76,7 +76,7 @@ public final class ValueFetcher {
                   .putBytes(value, offset, length)
                   .getArray();
             })
-        .completeOnTimeout(PENDING, POLL_MILLIS, TimeUnit.MILLISECONDS);
+        .completeOnTimeout(PENDING, POLL_MILLIS * node.getTimeoutScale(), TimeUnit.MILLISECONDS);
   }
 
   /** Stops all requests. Unfinished fetches are cancelled when their calls return. */
@@ -175,7 +175,7 @@ public final class ValueFetcher {
       var _ =
           reply
               .copy()
-              .orTimeout(delayMillis, TimeUnit.MILLISECONDS)
+              .orTimeout(delayMillis * node.getTimeoutScale(), TimeUnit.MILLISECONDS)
               .whenCompleteAsync(
                   (_, failure) -> {
                     if (failure != null && !fetch.result.isDone() && !closed) {

@@ -188,7 +188,8 @@ final class StepAttempt {
     if (stage.execution() == StagePlan.Execution.TASKS) {
       TaskCoordinator coordinator = createCoordinator(stage);
       coordinator.startGeneration(assignment, new BitSet());
-      LOG.info("opened a task stage of {} as {}", jobId, artifactId);
+      LOG.info(
+          "opened a task stage of {} as {} after {} ms", jobId, artifactId, getElapsedMillis());
       finishTasks(coordinator, assignment);
       return false;
     }
@@ -221,11 +222,18 @@ final class StepAttempt {
       progressSource = () -> Optional.of(program.describeProgress(coordinator.getFraction()));
       hasStalled = coordinator::hasStalled;
       ConfirmedParts confirmed = coordinator.awaitParts();
+      long confirmedMillis = getElapsedMillis();
       TaskProgram.Outcome outcome = callDriver(() -> program.finishStage(confirmed.summary()));
       commitStage(
           assignment,
           confirmed.nodes(),
           new StepResult(confirmed.parts(), outcome.output(), outcome.lastStep()));
+      LOG.info(
+          "task stage {} was durable after {} ms, confirmed after {} and committed after {}",
+          artifactId,
+          coordinator.getDurableSince(startNanos).toMillis(),
+          confirmedMillis,
+          getElapsedMillis());
     } finally {
       // The nodes continue for the next leader.
       if (!context.tasks().isClosed()) {
@@ -273,7 +281,7 @@ final class StepAttempt {
   }
 
   private void commitStage(StepAssignment assignment, List<Member> holders, StepResult result) {
-    long durationMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    long durationMillis = getElapsedMillis();
     CommittedStep step = new CommittedStep(artifactId, durationMillis, result.output());
     services
         .publisher()
@@ -285,6 +293,10 @@ final class StepAttempt {
     if (assignment.plan().output() == StagePlan.Output.CHECKPOINT) {
       LOG.info("committed a checkpoint of {} after {} ms", jobId, durationMillis);
     }
+  }
+
+  private long getElapsedMillis() {
+    return Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
   }
 
   private JobRecord getJob() {

@@ -79,6 +79,11 @@ final class TaskCoordinator {
     return fraction;
   }
 
+  /** Returns the time from {@code originNanos} to the latest report of progress. */
+  Duration getDurableSince(long originNanos) {
+    return Duration.ofNanos(progressedAtNanos - originNanos);
+  }
+
   boolean hasStalled() {
     return System.nanoTime() - progressedAtNanos > context.timings().stallTimeout().toNanos();
   }

@@ -230,6 +230,7 @@ final class RunningStage {
       event.run();
       runner.startTasks();
       stealer.sendQueries(output::holdsParts);
+      runner.startTasks();
       // The leader hears of a node once, unless the node has taken tasks or is holding them up.
       if (stealer.hasGivenDuplicate() || !runner.hasTask(ownTasks::get)) {
         announceVersion();

@@ -71,6 +71,11 @@ final class StagePeers implements StageNode {
   }
 
   @Override
+  public int getTimeoutScale() {
+    return services.endpoint().getTimeoutScale();
+  }
+
+  @Override
   public CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout) {
     CompletableFuture<byte[]> response =
         services

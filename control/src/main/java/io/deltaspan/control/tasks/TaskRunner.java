@@ -26,6 +26,11 @@ final class TaskRunner {
   /** Tasks are prepared ahead, so that no thread waits for an input or for the event thread. */
   private static final long PREPARED_TASKS_PER_THREAD = 2;
 
+  /** Tasks whose inputs take longer than this make room for others, up to a larger limit. */
+  private static final long PREPARATION_NANOS = 40_000_000;
+
+  private static final long MAX_TASKS_PER_THREAD = 8;
+
   /** How many times its expected duration a run may take before another node duplicates it. */
   private static final int OVERDUE_FACTOR = 3;
 
@@ -67,10 +72,14 @@ final class TaskRunner {
     }
   }
 
+  /** Returns false if the task is not in the queue. */
+  boolean removeQueuedTask(int taskIndex) {
+    return queue.remove(taskIndex);
+  }
+
   /** Starts queued tasks while there is room. */
   void startTasks() {
-    while (!queue.isEmpty()
-        && countUncomputedRuns() < PREPARED_TASKS_PER_THREAD * node.countThreads()) {
+    while (!queue.isEmpty() && hasRoom()) {
       int taskIndex = queue.removeFirst();
       if (output.holdsParts(tasks.get(taskIndex))) {
         finishListener.accept(taskIndex);
@@ -80,6 +89,19 @@ final class TaskRunner {
         run.start();
       }
     }
+  }
+
+  private boolean hasRoom() {
+    long nowNanos = System.nanoTime();
+    long activeCount =
+        runs.values().stream()
+            .filter(
+                run ->
+                    !run.isComputed
+                        && (run.isPrepared || nowNanos - run.createdNanos < PREPARATION_NANOS))
+            .count();
+    return activeCount < PREPARED_TASKS_PER_THREAD * node.countThreads()
+        && countUncomputedRuns() < MAX_TASKS_PER_THREAD * node.countThreads();
   }
 
   /** Cancels the computations whose parts another node has written here. */
@@ -126,7 +148,9 @@ final class TaskRunner {
         return taskIndex;
       }
     }
-    for (Run run : isOverdue ? List.copyOf(runs.values()).reversed() : List.<Run>of()) {
+    boolean hasSurplus = countUncomputedRuns() > PREPARED_TASKS_PER_THREAD * node.countThreads();
+    for (Run run :
+        isOverdue || hasSurplus ? List.copyOf(runs.values()).reversed() : List.<Run>of()) {
       if (offered.test(run.taskIndex) && run.startNanos == 0) {
         run.cancel();
         return run.taskIndex;
@@ -172,6 +196,8 @@ final class TaskRunner {
     private volatile boolean cancelled;
     volatile long startNanos;
     volatile boolean hasWritten;
+    final long createdNanos = System.nanoTime();
+    boolean isPrepared;
     boolean isComputed;
     long duplicatedAfterNanos;
 
@@ -182,10 +208,12 @@ final class TaskRunner {
     void start() {
       continueAfter(
           taskSet.prepareTask(taskIndex),
-          () ->
-              continueAfter(
-                  node.submitTask(taskSet.estimateMemoryBytes(taskIndex), this::compute),
-                  this::awaitWrites));
+          () -> {
+            isPrepared = true;
+            continueAfter(
+                node.submitTask(taskSet.estimateMemoryBytes(taskIndex), this::compute),
+                this::awaitWrites);
+          });
     }
 
     void cancel() {

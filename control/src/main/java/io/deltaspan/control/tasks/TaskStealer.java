@@ -26,9 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves tasks between their candidates, without the leader. Once a node's queue is empty, it asks
- * the nodes that run its other candidate tasks for their state and, if it has a free thread, for
- * one task. If a node does not answer in time, each of its tasks passes to the next candidate.
+ * Moves tasks between their candidates, without the leader. A node asks the nodes that run its
+ * other candidate tasks for their state and, if it has a free thread, for one task. If a node does
+ * not answer in time, each of its tasks passes to the next candidate.
  *
  * <p>The candidates need not agree on who runs a task. If two run it, they write the same parts; if
  * none does, the leader starts another generation. Only the node's event thread calls this.
@@ -63,8 +63,11 @@ final class TaskStealer {
   /** How long a node waits for an answer, and with a free thread before it duplicates a task. */
   private static final Duration TIMEOUT = Duration.ofMillis(300);
 
-  /** The timeout before a node has finished a task, when the others may still be starting. */
+  /** The timeout while the other nodes may still be starting. */
   private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** An answer that comes after the timeout still returns the tasks that have not started here. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final RpcEndpoint endpoint;
   private final long artifactId;
@@ -78,10 +81,27 @@ final class TaskStealer {
   private final NavigableMap<Integer, Candidacy> candidacies = new TreeMap<>();
 
   private final Set<Integer> suspectedIds = new HashSet<>();
-  private final Set<Integer> calledIds = new HashSet<>();
+
+  /** When each unanswered query was sent. */
+  private final Map<Integer, Long> sentNanosById = new HashMap<>();
+
   private final Map<Integer, Long> nextQueryNanosById = new HashMap<>();
   private final Map<Integer, Long> nextOfferNanosById = new HashMap<>();
-  private boolean isOfferPending;
+  private final Set<Integer> answeredIds = new HashSet<>();
+
+  /**
+   * A clock that stops while this process is paused, so that the pause is not its peers' silence.
+   */
+  private long nowNanos;
+
+  private long advancedAtNanos = System.nanoTime();
+
+  /** A node with queued tasks only looks for lost peers, and less often. */
+  private long nextBusyRoundNanos = TIMEOUT.toNanos() / 2;
+
+  /** The peer that has not answered an offer yet, or 0. */
+  private int offeredId;
+
   private boolean hasGivenDuplicate;
   private @Nullable Long freeSinceNanos;
 
@@ -135,20 +155,30 @@ final class TaskStealer {
 
   /** Sends the queries that are due. {@code isWritten} tells whether a task's parts are here. */
   void sendQueries(Predicate<TaskSet.Task> isWritten) {
-    long nowNanos = System.nanoTime();
+    long systemNanos = System.nanoTime();
+    nowNanos += Math.min(systemNanos - advancedAtNanos, scaleDuration(QUERY_INTERVAL));
+    advancedAtNanos = systemNanos;
+    long timeoutNanos = scaleDuration(answeredIds.isEmpty() ? INITIAL_TIMEOUT : TIMEOUT);
+    sentNanosById.forEach(
+        (peerId, sentNanos) -> {
+          if (nowNanos - sentNanos > timeoutNanos) {
+            suspectNode(peerId, "it has not answered for " + timeoutNanos / 1_000_000 + " ms");
+          }
+        });
     if (!runner.hasFreeThread()) {
       freeSinceNanos = null;
     } else if (freeSinceNanos == null) {
       freeSinceNanos = nowNanos;
     }
-    if (runner.hasQueuedTask()) {
+    if (runner.hasQueuedTask() && nowNanos - nextBusyRoundNanos < 0) {
       return;
     }
+    nextBusyRoundNanos = nowNanos + scaleDuration(TIMEOUT);
     candidacies.values().removeIf(each -> each.runnerId != selfId && isWritten.test(each.task));
     Map<Integer, List<Integer>> tasksByRunner = new HashMap<>();
     candidacies.forEach(
         (taskIndex, candidacy) -> {
-          if (candidacy.runnerId != selfId && !calledIds.contains(candidacy.runnerId)) {
+          if (candidacy.runnerId != selfId && !sentNanosById.containsKey(candidacy.runnerId)) {
             tasksByRunner
                 .computeIfAbsent(candidacy.runnerId, _ -> new ArrayList<>())
                 .add(taskIndex);
@@ -156,58 +186,60 @@ final class TaskStealer {
         });
     tasksByRunner.entrySet().stream()
         .sorted(Comparator.comparingInt(entry -> -entry.getValue().size()))
-        .forEach(entry -> sendQueryIfDue(entry.getKey(), entry.getValue(), nowNanos));
+        .forEach(entry -> sendQueryIfDue(entry.getKey(), entry.getValue()));
   }
 
-  private void sendQueryIfDue(int peerId, List<Integer> taskIndexes, long nowNanos) {
+  private void sendQueryIfDue(int peerId, List<Integer> taskIndexes) {
     Offer offer = null;
-    long nextNanos = nowNanos + QUERY_INTERVAL.toNanos() * endpoint.getTimeoutScale();
+    long nextNanos = nowNanos + scaleDuration(QUERY_INTERVAL);
     if (freeSinceNanos != null
-        && !isOfferPending
-        && nowNanos - nextOfferNanosById.getOrDefault(peerId, nowNanos) >= 0
+        && offeredId == 0
+        && nowNanos >= nextOfferNanosById.getOrDefault(peerId, 0L)
         // A peer that may be paused would delay the offers to the others.
-        && nextQueryNanosById.containsKey(peerId)) {
-      offer = new Offer(nowNanos - freeSinceNanos > getTimeoutNanos(), runner.getNanosPerCost());
-      isOfferPending = true;
+        && answeredIds.contains(peerId)) {
+      double nanosPerCost = runner.getNanosPerCost();
+      long waitNanos = scaleDuration(nanosPerCost == 0 ? INITIAL_TIMEOUT : TIMEOUT);
+      offer = new Offer(nowNanos - freeSinceNanos > waitNanos, nanosPerCost);
+      offeredId = peerId;
       nextOfferNanosById.put(peerId, nextNanos);
-    } else if (nowNanos - nextQueryNanosById.getOrDefault(peerId, nowNanos) < 0) {
+    } else if (nowNanos < nextQueryNanosById.getOrDefault(peerId, 0L)) {
       return;
     }
     nextQueryNanosById.put(peerId, nextNanos);
-    calledIds.add(peerId);
+    sentNanosById.put(peerId, nowNanos);
     int[] tasks = taskIndexes.stream().mapToInt(Integer::intValue).toArray();
     Query query = new Query(artifactId, generation, selfId, tasks, Set.copyOf(suspectedIds), offer);
     var _ =
         endpoint
-            .call(layout.getAddress(peerId), QUERY, query, Duration.ofNanos(getTimeoutNanos()))
+            .call(
+                layout.getAddress(peerId),
+                QUERY,
+                query,
+                Duration.ofNanos(scaleDuration(CALL_TIMEOUT)))
             .whenComplete(
                 (runnerIds, failure) ->
-                    events.execute(
-                        () -> handleAnswer(peerId, query, runnerIds, failure, nowNanos)));
+                    events.execute(() -> handleAnswer(peerId, tasks, runnerIds, failure)));
   }
 
-  private void handleAnswer(
-      int peerId, Query query, int[] runnerIds, @Nullable Throwable failure, long sentNanos) {
-    calledIds.remove(peerId);
-    isOfferPending &= query.offer() == null;
+  private void handleAnswer(int peerId, int[] tasks, int[] runnerIds, @Nullable Throwable failure) {
+    sentNanosById.remove(peerId);
     if (failure != null) {
-      // A timeout that fires far too late shows a pause of this process, not of the peer.
-      if (System.nanoTime() - sentNanos < 2 * getTimeoutNanos()) {
-        suspectNode(peerId, DeltaspanException.from(failure));
-      }
+      suspectNode(peerId, DeltaspanException.from(failure).getMessage());
       return;
     }
+    offeredId = offeredId == peerId ? 0 : offeredId;
     suspectedIds.remove(peerId);
-    for (int index = 0; index < runnerIds.length; index++) {
-      int taskIndex = query.tasks()[index];
-      Candidacy candidacy = candidacies.get(taskIndex);
-      if (candidacy == null || candidacy.runnerId == selfId) {
+    answeredIds.add(peerId);
+    for (int index = 0; index < tasks.length; index++) {
+      Candidacy candidacy = candidacies.get(tasks[index]);
+      if (candidacy == null
+          || (candidacy.runnerId == selfId && !runner.removeQueuedTask(tasks[index]))) {
         continue;
       }
       if (runnerIds[index] == FINISHED) {
-        finishTask(taskIndex);
+        finishTask(tasks[index]);
       } else {
-        setRunner(taskIndex, runnerIds[index]);
+        setRunner(tasks[index], runnerIds[index]);
         if (runnerIds[index] == selfId) {
           nextOfferNanosById.remove(peerId);
         }
@@ -215,11 +247,11 @@ final class TaskStealer {
     }
   }
 
-  private void suspectNode(int peerId, DeltaspanException cause) {
+  private void suspectNode(int peerId, String reason) {
+    offeredId = offeredId == peerId ? 0 : offeredId;
     if (suspectedIds.add(peerId)) {
-      endpoint.getPeerHealth().recordLate(layout.getAddress(peerId));
-      LOG.info(
-          "stage {} takes over the tasks of node {}: {}", artifactId, peerId, cause.getMessage());
+      endpoint.getPeerHealth().recordSuspect(layout.getAddress(peerId));
+      LOG.info("stage {} takes over the tasks of node {}: {}", artifactId, peerId, reason);
     }
     // From the last one: a node that was only late continues with its first.
     for (Map.Entry<Integer, Candidacy> entry : candidacies.descendingMap().entrySet()) {
@@ -267,9 +299,7 @@ final class TaskStealer {
       setRunner(taskIndex, query.callerId());
     } else if (offer.isOverdue()) {
       Duration minimum = offer.nanosPerCost() == 0 ? INITIAL_TIMEOUT.multipliedBy(2) : TIMEOUT;
-      taskIndex =
-          runner.selectOverdueTask(
-              isOffered, offer.nanosPerCost(), minimum.toNanos() * endpoint.getTimeoutScale());
+      taskIndex = runner.selectOverdueTask(isOffered, offer.nanosPerCost(), scaleDuration(minimum));
       hasGivenDuplicate |= taskIndex != null;
     }
     return taskIndex;
@@ -282,8 +312,7 @@ final class TaskStealer {
     }
   }
 
-  private long getTimeoutNanos() {
-    Duration timeout = runner.getNanosPerCost() == 0 ? INITIAL_TIMEOUT : TIMEOUT;
-    return timeout.toNanos() * endpoint.getTimeoutScale();
+  private long scaleDuration(Duration duration) {
+    return duration.toNanos() * endpoint.getTimeoutScale();
   }
 }
