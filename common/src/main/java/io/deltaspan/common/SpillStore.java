@@ -9,9 +9,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -21,36 +26,53 @@ import org.jspecify.annotations.Nullable;
  * with the process too.
  */
 public final class SpillStore implements AutoCloseable {
-  /** Small enough that the collector needs no contiguous regions for a page. */
   public static final int PAGE_BYTES = 64 << 10;
 
-  /** A page of at least this size gets an array of {@link #PAGE_BYTES}, which is used again. */
-  private static final int MIN_RECYCLED_BYTES = PAGE_BYTES / 8 * 7;
+  /** A smaller page has an array of its own instead of a frame in a slab. */
+  private static final int MIN_FRAMED_BYTES = PAGE_BYTES / 2;
 
-  private static final int MAX_FREE_ARRAY_COUNT = 256;
+  /**
+   * A slab is just below a power of two, up to 8 MiB. G1 never copies such an array, while copying
+   * the pages one by one paused each node, and with it the cluster, for seconds.
+   */
+  private static final int MAX_SLAB_FRAME_COUNT = 128;
+
+  /** A slab is at most the limit divided by this, so that a lower limit releases little excess. */
+  private static final int MIN_SLAB_COUNT = 8;
+
   private static final int MAX_RETAINED_ENCODER_BYTES = 1 << 20;
 
-  /** Holds its content either on the heap or in a slot of the file. */
+  /** The bytes of one page on the heap. */
+  private static final class Frame {
+    private final byte[] array;
+    private final int offset;
+    private @Nullable Page page;
+
+    private Frame(byte[] array, int offset) {
+      this.array = array;
+      this.offset = offset;
+    }
+  }
+
+  /** Holds its content either in a frame or in a slot of the file. */
   static final class Page {
     private final int length;
-    private byte @Nullable [] content;
+    private @Nullable Frame frame;
     private long slot;
     private int checksum;
 
-    private Page(byte[] content, int length) {
-      this.content = content;
+    private Page(int length) {
       this.length = length;
     }
   }
 
   private final Path directory;
-  private final SequencedSet<Page> heapPages = new LinkedHashSet<>();
-  private final Deque<Long> freeSlots = new ArrayDeque<>();
+  private final Deque<List<Frame>> slabs = new ArrayDeque<>();
+  private final Deque<Frame> freeFrames = new ArrayDeque<>();
+  private final SequencedSet<Page> smallPages = new LinkedHashSet<>();
 
-  /**
-   * Recycled arrays are already in the old generation, so the collector does not copy them again.
-   */
-  private final Deque<byte[]> freeArrays = new ArrayDeque<>();
+  /** Lowest first, so that consecutive pages tend to be consecutive in the file. */
+  private final Queue<Long> freeSlots = new PriorityQueue<>();
 
   private ByteWriter encoder = new ByteWriter();
   private @Nullable FileChannel file;
@@ -71,8 +93,17 @@ public final class SpillStore implements AutoCloseable {
   /** Sets the limit, and writes the newest pages beyond it to the file. */
   public void setHeapLimit(long limitBytes) {
     heapLimitBytes = Math.max(0, limitBytes);
-    freeArrays.clear();
-    spillExcessPages();
+    while (heapBytes > heapLimitBytes && !slabs.isEmpty()) {
+      List<Frame> slab = slabs.removeLast();
+      freeFrames.removeAll(Set.copyOf(slab));
+      slab.stream().map(frame -> frame.page).filter(Objects::nonNull).forEach(this::spillPage);
+      heapBytes -= slab.getFirst().array.length;
+    }
+    while (heapBytes > heapLimitBytes) {
+      Page page = smallPages.removeLast();
+      spillPage(page);
+      heapBytes -= page.length;
+    }
   }
 
   /** Returns the bytes that have been written to the file. */
@@ -103,22 +134,49 @@ public final class SpillStore implements AutoCloseable {
 
   /** Returns a page with a copy of {@code length} bytes of {@code source}. */
   Page addPage(byte[] source, int offset, int length) {
-    byte[] content =
-        length < MIN_RECYCLED_BYTES
-            ? new byte[length]
-            : freeArrays.isEmpty() ? new byte[PAGE_BYTES] : freeArrays.pop();
-    System.arraycopy(source, offset, content, 0, length);
-    Page page = new Page(content, length);
-    heapPages.add(page);
-    heapBytes += content.length;
-    spillExcessPages();
+    Page page = new Page(length);
+    Frame frame = length < MIN_FRAMED_BYTES ? allocateSmallFrame(page) : allocateFrame();
+    if (frame == null) {
+      writePage(page, source, offset);
+    } else {
+      System.arraycopy(source, offset, frame.array, frame.offset, length);
+      frame.page = page;
+      page.frame = frame;
+    }
     return page;
+  }
+
+  private @Nullable Frame allocateSmallFrame(Page page) {
+    if (page.length > heapLimitBytes - heapBytes) {
+      return null;
+    }
+    heapBytes += page.length;
+    smallPages.add(page);
+    return new Frame(new byte[page.length], 0);
+  }
+
+  private @Nullable Frame allocateFrame() {
+    if (freeFrames.isEmpty()) {
+      long preferredCount = Math.min(heapBytes, heapLimitBytes / MIN_SLAB_COUNT) / PAGE_BYTES;
+      int frameCount =
+          Integer.highestOneBit(Math.clamp(preferredCount, 2, MAX_SLAB_FRAME_COUNT)) - 1;
+      if ((long) frameCount * PAGE_BYTES <= heapLimitBytes - heapBytes) {
+        byte[] array = new byte[frameCount * PAGE_BYTES];
+        slabs.add(
+            IntStream.range(0, frameCount)
+                .mapToObj(index -> new Frame(array, index * PAGE_BYTES))
+                .toList());
+        freeFrames.addAll(slabs.getLast());
+        heapBytes += array.length;
+      }
+    }
+    return freeFrames.poll();
   }
 
   /** Copies {@code page} to {@code target} from {@code offset}, and returns its length. */
   int readPage(Page page, byte[] target, int offset) {
-    if (page.content != null) {
-      System.arraycopy(page.content, 0, target, offset, page.length);
+    if (page.frame != null) {
+      System.arraycopy(page.frame.array, page.frame.offset, target, offset, page.length);
       return page.length;
     }
     try {
@@ -138,42 +196,35 @@ public final class SpillStore implements AutoCloseable {
   }
 
   void releasePage(Page page) {
-    if (heapPages.remove(page)) {
-      releaseContent(page);
+    Frame frame = page.frame;
+    if (frame == null) {
+      freeSlots.add(page.slot);
+    } else if (smallPages.remove(page)) {
+      heapBytes -= page.length;
     } else {
-      freeSlots.push(page.slot);
+      frame.page = null;
+      freeFrames.push(frame);
     }
   }
 
-  private void releaseContent(Page page) {
-    byte[] content = Objects.requireNonNull(page.content);
-    page.content = null;
-    heapBytes -= content.length;
-    boolean hasRoom =
-        freeArrays.size() < MAX_FREE_ARRAY_COUNT
-            && heapBytes + (long) freeArrays.size() * PAGE_BYTES <= heapLimitBytes;
-    if (content.length == PAGE_BYTES && hasRoom) {
-      freeArrays.push(content);
-    }
+  private void spillPage(Page page) {
+    Frame frame = Objects.requireNonNull(page.frame);
+    writePage(page, frame.array, frame.offset);
+    page.frame = null;
   }
 
-  private void spillExcessPages() {
-    while (heapBytes > heapLimitBytes) {
-      Page page = heapPages.removeLast();
-      byte[] content = Objects.requireNonNull(page.content);
-      page.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.pop();
-      page.checksum = computeChecksum(content, 0, page.length);
-      try {
-        for (ByteBuffer buffer = ByteBuffer.wrap(content, 0, page.length);
-            buffer.hasRemaining(); ) {
-          openFile().write(buffer, page.slot * PAGE_BYTES + buffer.position());
-        }
-      } catch (IOException failure) {
-        throw createFileError(failure);
+  private void writePage(Page page, byte[] source, int offset) {
+    page.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.remove();
+    page.checksum = computeChecksum(source, offset, page.length);
+    try {
+      ByteBuffer buffer = ByteBuffer.wrap(source, offset, page.length).slice();
+      while (buffer.hasRemaining()) {
+        openFile().write(buffer, page.slot * PAGE_BYTES + buffer.position());
       }
-      releaseContent(page);
-      spilledBytes += page.length;
+    } catch (IOException failure) {
+      throw createFileError(failure);
     }
+    spilledBytes += page.length;
   }
 
   private FileChannel openFile() throws IOException {

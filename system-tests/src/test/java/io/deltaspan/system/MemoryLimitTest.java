@@ -3,6 +3,7 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
+import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.client.ProgressListener;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(300)
 class MemoryLimitTest {
-  private static final int LEAF_COUNT = 1_600_000;
+  private static final int LEAF_COUNT = 2_000_000;
 
   /** The heap is 32 bytes for each of the 4.1 million edges. */
   @Test
@@ -32,6 +33,28 @@ class MemoryLimitTest {
                   .awaitIndex("g", ProgressListener.NONE)
                   .indexState())
           .isEqualTo("ready");
+    }
+  }
+
+  /** The two vertices have the mean degree, and their edges exceed any one worker's memory. */
+  @Test
+  void loadsTwentyMillionCopiesOfOneEdge() {
+    try (TestCluster cluster = new TestCluster("parallel-edges", "--memory-per-node=512m")) {
+      Path file = cluster.writeFile("1,2,5\n".repeat(20_000_000));
+      Job job = cluster.runJob("sssp", cluster.loadFile(file, "--undirected"), "--source=1");
+      assertThat(job.summary().sources()).containsExactly(new Job.SourceSummary("1", 2, "5", "5"));
+      assertThat(file.toFile().delete()).isTrue();
+    }
+  }
+
+  @Test
+  void loadsBesideOneSmallNode() {
+    try (TestCluster cluster = new TestCluster("unequal-nodes", "--memory-per-node=1g")) {
+      LocalCluster launcher = cluster.getLauncher();
+      launcher.getNodes().getLast().kill();
+      cluster.startNodes("--memory-per-node=160m");
+      cluster.run("generate", "transport", "--scale=22", "--name=g").requireSuccess();
+      assertThat(launcher.createClient().getSnapshot("g").vertexCount()).isEqualTo(1 << 22);
     }
   }
 

@@ -42,8 +42,8 @@ final class BorderRefiner {
 
   private static final int MAX_BAND_DEPTH = 48;
 
-  /** A larger band gets a local search instead of a flow network, which takes 72 bytes per arc. */
-  private static final int MAX_FLOW_ARCS = 1 << 19;
+  /** A larger band gets a local search instead of a flow, whose time is not linear. */
+  private static final int MAX_FLOW_ARCS = 1 << 20;
 
   /** With more border vertices than this share, the graph has too little locality to gain. */
   private static final double MAX_BORDER_SHARE = 0.5;

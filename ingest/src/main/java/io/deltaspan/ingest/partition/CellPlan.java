@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
  * @param maxCellLoad no cell exceeds this load
  * @param hubCellCount the fewest cells over which hubs and hub-to-hub edges may be spread
  */
-record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellCount) {
+record CellPlan(
+    int cellCount, int minVertexLoad, long maxCellLoad, int hubCellCount, int maxVertexLoad) {
   /** Loads of vertices and clusters saturate here, far above any {@code maxCellLoad}. */
   static final int MAX_LOAD = 1 << 30;
 
@@ -75,7 +76,12 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
               MIN_AUTOMATIC_VERTICES,
               maxVertices * floor);
     }
-    return new CellPlan(Math.toIntExact(cellCount), floor, maxLoad, Math.toIntExact(hubCellCount));
+    return new CellPlan(
+        Math.toIntExact(cellCount),
+        floor,
+        maxLoad,
+        Math.toIntExact(hubCellCount),
+        (int) Math.max(floor, maxLoad / 2));
   }
 
   /**
@@ -116,12 +122,22 @@ record CellPlan(int cellCount, int minVertexLoad, long maxCellLoad, int hubCellC
    * most.
    */
   int[] convertToLoads(int[] degrees) {
-    int maxVertexLoad = (int) Math.max(minVertexLoad, maxCellLoad / 2);
+
     Arrays.setAll(
         degrees,
         vertex ->
             degrees[vertex] == 0 ? 0 : Math.clamp(degrees[vertex], minVertexLoad, maxVertexLoad));
     return degrees;
+  }
+
+  /** Returns this plan with each cell divided into {@code pieceCount}. */
+  CellPlan divideCells(int pieceCount) {
+    return new CellPlan(
+        Math.multiplyExact(cellCount, pieceCount),
+        minVertexLoad,
+        Math.max(maxCellLoad / pieceCount, maxVertexLoad),
+        hubCellCount,
+        maxVertexLoad);
   }
 
   /** Returns the number of cells that hold {@code load} when filled as planned. */

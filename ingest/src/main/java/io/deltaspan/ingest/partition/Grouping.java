@@ -29,6 +29,22 @@ record Grouping(int[] offsets, int[] indexes) {
     }
   }
 
+  /** Returns, for each of {@code indexCount} indexes, the groups that contain it. */
+  Grouping transpose(int indexCount) {
+    int[] starts = new int[indexCount + 1];
+    for (int index : indexes) {
+      starts[index]++;
+    }
+    accumulateCounts(starts);
+    int[] groups = new int[indexes.length];
+    for (int group = getGroupCount() - 1; group >= 0; group--) {
+      for (int position = offsets[group]; position < offsets[group + 1]; position++) {
+        groups[--starts[indexes[position]]] = group;
+      }
+    }
+    return new Grouping(starts, groups);
+  }
+
   int getGroupCount() {
     return offsets.length - 1;
   }

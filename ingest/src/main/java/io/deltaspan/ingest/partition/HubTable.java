@@ -53,11 +53,15 @@ final class HubTable {
     vertexIds = exchange.allReduce(ownIds, Exchange.Reducer.SUM);
   }
 
-  /** Collective: makes hubs of the vertices whose degree exceeds the threshold. */
-  static HubTable selectHubs(Exchange exchange, InputGraph input, long requestedThreshold) {
+  /**
+   * Collective: makes hubs of the vertices whose degree exceeds the threshold. An automatic one is
+   * at most {@code maxDegree}, so that the edges of any other vertex fit a cell.
+   */
+  static HubTable selectHubs(
+      Exchange exchange, InputGraph input, long requestedThreshold, long maxDegree) {
     long threshold =
         requestedThreshold == PartitionOptions.AUTOMATIC
-            ? chooseThreshold(exchange, input)
+            ? Math.min(chooseThreshold(exchange, input), maxDegree)
             : requestedThreshold;
     int[] degrees = input.degrees();
     return collectHubs(

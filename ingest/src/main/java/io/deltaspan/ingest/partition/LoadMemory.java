@@ -24,10 +24,15 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   /** Budgets within this factor get equal shares. */
   private static final double EQUAL_BUDGET_RATIO = 1.05;
 
-  private static final int BYTES_PER_EDGE = 11;
-  private static final int BYTES_PER_VERTEX = 44;
+  /** Two arcs per edge, and the offsets, loads, labels and cells of the vertices. */
+  private static final int BYTES_PER_EDGE = 10;
 
-  /** A denser graph needs no less per edge, since building a cell is then the peak. */
+  private static final int BYTES_PER_VERTEX = 24;
+
+  /** The dictionary of sparse ids is released before the arcs exist. */
+  private static final int DICTIONARY_BYTES_PER_VERTEX = 44;
+
+  /** A denser graph needs no less per edge, since sorting the arcs is then the peak. */
   private static final int MAX_EDGES_PER_VERTEX = 4;
 
   /** A parser holds a row of a Parquet slice in four columns, and one of them packed. */
@@ -103,8 +108,10 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
 
   /** Returns the memory of all workers. {@code vertexCount} is 0 while it is unknown. */
   public static long estimateBytes(long vertexCount, long edgeCount) {
-    return BYTES_PER_VERTEX * Math.max(vertexCount, edgeCount / MAX_EDGES_PER_VERTEX)
-        + BYTES_PER_EDGE * edgeCount;
+    return Math.max(
+        DICTIONARY_BYTES_PER_VERTEX * vertexCount,
+        BYTES_PER_VERTEX * Math.max(vertexCount, edgeCount / MAX_EDGES_PER_VERTEX)
+            + BYTES_PER_EDGE * edgeCount);
   }
 
   /**
@@ -180,6 +187,16 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
     return Math.max(
         MIN_CELLS_PER_WORKER,
         Math.ceilDiv(BUDGET_PER_CELL_EDGE * edgeCount / workerCount(), budgetBytes()));
+  }
+
+  /** Returns the most edges at one vertex that leave room for others in its cell. */
+  long getMaxVertexDegree() {
+    return Math.clamp(budgetBytes() / BUDGET_PER_CELL_EDGE / 4, 1 << 10, 1 << 19);
+  }
+
+  /** Returns into how many cells one of {@code load} is divided if nearly all its edges are cut. */
+  int countPiecesOfCutCell(long load) {
+    return Math.toIntExact(Math.ceilDiv(BUDGET_PER_CELL_EDGE * load, budgetBytes()));
   }
 
   /** Returns the arcs up to which a graph is bisected on one worker without further contraction. */

@@ -53,12 +53,15 @@ final class Partitioner {
   private record Level(CellAssignment assignment, BitSet borderCandidates) {}
 
   private final Exchange exchange;
-  private final CellPlan plan;
+
   private final LoadMemory memory;
   private final WorkerShares shares;
 
   /** A graph with more arcs is too large to gather. */
   private final long maxArcCount;
+
+  /** Changes only if the graph has no locality, before any vertex has a cell. */
+  private CellPlan plan;
 
   private Partitioner(Exchange exchange, CellPlan plan, LoadMemory memory, WorkerShares shares) {
     this.exchange = exchange;
@@ -104,10 +107,9 @@ final class Partitioner {
             options.maxCellVertexCount(),
             memory.countCellsPerWorker(input.edgeCount()));
     int[] loads = plan.convertToLoads(degrees);
-    Level level =
-        new Partitioner(exchange, plan, memory, input.shares())
-            .partitionLevel(graph, loads, BorderRefiner.Strategy.FINE_FLOW);
-    return CellSplitter.enforceLimit(exchange, graph, loads, level.assignment(), plan);
+    Partitioner partitioner = new Partitioner(exchange, plan, memory, input.shares());
+    Level level = partitioner.partitionLevel(graph, loads, BorderRefiner.Strategy.FINE_FLOW);
+    return CellSplitter.enforceLimit(exchange, graph, loads, level.assignment(), partitioner.plan);
   }
 
   /** Adds the edges between distinct non-hubs, and returns the number of hub-to-hub edges. */
@@ -198,6 +200,7 @@ final class Partitioner {
         && (size.adjacentArcCount() > MAX_KEPT_ARC_SHARE * fineArcCount
             || size.adjacentArcCount() > MAX_CLUSTER_DEGREE * size.vertexCount())) {
       edges.edges().clear();
+      plan = plan.divideCells(memory.countPiecesOfCutCell(plan.maxCellLoad()));
       return packVertices(loads, new BitSet());
     }
     DistributedGraph graph = edges.buildGraph(exchange);

@@ -134,7 +134,8 @@ public final class SnapshotBuilder {
 
   private RoutedGraph partitionGraph(PartitionOptions options, PartitionListener listener) {
     InputGraph input = numberVertices();
-    HubTable hubs = HubTable.selectHubs(exchange, input, options.hubThreshold());
+    HubTable hubs =
+        HubTable.selectHubs(exchange, input, options.hubThreshold(), memory.getMaxVertexDegree());
     worker.reportProgress("distributing edges", 0.15);
     RecordStore edges = EdgeRecords.sendToHomes(exchange, input, hubs, memory.store());
     worker.reportProgress("finding cells", 0.25);

@@ -7,6 +7,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexRange;
@@ -15,10 +16,12 @@ import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -82,24 +85,54 @@ class SnapshotBuilderTest {
     LoadedSnapshot first =
         buildCells(
             graph,
-            4,
+            new long[] {1 << 30, 1 << 30, 1 << 30, 1 << 30},
             (builder, _) ->
                 builder.partitionAndWrite(
                     new PartitionOptions(8, 100), share -> shares.add(share.get())));
     LoadedSnapshot second =
         buildCells(
             graph,
-            3,
+            new long[] {1 << 30, 1 << 30, 1 << 30},
             (builder, rank) ->
                 builder.writePartition((rank == 1 ? shares : List.<VertexCells>of()).iterator()));
     assertThat(Json.toTree(second.checkInvariants().layout()))
         .isEqualTo(Json.toTree(first.layout()));
   }
 
+  /** The last worker has a fifth of the memory that an equal share needs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unequalBudgetsGetUnequalShares(boolean hasDenseIds) {
+    TestGraph hashed = new ShapedGraphs().addGrid(200).buildGraph();
+    long[] ids = hashed.listVertexIds();
+    UnaryOperator<long[]> renumber =
+        ends ->
+            Arrays.stream(ends)
+                .map(id -> hasDenseIds ? Arrays.binarySearch(ids, id) : id)
+                .toArray();
+    EdgeBatch edges = hashed.edges();
+    TestGraph graph =
+        new TestGraph(
+            edges.withEndpoints(renumber.apply(edges.sources()), renumber.apply(edges.targets())),
+            false,
+            hashed.weightFormat());
+    long bytes = LoadMemory.estimateBytes(ids.length, edges.getEdgeCount());
+    int[] vertexCounts = new int[3];
+    buildCells(
+            graph,
+            new long[] {bytes, bytes / 2, bytes / 15},
+            (builder, rank) ->
+                builder.partitionAndWrite(
+                    PartitionOptions.DEFAULT,
+                    share -> vertexCounts[rank] = share.get().cells().length))
+        .checkInvariants();
+    assertThat(vertexCounts[0]).isBetween(19 * vertexCounts[1] / 10, 21 * vertexCounts[1] / 10);
+    assertThat(vertexCounts[2]).isBetween(1, ids.length / 15);
+  }
+
   private static LoadedSnapshot buildCells(
-      TestGraph graph,
-      int workerCount,
-      BiFunction<SnapshotBuilder, Integer, SnapshotLayout> build) {
+      TestGraph graph, long[] budgets, BiFunction<SnapshotBuilder, Integer, SnapshotLayout> build) {
+    int workerCount = budgets.length;
     MemoryArtifact parts = new MemoryArtifact();
     List<SnapshotLayout> layouts =
         TestWorkers.runWorkers(
@@ -115,7 +148,7 @@ class SnapshotBuilderTest {
                 return build.apply(
                     new SnapshotBuilder(
                         worker,
-                        LoadMemory.collectBudgets(worker, store),
+                        new LoadMemory(rank, budgets, store),
                         chunks,
                         VertexRange.EMPTY,
                         graph.directed(),
