@@ -5,6 +5,7 @@ import static io.deltaspan.format.DistanceLayout.WORD_BITS;
 import static io.deltaspan.format.DistanceLayout.WORD_MASK;
 
 import io.deltaspan.format.DistanceLayout;
+import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -15,10 +16,10 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * Relaxes a batch of rows, which are ranges of a {@link SearchGraph}'s arcs.
  *
- * <p>Distances of one word take three loops without a branch that depends on a distance or, for
- * short rows, on a length. The first expands the rows into one list of targets and candidate
- * distances, a vector of arcs at a time. The second selects the candidates that improve a target,
- * and the third stores them. journal/search-kernel.md compares the alternatives.
+ * <p>Distances of one word take short loops, in which a mispredicted branch is rare. The first
+ * expands the rows into one list of targets and candidate distances, a vector of arcs at a time.
+ * The next ones load the targets' distances, compare them with the candidates as vectors, and store
+ * the improvements. journal/search-kernel.md compares the alternatives.
  */
 final class ArcRelaxer {
   static final int MAX_ROW_COUNT = 128;
@@ -48,8 +49,12 @@ final class ArcRelaxer {
   private final DistanceLayout arithmetic;
   private final long[] candidateWords;
   private final long[] rowKeys = new long[MAX_ROW_COUNT];
-  private final int[] targets = new int[MAX_ROW_COUNT * CHUNK_LENGTH + LANE_COUNT];
+  private final int[] targets = new int[MAX_ROW_COUNT * CHUNK_LENGTH + Long.SIZE];
   private final long[] candidates = new long[targets.length];
+  private final long[] targetDistances = new long[targets.length];
+
+  /** One bit per candidate, set if it is below its target's distance. */
+  private final long[] improvementBits = new long[targets.length / Long.SIZE];
 
   /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
   @SuppressWarnings("UnusedVariable")
@@ -77,7 +82,8 @@ final class ArcRelaxer {
     } else {
       expandWideRows(graph, rowCount);
     }
-    return storeImprovements(distances, selectImprovements(distances, (int) arcCount));
+    markImprovements(distances, (int) arcCount);
+    return storeImprovements(distances, (int) arcCount);
   }
 
   /** Returns the largest key. */
@@ -164,24 +170,32 @@ final class ArcRelaxer {
     IntVector.fromArray(INTS, graph.targets, firstArc).intoArray(targets, position);
   }
 
-  /** Stores the positions of the improving candidates in {@link #improvedSlots}. */
-  private int selectImprovements(long[] distances, int arcCount) {
-    int count = 0;
+  private void markImprovements(long[] distances, int arcCount) {
     for (int position = 0; position < arcCount; position++) {
-      improvedSlots[count] = position;
-      count += (int) ((candidates[position] - distances[targets[position]]) >>> 63);
+      targetDistances[position] = distances[targets[position]];
     }
-    return count;
+    Arrays.fill(candidates, arcCount, arcCount + Long.SIZE, Long.MAX_VALUE);
+    for (int first = 0; first < arcCount; first += Long.SIZE) {
+      long bits = 0;
+      for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
+        LongVector current = LongVector.fromArray(LONGS, targetDistances, first + lane);
+        bits |= LongVector.fromArray(LONGS, candidates, first + lane).lt(current).toLong() << lane;
+      }
+      improvementBits[first / Long.SIZE] = bits;
+    }
   }
 
-  /** Replaces the selected positions with their targets, and lowers those targets' distances. */
-  private int storeImprovements(long[] distances, int count) {
-    for (int index = 0; index < count; index++) {
-      int position = improvedSlots[index];
-      int target = targets[position];
-      long difference = candidates[position] - distances[target];
-      distances[target] += difference & difference >> 63;
-      improvedSlots[index] = target;
+  private int storeImprovements(long[] distances, int arcCount) {
+    int count = 0;
+    for (int first = 0; first < arcCount; first += Long.SIZE) {
+      for (long bits = improvementBits[first / Long.SIZE]; bits != 0; bits &= bits - 1) {
+        int position = first + Long.numberOfTrailingZeros(bits);
+        int target = targets[position];
+        // An earlier candidate of this batch may be smaller still.
+        long difference = candidates[position] - distances[target];
+        distances[target] += difference & difference >> 63;
+        improvedSlots[count++] = target;
+      }
     }
     return count;
   }

@@ -22,8 +22,8 @@ final class CellDistances {
   final long[] pendingBits;
 
   /**
-   * Two words per 64 slots: those that were relaxed at least once, and those that were relaxed in
-   * the current {@link BucketSchedule#getEpoch epoch}.
+   * Two words per 64 slots: those that were relaxed before the current {@link
+   * BucketSchedule#getEpoch epoch}, and those that were relaxed in it.
    */
   final long[] scanBits;
 
@@ -76,8 +76,9 @@ final class CellDistances {
   void enterEpoch(int currentEpoch) {
     if (epoch != currentEpoch) {
       epoch = currentEpoch;
-      for (int word = 1; word < scanBits.length; word += 2) {
-        scanBits[word] = 0;
+      for (int word = 0; word < scanBits.length; word += 2) {
+        scanBits[word] |= scanBits[word + 1];
+        scanBits[word + 1] = 0;
       }
     }
   }

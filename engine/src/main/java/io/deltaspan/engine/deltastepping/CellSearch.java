@@ -111,12 +111,16 @@ final class CellSearch {
   }
 
   private void appendToBin(int slot, long distance) {
-    int bin = (int) (Math.max(0, distance - firstBinDistance) >>> binShift);
-    int size = binSizes[bin]++;
-    if (size == bins[bin].length) {
-      bins[bin] = Arrays.copyOf(bins[bin], 2 * size);
+    long offset = distance - firstBinDistance;
+    int bin = (int) ((offset & ~(offset >> 63)) >>> binShift);
+    int size = binSizes[bin];
+    int[] entries = bins[bin];
+    if (size == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * size);
+      bins[bin] = entries;
     }
-    bins[bin][size] = slot;
+    entries[size] = slot;
+    binSizes[bin] = size + 1;
     occupiedBins |= 1L << bin;
   }
 
@@ -190,12 +194,12 @@ final class CellSearch {
       arcCount += length;
       int word = 2 * (slot >>> 6);
       long bit = 1L << slot;
-      if ((scanBits[word] & bit) != 0) {
+      long epochBits = scanBits[word + 1];
+      scanBits[word + 1] = epochBits | bit;
+      if (((scanBits[word] | epochBits) & bit) != 0) {
         reachedArcCount -= length;
-        repeatedArcCount += (scanBits[word + 1] & bit) != 0 ? length : 0;
+        repeatedArcCount += (epochBits & bit) != 0 ? length : 0;
       }
-      scanBits[word] |= bit;
-      scanBits[word + 1] |= bit;
     }
     reachedArcCount += arcCount;
     return arcCount;
@@ -235,13 +239,16 @@ final class CellSearch {
   private void queueSlots(SearchGraph graph, CellDistances state, int[] slots, int count) {
     int firstHub = graph.layout.firstHub();
     int firstChunkSlot = graph.layout.getLocalCount();
+    long[] distances = state.distances;
+    long[] pendingBits = state.pendingBits;
+    boolean hasOneWord = state.wordCount == 1;
     for (int index = 0; index < count; index++) {
       int slot = slots[index];
-      long distance = state.getPriority(slot);
+      long distance = hasOneWord ? distances[slot] : state.getPriority(slot);
       if (slot >= firstHub && slot < firstChunkSlot) {
         outgoingBits[slot >>> 6] |= 1L << slot;
       } else if (distance < threshold) {
-        state.pendingBits[slot >>> 6] |= 1L << slot;
+        pendingBits[slot >>> 6] |= 1L << slot;
         appendToBin(slot, distance);
       } else {
         state.markPending(slot, distance);
