@@ -82,7 +82,7 @@ public final class CellTable implements DistanceTable, WaveSearch {
 
   /** Receives the final distances of a source in one cell, which are valid during the call. */
   interface ResultConsumer {
-    void acceptDistances(int source, int graphIndex, long[] distances);
+    void acceptDistances(int source, CellLayout cell, long[] distances);
   }
 
   /**
@@ -101,7 +101,7 @@ public final class CellTable implements DistanceTable, WaveSearch {
           for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
             exchange.checkAborted();
             CellDistances state = getState(graphIndex, position);
-            consumer.acceptDistances(source, graphIndex, state.distances);
+            consumer.acceptDistances(source, graphs[graphIndex].layout, state.distances);
             if (hasSuccessor) {
               state.reset();
             } else {

@@ -6,6 +6,7 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -80,13 +81,14 @@ final class DetourFilter {
     }
     long relaxationCount = filter.relaxationCount + arcCount;
     exchange.recordWork(relaxationCount, 0);
-    long[] totals =
-        exchange.allReduce(
-            new long[] {relaxationCount, arcCount, relaxationCount},
-            (left, right) ->
-                new long[] {left[0] + right[0], left[1] + right[1], Math.max(left[2], right[2])});
-    WorkCounters work = WorkCounters.ofWork(totals[2], totals[0], exchange.getWorkerCount());
-    return new Result(graphs, reverseGraphs, work.withRelaxations(totals[0], totals[1]));
+    long totalCount = Reductions.sumValue(exchange, relaxationCount);
+    WorkCounters work =
+        WorkCounters.ofWork(
+                Reductions.maxValue(exchange, relaxationCount),
+                totalCount,
+                exchange.getWorkerCount())
+            .withRelaxations(totalCount, Reductions.sumValue(exchange, arcCount));
+    return new Result(graphs, reverseGraphs, work);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.HashMap;
 import java.util.List;
@@ -33,9 +34,8 @@ record LandmarkDistances(
   /** Lanes are not aligned among detached vertices, so at most this share of arcs may join them. */
   private static final double MAX_DETACHED_SHARE = 0.25;
 
-  private static final int LARGEST_DISTANCE = 0;
-  private static final int DETACHED_WEIGHT = 1;
-  private static final int DETACHED_ARC_COUNT = 2;
+  /** The largest finite distance, and the arcs between detached vertices with their weight. */
+  private record Totals(long largestDistance, long detachedWeight, long detachedArcCount) {}
 
   /** Collective: searches {@code graphs}, which are this worker's cells in ascending order. */
   static LandmarkDistances compute(
@@ -60,16 +60,20 @@ record LandmarkDistances(
     }
     GhostValues.fetchGhostValues(exchange, snapshot.rankOfCell(), layouts, distancesByCell);
 
-    long[] totals = new long[3];
-    for (SearchGraph graph : graphs) {
-      addCellTotals(
-          graph, Objects.requireNonNull(distancesByCell.get(graph.layout.cellIndex())), totals);
-    }
-    totals = exchange.allReduce(totals, LandmarkDistances::mergeTotals);
+    Totals totals =
+        Reductions.reduceRecord(
+            exchange,
+            sumCells(graphs, distancesByCell),
+            (left, right) ->
+                new long[] {
+                  Math.max(left[0], right[0]),
+                  DistanceLayout.FIXED_POINT.add(left[1], right[1]),
+                  left[2] + right[2]
+                });
     // An undirected edge is two arcs. A saturated sum gives a distance above MAX_DISTANCE.
     long arcsPerEdge = snapshot.layout().directed() ? 1 : 2;
-    long pathBound = totals[DETACHED_WEIGHT] / (arcsPerEdge * arcsPerEdge);
-    long detachedDistance = 1 + Math.max(totals[LARGEST_DISTANCE], pathBound);
+    long pathBound = totals.detachedWeight() / (arcsPerEdge * arcsPerEdge);
+    long detachedDistance = 1 + Math.max(totals.largestDistance(), pathBound);
     for (long[] distances : distancesByCell.values()) {
       for (int index = 0; index < distances.length; index++) {
         distances[index] = Math.min(distances[index], detachedDistance);
@@ -77,7 +81,7 @@ record LandmarkDistances(
     }
     boolean isUsable =
         detachedDistance <= MAX_DISTANCE
-            && totals[DETACHED_ARC_COUNT]
+            && totals.detachedArcCount()
                 <= MAX_DETACHED_SHARE * (double) (arcsPerEdge * snapshot.layout().edgeCount());
     return new LandmarkDistances(distancesByCell, detachedDistance, isUsable, work);
   }
@@ -87,27 +91,25 @@ record LandmarkDistances(
     return Objects.requireNonNull(distancesByCell.get(graph.layout.cellIndex()));
   }
 
-  private static void addCellTotals(SearchGraph graph, long[] distances, long[] totals) {
-    for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
-      if (distances[source] != UNREACHABLE) {
-        totals[LARGEST_DISTANCE] = Math.max(totals[LARGEST_DISTANCE], distances[source]);
-        continue;
-      }
-      for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
-        if (distances[graph.getTarget(arc)] == UNREACHABLE) {
-          totals[DETACHED_WEIGHT] =
-              DistanceLayout.FIXED_POINT.add(totals[DETACHED_WEIGHT], graph.getWeight(arc));
-          totals[DETACHED_ARC_COUNT]++;
+  private static Totals sumCells(List<SearchGraph> graphs, Map<Integer, long[]> distancesByCell) {
+    long largestDistance = 0;
+    long weight = 0;
+    long arcCount = 0;
+    for (SearchGraph graph : graphs) {
+      long[] distances = Objects.requireNonNull(distancesByCell.get(graph.layout.cellIndex()));
+      for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
+        if (distances[source] != UNREACHABLE) {
+          largestDistance = Math.max(largestDistance, distances[source]);
+          continue;
+        }
+        for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
+          if (distances[graph.getTarget(arc)] == UNREACHABLE) {
+            weight = DistanceLayout.FIXED_POINT.add(weight, graph.getWeight(arc));
+            arcCount++;
+          }
         }
       }
     }
-  }
-
-  private static long[] mergeTotals(long[] left, long[] right) {
-    left[LARGEST_DISTANCE] = Math.max(left[LARGEST_DISTANCE], right[LARGEST_DISTANCE]);
-    left[DETACHED_WEIGHT] =
-        DistanceLayout.FIXED_POINT.add(left[DETACHED_WEIGHT], right[DETACHED_WEIGHT]);
-    left[DETACHED_ARC_COUNT] += right[DETACHED_ARC_COUNT];
-    return left;
+    return new Totals(largestDistance, weight, arcCount);
   }
 }

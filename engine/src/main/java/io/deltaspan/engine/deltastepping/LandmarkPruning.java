@@ -5,6 +5,7 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -174,10 +175,12 @@ final class LandmarkPruning {
         requiredBytes <= worker.getMemoryBudgetBytes()
             && rowCount <= LaneGraph.MAX_ROW_COUNT
             && keptCount <= LaneGraph.MAX_ARC_COUNT;
-    long[] totals =
-        worker
-            .getExchange()
-            .allReduce(new long[] {fits ? 0 : 1, keptCount, nonlocalCount}, Exchange.Reducer.SUM);
-    return totals[0] == 0 && totals[2] >= MIN_NONLOCAL_SHARE * totals[1];
+    record Counts(long misfits, long kept, long nonlocal) {}
+    Counts total =
+        Reductions.reduceRecord(
+            worker.getExchange(),
+            new Counts(fits ? 0 : 1, keptCount, nonlocalCount),
+            Exchange.Reducer.SUM);
+    return total.misfits() == 0 && total.nonlocal() >= MIN_NONLOCAL_SHARE * (double) total.kept();
   }
 }

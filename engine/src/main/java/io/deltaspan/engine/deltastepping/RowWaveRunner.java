@@ -5,8 +5,6 @@ import static io.deltaspan.engine.deltastepping.rows.RowStore.MAX_LANE_COUNT;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.result.DistanceChecksum;
-import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Exchange;
@@ -18,7 +16,7 @@ import java.util.Optional;
 
 /**
  * Computes and stores one wave by a {@link RowTable} of the whole snapshot, which suits a graph
- * without locality. Its parts are those of {@link WaveRunner}, with every distance stored.
+ * without locality. Its parts are those of {@link WaveRunner}.
  */
 public final class RowWaveRunner {
   private static final double ESTIMATED_NANOS_PER_ARC = 20;
@@ -61,33 +59,23 @@ public final class RowWaveRunner {
     }
     WorkCounters work =
         table.runSearch(share -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * share));
-    WaveTotals totals = new WaveTotals(format, width);
+    WaveWriter writer =
+        new WaveWriter(worker, format, Arrays.copyOf(request.sourceAddresses(), width));
     long[][] columns = new long[Math.clamp(width / 4, 1, MAX_COLUMN_COUNT)][countWords(graphs)];
     for (int index = 0; index < graphs.size(); index++) {
       CellLayout cell = graphs.get(index).getLayout();
-      WavePart part = new WavePart(width);
       for (int source = 0; source < width; source++) {
         if (source % columns.length == 0) {
           exchange.checkAborted();
           int count = Math.min(columns.length, width - source);
           table.copyColumns(cell.cellIndex(), source, Arrays.copyOf(columns, count));
         }
-        long[] words = columns[source % columns.length];
-        long[] distances = arithmetic.roundDistances(words, cell.ownedCount());
-        totals.addDistances(source, distances, cell.ownedCount());
-        part.appendColumn(
-            words,
-            cell.ownedCount(),
-            arithmetic.getWordCount(),
-            DistanceChecksum.computeChecksum(distances, cell.ownedCount()),
-            WavePart.findMinimum(distances, cell.ownedCount()));
+        writer.appendColumn(source, cell, columns[source % columns.length]);
       }
-      worker.writePart(cell.cellIndex(), part.toByteArray());
       worker.reportProgress(
           "store", 1 - (1 - SEARCH_PROGRESS_SHARE) * (graphs.size() - 1 - index) / graphs.size());
     }
-    return new WaveOutput(
-        totals.collectTotals(exchange), work.add(WorkCounters.collectTraffic(exchange)));
+    return writer.collectOutput(work);
   }
 
   /** Returns the words of the largest cell's distances. */

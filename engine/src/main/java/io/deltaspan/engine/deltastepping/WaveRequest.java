@@ -9,9 +9,20 @@ import org.jspecify.annotations.Nullable;
  * @param delta the initial bucket width as an encoded weight, or 0 for automatic
  * @param previousWave the output of the job's previous wave, or null for the first
  * @param previousWaveMillis the wall time of {@code previousWave}
+ * @param halvingCount how often a wave that is wider than its target time allows is halved
  */
 public record WaveRequest(
     long[] sourceAddresses,
     long delta,
     @Nullable WaveOutput previousWave,
-    long previousWaveMillis) {}
+    long previousWaveMillis,
+    int halvingCount) {
+
+  public WaveRequest(
+      long[] sourceAddresses,
+      long delta,
+      @Nullable WaveOutput previousWave,
+      long previousWaveMillis) {
+    this(sourceAddresses, delta, previousWave, previousWaveMillis, 0);
+  }
+}

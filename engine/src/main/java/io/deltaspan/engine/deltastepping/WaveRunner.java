@@ -1,12 +1,8 @@
 package io.deltaspan.engine.deltastepping;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.result.DistanceChecksum;
 import io.deltaspan.format.result.WavePart;
-import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.DiscardingWorker;
 import io.deltaspan.runtime.Exchange;
@@ -21,13 +17,13 @@ import java.util.stream.IntStream;
 /** Computes and stores one wave of sources by Δ-stepping on the whole snapshot. */
 public final class WaveRunner {
   /** A source keeps about this many workers busy, which sets the smallest efficient window. */
-  private static final int WORKERS_PER_SOURCE = 2;
+  private static final int WORKERS_PER_SOURCE = 4;
 
   /** A worker's window takes this much memory, unless the workers need more sources. */
   private static final long PREFERRED_WINDOW_BYTES = 512 << 20;
 
   /** The window's largest share of the memory that the graphs leave. */
-  private static final double MAX_WINDOW_SHARE = 0.75;
+  private static final double MAX_WINDOW_SHARE = 0.9;
 
   /** A wave passes this many windows of sources, so that most start while others are running. */
   private static final int MIN_WINDOWS_PER_WAVE = 2;
@@ -44,7 +40,6 @@ public final class WaveRunner {
    */
   public static WaveOutput runWave(Worker worker, AssignedSnapshot snapshot, WaveRequest request) {
     Exchange exchange = worker.getExchange();
-    SnapshotLayout layout = snapshot.layout();
     LandmarkPruning.Result pruning =
         LandmarkPruning.loadGraph(worker, snapshot, request.sourceAddresses().length);
     if (pruning.graph() != null) {
@@ -52,45 +47,19 @@ public final class WaveRunner {
     }
     List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
     int windowSize = chooseWindowSize(worker, graphs, request.sourceAddresses().length);
-    int width = describeCosts(graphs, windowSize).chooseWidth(worker, request);
-    long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
-    WeightFormat format = layout.weightFormat();
-    WaveTotals totals = new WaveTotals(format, width);
-    List<WavePart> parts = graphs.stream().map(_ -> new WavePart(width)).toList();
-    DistanceLayout arithmetic = format.toDistanceLayout();
-    CellTable.ResultConsumer encoder =
-        (source, graphIndex, words) -> {
-          CellLayout cell = graphs.get(graphIndex).layout;
-          long[] distances = arithmetic.roundDistances(words, cell.ownedCount());
-          totals.addDistances(source, distances, cell.ownedCount());
-          parts
-              .get(graphIndex)
-              .appendColumn(
-                  BoundaryColumn.selectStoredValues(
-                      cell, words, arithmetic.getWordCount(), sourceAddresses[source]),
-                  BoundaryColumn.countStoredValues(cell),
-                  arithmetic.getWordCount(),
-                  DistanceChecksum.computeChecksum(distances, cell.ownedCount()),
-                  WavePart.findMinimum(distances, cell.ownedCount()));
-        };
+    int minWidth = (MIN_WINDOWS_PER_WAVE * windowSize) >> Math.min(request.halvingCount(), 16);
+    int width = describeCosts(graphs, windowSize, minWidth).chooseWidth(worker, request);
+    long[] addresses = Arrays.copyOf(request.sourceAddresses(), width);
+    WeightFormat format = snapshot.layout().weightFormat();
     SearchOptions options = SearchOptions.withInitialDelta(request.delta());
-    WorkCounters work =
+    CellTable table =
         new CellTable(
-                exchange,
-                snapshot.rankOfCell(),
-                graphs,
-                format,
-                Math.min(windowSize, width),
-                options)
-            .searchSources(
-                sourceAddresses, encoder, fraction -> worker.reportProgress("search", fraction));
-    for (int index = 0; index < graphs.size(); index++) {
-      exchange.checkAborted();
-      worker.writePart(graphs.get(index).layout.cellIndex(), parts.get(index).toByteArray());
-    }
-    List<SourceTotals> sources = totals.collectTotals(exchange);
-    return new WaveOutput(
-        sources, work.add(pruning.work()).add(WorkCounters.collectTraffic(exchange)));
+            exchange, snapshot.rankOfCell(), graphs, format, Math.min(windowSize, width), options);
+    WaveWriter writer = new WaveWriter(worker, format, addresses);
+    WorkCounters work =
+        table.searchSources(
+            addresses, writer::appendColumn, share -> worker.reportProgress("search", share));
+    return writer.collectOutput(work.add(pruning.work()));
   }
 
   /**
@@ -138,7 +107,7 @@ public final class WaveRunner {
     return Math.clamp(Reductions.minValue(worker.getExchange(), size), 1, sourceCount);
   }
 
-  private static WaveWidth describeCosts(List<SearchGraph> graphs, int windowSize) {
+  private static WaveWidth describeCosts(List<SearchGraph> graphs, int windowSize, int minWidth) {
     return new WaveWidth(
         sumOverGraphs(
             graphs, graph -> graph.getMemoryBytes() + windowSize * graph.getBytesPerSource()),
@@ -146,7 +115,7 @@ public final class WaveRunner {
         graphs.stream().mapToInt(WaveRunner::getColumnLength).max().orElse(0),
         ESTIMATED_NANOS_PER_SLOT * (double) sumOverGraphs(graphs, SearchGraph::getSlotCount)
             + ESTIMATED_NANOS_PER_ARC * (double) sumOverGraphs(graphs, SearchGraph::getArcCount),
-        MIN_WINDOWS_PER_WAVE * windowSize,
+        Math.max(1, minWidth),
         1);
   }
 

@@ -53,23 +53,23 @@ public record WaveWidth(
     long width =
         Math.min(
             Math.min(memoryWidth, partWidth), roundUpToStep((int) Math.min(timeWidth, MAX_WIDTH)));
-    long[] narrowest =
-        worker
-            .getExchange()
-            .allReduce(
-                new long[] {width, fixedBytes + bytesPerSource + columnBytes, budgetBytes},
-                (left, right) -> Arrays.compare(left, right) <= 0 ? left : right);
-    if (narrowest[0] < 1) {
+    record Limit(long width, long neededBytes, long budgetBytes) {}
+    Limit narrowest =
+        Reductions.reduceRecord(
+            worker.getExchange(),
+            new Limit(width, fixedBytes + bytesPerSource + columnBytes, budgetBytes),
+            (left, right) -> Arrays.compare(left, right) <= 0 ? left : right);
+    if (narrowest.width() < 1) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "a search from one source needs %d bytes on a worker whose memory budget is %d bytes"
-              .formatted(narrowest[1], narrowest[2]));
+              .formatted(narrowest.neededBytes(), narrowest.budgetBytes()));
     }
     // Equal waves, so that the last one is not narrow.
     int remainingCount = request.sourceAddresses().length;
-    int waveCount = Math.max(1, Math.ceilDiv(remainingCount, (int) narrowest[0]));
+    int waveCount = Math.max(1, Math.ceilDiv(remainingCount, (int) narrowest.width()));
     int equalWidth = roundUpToStep(Math.ceilDiv(remainingCount, waveCount));
-    int chosenWidth = Math.min(equalWidth, Math.min(remainingCount, (int) narrowest[0]));
+    int chosenWidth = Math.min(equalWidth, Math.min(remainingCount, (int) narrowest.width()));
     worker.reportStepShare((double) chosenWidth / remainingCount);
     return chosenWidth;
   }

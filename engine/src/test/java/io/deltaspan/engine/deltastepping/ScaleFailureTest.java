@@ -28,6 +28,7 @@ class ScaleFailureTest {
   private static final int WORKER_COUNT = 8;
   private static final int CELLS_PER_WORKER = 4;
   private static final int SOURCE_COUNT = 16;
+  private static final int MANY_SOURCE_COUNT = 128;
   private static final long LARGE_DELTA = 1000 * SkewedWorkload.MEAN_WEIGHT;
   private static final long SMALL_DELTA = SkewedWorkload.MEAN_WEIGHT / 1000;
 
@@ -43,6 +44,29 @@ class ScaleFailureTest {
       assertThat(getRelaxationsPerArc(counters)).isLessThan(delta == 0 ? 1.3 : 2);
       assertThat(counters.superstepCount()).isLessThan(2000);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ONE_DISTRICT", "LONG_CHAINS", "MIXED_SCALES", "LARGE_HUBS"})
+  void balancesManySourcesOnThinWavefronts(SkewedWorkload workload) {
+    long[] sourceIds = workload.drawDepots(SIDE_LENGTH, MANY_SOURCE_COUNT, 1);
+    TestGraph graph = workload.createGraph(SIDE_LENGTH, 1);
+    WorkCounters counters =
+        createScenario(graph, sourceIds, PartitionOptions.AUTOMATIC, 2 * WORKER_COUNT).runSearch(0);
+    assertThat(getImbalance(counters)).isLessThan(1.5);
+    assertThat(getRelaxationsPerArc(counters)).isLessThan(1.3);
+  }
+
+  @Test
+  void boundsRelaxationsWithWeightsOverEightOrdersOfMagnitude() {
+    GraphGenerator generator = GraphGenerator.create("express", 16, 3);
+    Scenario scenario =
+        createScenario(
+            TestJobs.generateGraph(generator),
+            generator.drawDepots(SOURCE_COUNT),
+            PartitionOptions.AUTOMATIC,
+            WORKER_COUNT);
+    assertThat(getRelaxationsPerArc(scenario.runSearch(0))).isLessThan(1.3);
   }
 
   @Test

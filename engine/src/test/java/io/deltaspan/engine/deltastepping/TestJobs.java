@@ -6,7 +6,6 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
-import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.ingest.partition.PartitionOptions;
@@ -128,11 +127,11 @@ public final class TestJobs {
               Exchange exchange = worker.getExchange();
               List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, assigned);
               CellTable.ResultConsumer consumer =
-                  (source, graphIndex, words) -> {
-                    CellLayout cell = graphs.get(graphIndex).layout;
-                    output[source][cell.cellIndex()] =
-                        format.toDistanceLayout().roundDistances(words.clone(), cell.ownedCount());
-                  };
+                  (source, cell, words) ->
+                      output[source][cell.cellIndex()] =
+                          format
+                              .toDistanceLayout()
+                              .roundDistances(words.clone(), cell.ownedCount());
               return new CellTable(
                       exchange, assigned.rankOfCell(), graphs, format, windowSize, options)
                   .searchSources(findAddresses(snapshot, sourceIds), consumer, _ -> {})

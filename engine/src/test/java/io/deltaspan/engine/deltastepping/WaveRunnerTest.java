@@ -18,6 +18,7 @@ import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -171,14 +172,33 @@ class WaveRunnerTest {
     assertThat(runWaveOf100Sources(createChain(2000), 1).sources()).hasSizeBetween(2, 12);
   }
 
+  @Test
+  void halvesSlowWaveAsRequested() {
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(createChain(50), 2, NO_HUBS, 0);
+    long[] addresses = TestJobs.findAddresses(snapshot, new long[64]);
+    WaveOutput previous =
+        new WaveOutput(List.of(new SourceTotals(1, 0, BigDecimal.ZERO)), WorkCounters.ZERO);
+    int[] expectedWidths = {64, 64, 32, 16};
+    for (int halvingCount = 0; halvingCount < expectedWidths.length; halvingCount++) {
+      WaveRequest request = new WaveRequest(addresses, 0, previous, 60_000, halvingCount);
+      assertThat(runWave(snapshot, request, 1L << 30).sources())
+          .hasSize(expectedWidths[halvingCount]);
+    }
+  }
+
   private static WaveOutput runWaveOf100Sources(TestGraph graph, int hubDegree) {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 2, hubDegree, 0);
     WaveRequest request =
         new WaveRequest(TestJobs.findAddresses(snapshot, new long[100]), 0, null, 0);
+    return runWave(snapshot, request, 200_000);
+  }
+
+  private static WaveOutput runWave(
+      TestSnapshot snapshot, WaveRequest request, long memoryBudgetBytes) {
     return TestWorkers.runWorkers(
             3,
             0,
-            200_000,
+            memoryBudgetBytes,
             new MemoryArtifact(),
             worker -> WaveRunner.runWave(worker, snapshot.assignCells(3), request))
         .getFirst();

@@ -48,11 +48,17 @@ final class SsspProgram implements StepProgram {
         remaining.length == spec.sourceAddresses().length
             ? null
             : StepOutput.decodeDetail(job.steps().getLast(), SsspDetail.class);
+    // A wave must end between two faults, and soon after the index becomes ready.
+    int halvingCount = Math.max(0, job.attemptCount() - 1) + (indexMissing ? 2 : 0);
     request =
         previous == null || previous.indexArtifactId() != indexArtifactId
-            ? new WaveRequest(remaining, spec.delta(), null, 0)
+            ? new WaveRequest(remaining, spec.delta(), null, 0, halvingCount)
             : new WaveRequest(
-                remaining, spec.delta(), previous.wave(), job.steps().getLast().durationMillis());
+                remaining,
+                spec.delta(),
+                previous.wave(),
+                job.steps().getLast().durationMillis(),
+                halvingCount);
   }
 
   static long[] listRemainingSources(JobRecord job) {
