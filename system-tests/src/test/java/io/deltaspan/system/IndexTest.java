@@ -152,7 +152,7 @@ class IndexTest {
 
   /** Many hubs leave a large core, and a random graph gets no index. */
   @ParameterizedTest
-  @CsvSource({"terminals, 17, ready, index", "random, 16, unused, source_lanes"})
+  @CsvSource({"terminals, 18, ready, index", "random, 16, unused, source_lanes"})
   void searchesSmallWorldGraphInLanes(
       String shape, int scale, String expectedState, String expectedMethod) throws IOException {
     GraphGenerator generator = GraphGenerator.create(shape, scale, 4);

@@ -32,6 +32,7 @@ public final class RowTable implements DistanceTable {
   private static final int BLOCK_BITS = 4;
   public static final int MAX_SOURCE_COUNT = MAX_LANE_COUNT << BLOCK_BITS;
 
+  private static final double USUAL_RELAXATIONS_PER_ARC = 2.7;
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
   /** The records whose cache misses overlap. */
@@ -142,7 +143,21 @@ public final class RowTable implements DistanceTable {
   /** Collective: see {@link DeltaStepping#runSearch}. */
   public WorkCounters runSearch(DoubleConsumer progressListener) {
     return DeltaStepping.runSearch(
-        exchange, this, format, SearchOptions.withInitialDelta(0), progressListener);
+        exchange,
+        this,
+        format,
+        SearchOptions.withInitialDelta(0),
+        reachedShare -> progressListener.accept(Math.min(reachedShare, estimateProgress())));
+  }
+
+  /**
+   * All lanes are reached in half of the time, and corrected in the other half. So this is the
+   * share of the usual relaxations, bent to stay below 1 if a search needs more.
+   */
+  private double estimateProgress() {
+    double usualCount = USUAL_RELAXATIONS_PER_ARC * (double) graph.arcCount * laneOfSource.length;
+    double share = Arrays.stream(blocks).mapToDouble(RowBlock::countRelaxations).sum() / usualCount;
+    return usualCount == 0 ? 1 : share / Math.pow(1 + Math.pow(share, 4), 0.25);
   }
 
   /**
