@@ -198,6 +198,7 @@ public record ExportPlanner(
       ResultCatalog.Result result, ExportPiece first, int pieceCount, @Nullable Integer batch) {
     List<String> addresses =
         locator.findLiveHolders(result.getBlobId(first.cell())).stream()
+            .filter(holder -> !pieces.isAvoided(holder.node().address()))
             .map(NodeRecord::httpAddress)
             .toList();
     return new ExportPlan.CellPieces(

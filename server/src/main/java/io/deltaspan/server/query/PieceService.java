@@ -94,6 +94,11 @@ public final class PieceService {
     return ExportSelection.parsePiece(results.loadResult(task.result()), task.piece());
   }
 
+  /** Returns whether a node was late recently, or is excluded, so that clients should avoid it. */
+  boolean isAvoided(String address) {
+    return holders.isAvoided(address);
+  }
+
   /** Returns the size of the cell of each of {@code firstPieces}. */
   List<CellSize> measureCells(ResultCatalog.Result result, List<ExportPiece> firstPieces) {
     List<CellSize> sizes = new ArrayList<>();

@@ -128,6 +128,10 @@ public final class ScatterGather {
     return endpoint.getAddress();
   }
 
+  boolean isAvoided(String address) {
+    return endpoint.getPeerHealth().isAvoided(address);
+  }
+
   Optional<String> findFirstHolder(BlobId part) {
     return locator.apply(part).stream().findFirst();
   }
@@ -200,7 +204,7 @@ public final class ScatterGather {
       }
       List<String> localFirst =
           holders.stream()
-              .filter(address -> !endpoint.getPeerHealth().isAvoided(address))
+              .filter(address -> !isAvoided(address))
               .sorted(Comparator.comparing(address -> !address.equals(endpoint.getAddress())))
               .toList();
       return balancer.startCall(localFirst.isEmpty() ? holders : localFirst);
