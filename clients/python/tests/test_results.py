@@ -166,6 +166,14 @@ def test_exports_on_server(result):
     assert sorted(duckdb.sql(f"from '{export.directory}/*.parquet'").fetchall()) == EXPECTED_ROWS
 
 
+def test_refuses_server_export_beyond_its_size_limit(client, result):
+    with pytest.raises(deltaspan.InsufficientCapacityError, match="max_size"):
+        result.select_rows().export_on_server("large", max_size=100)
+    assert client.list_server_exports() == []
+    with pytest.raises(deltaspan.NotFoundError):
+        client.cancel_server_export("large")
+
+
 @pytest.mark.parametrize(
     ("vertices", "weights", "weight_type"),
     [

@@ -3,7 +3,6 @@ package io.deltaspan.client;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
-import io.deltaspan.common.LoadBalancer;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
@@ -28,7 +27,6 @@ final class ExportDownloader {
   private final String resourcePath;
   private final long memoryBytes;
   private final PieceReader pieceReader = new PieceReader();
-  private final LoadBalancer balancer = new LoadBalancer();
   private final AtomicLong largestPieceBytes = new AtomicLong();
 
   /** Buffers about {@code memoryBytes} of pieces, and at least one. */
@@ -53,13 +51,17 @@ final class ExportDownloader {
     AtomicLong writtenCount = new AtomicLong();
     ExecutorService executor =
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    PieceHedger hedger = new PieceHedger(executor);
     try {
       OrderedWindow.runTasks(
           plan.streamPieces().iterator(),
           () -> (int) Math.min(MAX_WINDOW_SIZE, memoryBytes / largestPieceBytes.get()),
           piece ->
               executor.submit(
-                  () -> fetchPiece(piece, addressesOfCell.getOrDefault(piece.cell(), List.of()))),
+                  () ->
+                      hedger.fetchPiece(
+                          addressesOfCell.getOrDefault(piece.cell(), List.of()),
+                          addresses -> fetchPiece(piece, addresses))),
           table -> {
             joiner.appendTable(table.buffer(), table.sizeBytes());
             pieceReader.releaseBuffer(table);
@@ -71,16 +73,11 @@ final class ExportDownloader {
     }
   }
 
-  private PieceReader.Piece fetchPiece(ExportPiece piece, List<String> holders) {
-    List<String> addresses = balancer.startCall(holders);
-    try {
-      PieceReader.Piece content =
-          transport.send(createCall("/export-piece", piece, pieceReader), addresses, 0);
-      largestPieceBytes.accumulateAndGet(content.sizeBytes(), Math::max);
-      return content;
-    } finally {
-      balancer.finishCall(addresses);
-    }
+  private PieceReader.Piece fetchPiece(ExportPiece piece, List<String> addresses) {
+    PieceReader.Piece content =
+        transport.send(createCall("/export-piece", piece, pieceReader), addresses, 0);
+    largestPieceBytes.accumulateAndGet(content.sizeBytes(), Math::max);
+    return content;
   }
 
   private <T> HttpCall<T> createCall(String path, Object body, HttpCall.ResponseReader<T> reader) {

@@ -56,7 +56,7 @@ final class PieceHedger {
               completions.submit(() -> fetcher.apply(addresses.subList(1, addresses.size()))));
         }
       }
-      if (attempts.indexOf(winner) > 0) {
+      if (!attempts.getFirst().isDone()) {
         slowAddresses.add(addresses.getFirst());
       }
       recordEnd(startNanos);

@@ -35,8 +35,7 @@ import java.util.stream.IntStream;
  * edges by weight and edge id.
  */
 final class PieceEncoder {
-  private static final PartSource.Decoder<long[]> OWNED_IDS =
-      new PartSource.Decoder<>(Cell::decodeOwnedIds, ids -> 8L * ids.length);
+  private record IdsKey(int cellIndex) implements PartSource.DerivedKey<long[]> {}
 
   /** Writes the id of a vertex or a source. */
   private interface IdWriter {
@@ -202,12 +201,21 @@ final class PieceEncoder {
         selection.maxDistance());
   }
 
+  private long[] getVertexIds() {
+    return result
+        .cells()
+        .getDerived(
+            new IdsKey(piece.cell()),
+            () -> Cell.readVertexIds(result.cells(), piece.cell()),
+            ids -> 8L * ids.length);
+  }
+
   private IntUnaryOperator measureVertexIds() {
     VertexResolver.NameSource names = result.names();
     if (names != null) {
       return names.getNames(piece.cell())::getLength;
     }
-    long[] ids = result.cells().getDecoded(piece.cell(), OWNED_IDS);
+    long[] ids = getVertexIds();
     // A bit is 77/256 of a decimal digit, rounded down.
     return vertex -> 1 + (Long.SIZE - Long.numberOfLeadingZeros(ids[vertex])) * 77 / 256;
   }
@@ -269,8 +277,7 @@ final class PieceEncoder {
     if (sources.length == 0 || vertices.length == 0) {
       return;
     }
-    IdWriter vertexIds =
-        createVertexWriter(() -> result.cells().getDecoded(piece.cell(), OWNED_IDS));
+    IdWriter vertexIds = createVertexWriter(this::getVertexIds);
     IdWriter sourceIds = createSourceWriter(distances.getSpec(), sources);
     if (selection.nearest()) {
       writeNearest(rows, findNearest(selected), vertices, sourceIds, vertexIds);
