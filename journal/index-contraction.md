@@ -106,3 +106,29 @@ A source outside a cell needs only the arcs that are tight for some core vertex:
 Commit 797f5af selects them with one SIMD sweep per 64 core vertices; 78610ef removes it. Half the arcs gave only 10 to
 15% of the sweep's time (1.77 to 1.55 ns in the old order, 1.07 to 0.96 in Kahn's), so the arcs are not its main cost.
 Selection took 9 µs per vertex, which more than 100 depot runs would have to repay.
+
+## Fast first passes
+
+With all 32 hardware threads of an idle host busy, a cell of `transport-26` takes 9 µs per vertex, against 5 alone, and
+the cells are 20 of the build's 28 s. The profile is flat: matrices 26%, priorities 14%, finding shortcuts 10%, building
+the lists 9%, compiling the sweep 8%. Of 2.4 visits per vertex, two are in the first three passes.
+
+The times are medians of CPU-time ratios to the previous code, alternating in one JVM on a busy host, where they vary by
+about 0.05. The input is a cell of `transport-20` with 172,686 vertices, which had 7.50 arcs per vertex. Each row adds to the first.
+
+| Change | Time | Arcs | Kept |
+|---|---|---|---|
+| Lists built by appending and then merged; one flat matrix that starts from the arcs; one loop over a vertex's pairs; a SIMD scan for the next vertex; regions grown without a branch | 0.94 | 7.48 | yes |
+| Two sweeps, backward first | 0.85 | 7.53 | in the first three passes |
+| No test for a tie where fewer than one shortcut in eight has one | 0.93 | 7.53 | in those passes, at one in ten |
+| That, and regions of 128 vertices in three passes | 0.83 | 7.59 | yes |
+| That, with a first threshold of 10 and percentile 85 | 0.82 | 7.75 | no; threshold 6 |
+| Regions of 64 vertices in two passes, without the first row | within the noise | 7.65 | no |
+
+Together: `transport` 0.77 (7.61 arcs), with two weights per row 0.85, `float` 0.81, `raster` 0.71 and `layers` 0.90, with 1 to 2% more
+arcs and no larger core. Wrong guess: that fewer passes would save time in proportion. A higher threshold contracts more
+vertices per visit, but their shortcuts make every later visit dearer.
+
+Pairs with a hub had been counted as ties, because an undirected hub has no matrix row. That happened to switch on exact
+priorities near the top of the hierarchy; correcting only the statistics doubled the core. The estimate now tests such
+a pair from its other end.

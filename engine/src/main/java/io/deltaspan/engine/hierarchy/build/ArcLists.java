@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import java.util.Arrays;
+
 /**
  * One direction of a mutable graph: an unordered list of arcs per vertex, in shared arrays. A full
  * list moves to the end of the arrays; when they are full, all lists are packed in vertex order.
@@ -12,6 +14,10 @@ final class ArcLists {
   final int[] sizes;
   int[] neighbors;
   long[] weights;
+
+  /** The largest size that any list has had. */
+  int maxSize;
+
   private final int[] capacities;
   private final ArcWeights encoding;
   private int usedLength;
@@ -55,7 +61,28 @@ final class ArcLists {
     weights[arc] = weights[last];
   }
 
-  private void append(int vertex, int neighbor, long weight) {
+  /** Keeps the lightest of the arcs that {@link #append} has added between the same vertices. */
+  void mergeParallelArcs() {
+    int[] arcOfNeighbor = new int[sizes.length];
+    Arrays.fill(arcOfNeighbor, -1);
+    for (int vertex = 0; vertex < sizes.length; vertex++) {
+      int start = starts[vertex];
+      int keptEnd = start;
+      for (int arc = start; arc < start + sizes[vertex]; arc++) {
+        int earlier = arcOfNeighbor[neighbors[arc]];
+        if (earlier >= start) {
+          weights[earlier] = encoding.selectMinimum(weights[earlier], weights[arc]);
+        } else {
+          arcOfNeighbor[neighbors[arc]] = keptEnd;
+          neighbors[keptEnd] = neighbors[arc];
+          weights[keptEnd++] = weights[arc];
+        }
+      }
+      sizes[vertex] = keptEnd - start;
+    }
+  }
+
+  void append(int vertex, int neighbor, long weight) {
     int size = sizes[vertex];
     if (size == capacities[vertex]) {
       int capacity = size + size / 2 + SPARE_CAPACITY;
@@ -70,7 +97,7 @@ final class ArcLists {
     }
     neighbors[starts[vertex] + size] = neighbor;
     weights[starts[vertex] + size] = weight;
-    sizes[vertex]++;
+    maxSize = Math.max(maxSize, ++sizes[vertex]);
   }
 
   private void pack(int extraLength) {

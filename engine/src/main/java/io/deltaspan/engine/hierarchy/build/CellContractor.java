@@ -29,8 +29,16 @@ public final class CellContractor {
   private static final int BLOCKED = Integer.MAX_VALUE;
 
   private static final int CONTRACTED = Integer.MIN_VALUE;
-  private static final int FIRST_THRESHOLD = 4;
+  private static final int FIRST_THRESHOLD = 6;
   private static final int THRESHOLD_PERCENTILE = 70;
+
+  /**
+   * The first passes over a sparse graph take most of the time, and their witnesses are short. They
+   * use half the region, one sweep less, and no test for rare ties (journal/index-contraction.md).
+   */
+  private static final int MAX_FAST_PASS_COUNT = 3;
+
+  private static final int MAX_FAST_PASS_DEGREE = 10;
 
   /** The fraction by which a pass over the whole cell must shrink it; less for a cheaper pass. */
   private static final double MIN_SHRINKAGE = 0.05;
@@ -58,6 +66,9 @@ public final class CellContractor {
 
   /** Marks the vertices that the current pass has yet to visit. */
   private final boolean[] pending;
+
+  /** The priorities of a region's candidates, in an array of their own for a fast scan. */
+  private final int[] candidatePriorities = new int[Region.MAX_SIZE];
 
   private CellContractor(
       CoreCell cell,
@@ -108,7 +119,9 @@ public final class CellContractor {
     int[] candidates = selectCandidates(remaining);
     for (int pass = 0; ; pass++) {
       int visitedCount = candidates.length;
-      runPass(candidates, threshold);
+      long maxFastCost =
+          (VERTEX_COST + (long) graph.directions.length * MAX_FAST_PASS_DEGREE) * remaining.length;
+      runPass(candidates, threshold, pass < MAX_FAST_PASS_COUNT && cost <= maxFastCost);
       remaining =
           Arrays.stream(remaining).filter(vertex -> priorities[vertex] != CONTRACTED).toArray();
       int[] open =
@@ -144,7 +157,8 @@ public final class CellContractor {
         .toArray();
   }
 
-  private void runPass(int[] candidates, int threshold) {
+  private void runPass(int[] candidates, int threshold, boolean isFast) {
+    finder.skipsRareTies = isFast;
     for (int vertex : candidates) {
       pending[vertex] = graph.countEdges(vertex) < Region.MAX_SIZE / 2;
       priorities[vertex] = BLOCKED;
@@ -152,8 +166,8 @@ public final class CellContractor {
     for (int seed : candidates) {
       if (pending[seed]) {
         checkAborted.run();
-        region.growFrom(seed, pending);
-        matrix.computeBounds(options.sweepCount());
+        region.growFrom(seed, pending, isFast ? Region.MAX_SIZE / 2 : Region.MAX_SIZE);
+        matrix.computeBounds(options.sweepCount() - (isFast ? 1 : 0));
         contractRegion(threshold);
       }
     }
@@ -170,23 +184,21 @@ public final class CellContractor {
     int candidateCount = 0;
     for (int index = 0; index < region.innerCount; index++) {
       if (updatePriority(candidates[index]) <= threshold) {
+        candidatePriorities[candidateCount] = priorities[candidates[index]];
         candidates[candidateCount++] = candidates[index];
       }
     }
     while (candidateCount > 0) {
-      int best = 0;
-      for (int index = 1; index < candidateCount; index++) {
-        if (priorities[candidates[index]] < priorities[candidates[best]]) {
-          best = index;
-        }
-      }
+      int best = MinPlusKernel.findMinimum(candidatePriorities, candidateCount);
       int vertex = candidates[best];
       if (!stale[vertex]) {
         contractVertex(vertex);
       } else if (updatePriority(vertex) <= threshold) {
+        candidatePriorities[best] = priorities[vertex];
         continue;
       }
       candidates[best] = candidates[--candidateCount];
+      candidatePriorities[best] = candidatePriorities[candidateCount];
     }
   }
 
@@ -206,7 +218,7 @@ public final class CellContractor {
     int addedCount =
         finder.tiesCommon
             ? finder.countShortcuts(vertex, maxAddedCount)
-            : finder.estimateShortcuts(vertex);
+            : finder.estimateShortcuts(vertex, maxAddedCount);
     return addedCount > maxAddedCount ? BLOCKED : 2 * addedCount - removedCount + levels[vertex];
   }
 

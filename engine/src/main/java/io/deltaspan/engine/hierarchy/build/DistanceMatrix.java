@@ -13,6 +13,17 @@ import java.util.Arrays;
 final class DistanceMatrix {
   private static final int WIDTH = MinPlusKernel.BLOCK_WIDTH;
 
+  /** All pairs of a smaller index and, from bit 8, a larger one, in the order of the larger. */
+  private static final char[] PAIRS = new char[Region.MAX_SIZE * Region.MAX_SIZE / 2];
+
+  static {
+    for (int second = 1, pair = 0; second < Region.MAX_SIZE; second++) {
+      for (int first = 0; first < second; first++) {
+        PAIRS[pair++] = (char) (second << 8 | first);
+      }
+    }
+  }
+
   /** Two entries can be added without overflow. */
   private static final int INFINITY = (1 << 30) - 1;
 
@@ -44,8 +55,10 @@ final class DistanceMatrix {
 
   private final RemainingGraph graph;
   private final Region region;
-  private final int[][] blocks =
-      new int[Math.ceilDiv(Region.MAX_SIZE, WIDTH)][Region.MAX_SIZE * WIDTH];
+
+  /** Blocks of {@link #WIDTH} columns, each with all rows. */
+  private final int[] entries = new int[Region.MAX_SIZE * Region.MAX_SIZE];
+
   private final int[] arcOffsets = new int[arcWeights.length];
   private final boolean pooled;
   private int shift;
@@ -59,8 +72,47 @@ final class DistanceMatrix {
 
   /** Returns an upper bound on the distance in units, or {@code UNREACHABLE}. */
   long getBound(int row, int column) {
-    int entry = blocks[column / WIDTH][row * WIDTH + (column & (WIDTH - 1))];
+    int entry = entries[row * WIDTH + locateColumn(column)];
     return entry == INFINITY ? WeightFormat.UNREACHABLE : entry;
+  }
+
+  /** Returns the offset of a column's entry in the first row. */
+  static int locateColumn(int column) {
+    return (column & -WIDTH) * Region.MAX_SIZE + (column & (WIDTH - 1));
+  }
+
+  /**
+   * Counts the entries of {@code row}, at the columns' offsets, that are at least {@code units}
+   * plus the columns' own.
+   */
+  int countUnbeaten(int row, int units, int[] columnOffsets, int[] columnUnits, int columnCount) {
+    int count = 0;
+    for (int index = 0; index < columnCount; index++) {
+      count +=
+          (units + columnUnits[index] - 1 - entries[row * WIDTH + columnOffsets[index]]) >>> 31;
+    }
+    return count;
+  }
+
+  /** Counts like {@link #countUnbeaten} for all pairs of {@code count} vertices, in one loop. */
+  int countUnbeatenPairs(int[] rows, int[] columnOffsets, int[] units, int count) {
+    int unbeatenCount = 0;
+    for (int pair = 0, end = count * (count - 1) / 2; pair < end; pair++) {
+      int first = PAIRS[pair] & 0xff;
+      int second = PAIRS[pair] >> 8;
+      unbeatenCount +=
+          (units[first] + units[second] - 1 - entries[rows[first] * WIDTH + columnOffsets[second]])
+              >>> 31;
+    }
+    return unbeatenCount;
+  }
+
+  /**
+   * Returns a lower bound on {@code weight} in units, of which two add up to at most an absent
+   * entry.
+   */
+  int scaleDownToInt(long weight) {
+    return (int) Math.min(INFINITY / 2, scaleDown(weight));
   }
 
   /** Returns a lower bound on {@code weight} in units. */
@@ -97,19 +149,32 @@ final class DistanceMatrix {
     for (int arc = 0; arc < arcStarts[rowCount]; arc++) {
       arcUnits[arc] = (int) Math.min(INFINITY, scaleUp(arcWeights[arc]));
     }
-    for (int firstColumn = 0; firstColumn < region.size; firstColumn += WIDTH) {
-      int[] block = blocks[firstColumn / WIDTH];
-      Arrays.fill(block, 0, rowCount * WIDTH, INFINITY);
-      for (int column = firstColumn;
-          column < Math.min(region.size, firstColumn + WIDTH);
-          column++) {
-        block[column * WIDTH + column - firstColumn] = 0;
+    for (int firstColumn = 0; firstColumn < rowCount; firstColumn += WIDTH) {
+      Arrays.fill(
+          entries,
+          locateColumn(firstColumn),
+          locateColumn(firstColumn) + rowCount * WIDTH,
+          INFINITY);
+    }
+    // The arcs themselves are nearly as good a start as the result of one sweep.
+    for (int row = 0; row < rowCount; row++) {
+      for (int arc = arcStarts[row]; arc < arcStarts[row + 1]; arc++) {
+        entries[row * WIDTH + locateColumn(getTargetRow(arc))] = arcUnits[arc];
       }
+      entries[row * WIDTH + locateColumn(row)] = 0;
+    }
+    for (int firstColumn = 0; firstColumn < rowCount; firstColumn += WIDTH) {
       for (int sweep = 0; sweep < sweepCount; sweep++) {
         for (int step = 0; step < rowCount; step++) {
-          int row = sweep % 2 == 0 ? step : rowCount - 1 - step;
+          int row = (sweepCount - sweep) % 2 == 1 ? step : rowCount - 1 - step;
           MinPlusKernel.relaxRow(
-              block, row * WIDTH, arcOffsets, arcUnits, arcStarts[row], arcStarts[row + 1]);
+              entries,
+              locateColumn(firstColumn),
+              row * WIDTH,
+              arcOffsets,
+              arcUnits,
+              arcStarts[row],
+              arcStarts[row + 1]);
         }
       }
     }

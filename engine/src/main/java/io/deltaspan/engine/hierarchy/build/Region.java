@@ -13,7 +13,7 @@ final class Region {
   /** The index in {@link #vertices} of each vertex of the graph; negative outside the region. */
   final int[] indexes;
 
-  final int[] vertices = new int[MAX_SIZE];
+  final int[] vertices = new int[MAX_SIZE + 1];
   int size;
   final int[] innerVertices = new int[MAX_SIZE];
   int innerCount;
@@ -30,7 +30,7 @@ final class Region {
    * Grows a new region breadth-first from {@code seed}. Its inner vertices are taken from {@code
    * pending}, and cleared there.
    */
-  void growFrom(int seed, boolean[] pending) {
+  void growFrom(int seed, boolean[] pending, int maxSize) {
     for (int index = 0; index < size; index++) {
       indexes[vertices[index]] = ABSENT;
     }
@@ -39,7 +39,7 @@ final class Region {
     addVertex(seed);
     for (int index = 0; index < size; index++) {
       int vertex = vertices[index];
-      if (pending[vertex] && hasRoomForNeighbors(vertex)) {
+      if (pending[vertex] && (index == 0 || hasRoomForNeighbors(vertex, maxSize))) {
         pending[vertex] = false;
         innerVertices[innerCount++] = vertex;
         for (ArcLists lists : graph.directions) {
@@ -54,8 +54,8 @@ final class Region {
     vertices[size++] = vertex;
   }
 
-  private boolean hasRoomForNeighbors(int vertex) {
-    if (size + graph.countEdges(vertex) <= MAX_SIZE) {
+  private boolean hasRoomForNeighbors(int vertex, int maxSize) {
+    if (size + graph.countEdges(vertex) <= maxSize) {
       return true;
     }
     int absentCount = 0;
@@ -64,14 +64,19 @@ final class Region {
         absentCount += indexes[lists.neighbors[arc]] >>> 31;
       }
     }
-    return size + absentCount <= MAX_SIZE;
+    return size + absentCount <= maxSize;
   }
 
   private void addNeighbors(ArcLists lists, int vertex) {
+    int count = size;
     for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
-      if (indexes[lists.neighbors[arc]] < 0) {
-        addVertex(lists.neighbors[arc]);
-      }
+      // Without a branch, since a third of the neighbors are absent.
+      int neighbor = lists.neighbors[arc];
+      int index = indexes[neighbor];
+      vertices[count] = neighbor;
+      indexes[neighbor] = index + ((count + 1) & (index >> 31));
+      count += index >>> 31;
     }
+    size = count;
   }
 }

@@ -64,8 +64,24 @@ final class RemainingGraph {
       if (Math.max(sources[edge], targets[edge]) >= vertexCount) {
         putFixedEdge(sources[edge], targets[edge], weights.encodeWeight(cell.weights(), edge));
       } else if (sources[edge] != targets[edge]) {
-        putEdge(sources[edge], targets[edge], weights.encodeWeight(cell.weights(), edge));
+        appendEdge(sources[edge], targets[edge], weights.encodeWeight(cell.weights(), edge));
       }
+    }
+    for (ArcLists lists : directions) {
+      lists.mergeParallelArcs();
+    }
+  }
+
+  /** The edges are in no local order, so a search of the lists would wait for each cache miss. */
+  private void appendEdge(int source, int target, long weight) {
+    if (terminal[source] && terminal[target]) {
+      putFixedEdge(source, target, weight);
+    }
+    if (!terminal[source]) {
+      outArcs.append(source, target, weight);
+    }
+    if (!terminal[target]) {
+      inArcs.append(target, source, weight);
     }
   }
 
@@ -76,6 +92,9 @@ final class RemainingGraph {
 
   /** Tests whether a shortcut around {@code vertex} could extend a list that is too long. */
   boolean hasFullNeighbor(int vertex) {
+    if (Math.max(outArcs.maxSize, inArcs.maxSize) <= MAX_LIST_SIZE) {
+      return false;
+    }
     for (ArcLists lists : directions) {
       int[] reverseSizes = getReverse(lists).sizes;
       for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {

@@ -20,11 +20,18 @@ final class WitnessFinder {
   /** Ties are common if they are the only witness of one in this many pairs that need a test. */
   private static final int PAIRS_PER_TIE = 5;
 
+  private static final int PAIRS_PER_RARE_TIE = 10;
+
   /**
    * Whether pruning and priorities should test for ties. That scans an arc list per pair, and pays
-   * only where ties are common. Shortcuts are always tested, and provide the statistics.
+   * only where ties are common. One vertex per region is always tested, for the statistics.
    */
   boolean tiesCommon;
+
+  boolean skipsRareTies;
+
+  /** Whether shortcuts are added without a test for ties, which would save few of them. */
+  private boolean tiesRare;
 
   private long testedPairCount;
   private long tiedPairCount;
@@ -39,6 +46,11 @@ final class WitnessFinder {
 
   private final long[] outUnits = new long[Region.MAX_SIZE];
 
+  /** The same for an estimate: the offset of the column, and a weight that is clamped. */
+  private final int[] outOffsets = new int[Region.MAX_SIZE];
+
+  private final int[] clampedOutUnits = new int[Region.MAX_SIZE];
+
   WitnessFinder(RemainingGraph graph, Region region, DistanceMatrix matrix) {
     this.graph = graph;
     this.indexes = region.indexes;
@@ -48,10 +60,11 @@ final class WitnessFinder {
 
   /** Updates {@link #tiesCommon} from the last regions and from one vertex of the new one. */
   void beginRegion(int sampleVertex) {
-    testedPairCount /= 2;
-    tiedPairCount /= 2;
+    testedPairCount -= testedPairCount / 4;
+    tiedPairCount -= tiedPairCount / 4;
     countShortcuts(sampleVertex, graph.countEdges(sampleVertex));
     tiesCommon = PAIRS_PER_TIE * tiedPairCount > testedPairCount;
+    tiesRare = skipsRareTies && PAIRS_PER_RARE_TIE * tiedPairCount < testedPairCount;
   }
 
   /** Removes the arcs of {@code vertex} that have a witness. */
@@ -72,34 +85,53 @@ final class WitnessFinder {
   }
 
   /** Returns the number of neighbor pairs of {@code vertex} without a strictly shorter path. */
-  int estimateShortcuts(int vertex) {
+  int estimateShortcuts(int vertex, long maxCount) {
     ArcLists in = graph.inArcs;
-    int outCount = scaleOutArcs(vertex);
+    ArcLists out = graph.outArcs;
+    int outCount = out.sizes[vertex];
+    int terminalCount = 0;
+    for (int start = out.starts[vertex], arc = start; arc < start + outCount; arc++) {
+      // Terminals come last, since an undirected one has only a column.
+      boolean isTerminal = graph.terminal[out.neighbors[arc]];
+      int index = isTerminal ? outCount - 1 - terminalCount : arc - start - terminalCount;
+      terminalCount += isTerminal ? 1 : 0;
+      outColumns[index] = indexes[out.neighbors[arc]];
+      outOffsets[index] = DistanceMatrix.locateColumn(outColumns[index]);
+      clampedOutUnits[index] = matrix.scaleDownToInt(out.weights[arc]);
+    }
+    // A shortcut between terminals may exist already, which the matrix does not show.
+    if (terminalCount > (graph.directed ? 0 : 1)) {
+      return scanPairs(vertex, maxCount, false, false);
+    }
+    if (!graph.directed) {
+      return matrix.countUnbeatenPairs(outColumns, outOffsets, clampedOutUnits, outCount);
+    }
     int count = 0;
-    for (int inIndex = 0; inIndex < in.sizes[vertex]; inIndex++) {
-      int row = indexes[in.neighbors[in.starts[vertex] + inIndex]];
-      long inUnits = matrix.scaleDown(in.weights[in.starts[vertex] + inIndex]);
-      for (int outIndex = graph.directed ? 0 : inIndex + 1; outIndex < outCount; outIndex++) {
-        long units = inUnits + outUnits[outIndex];
-        count += (int) (~(matrix.getBound(row, outColumns[outIndex]) - units) >>> 63);
-      }
+    for (int arc = in.starts[vertex], end = arc + in.sizes[vertex]; arc < end; arc++) {
+      count +=
+          matrix.countUnbeaten(
+              indexes[in.neighbors[arc]],
+              matrix.scaleDownToInt(in.weights[arc]),
+              outOffsets,
+              clampedOutUnits,
+              outCount);
     }
     return count;
   }
 
   /** Returns the number of edges that the shortcuts add, or any number above {@code maxCount}. */
   int countShortcuts(int vertex, long maxCount) {
-    return scanPairs(vertex, maxCount, false);
+    return scanPairs(vertex, maxCount, true, false);
   }
 
   /** Returns the shortcuts that replace {@code vertex}, in a list that the next call reuses. */
   EdgeList findShortcuts(int vertex) {
     shortcuts.size = 0;
-    scanPairs(vertex, Long.MAX_VALUE, true);
+    scanPairs(vertex, Long.MAX_VALUE, !tiesRare, true);
     return shortcuts;
   }
 
-  private int scanPairs(int vertex, long maxNewCount, boolean collect) {
+  private int scanPairs(int vertex, long maxNewCount, boolean testsTies, boolean collect) {
     ArcLists in = graph.inArcs;
     ArcLists out = graph.outArcs;
     int outCount = scaleOutArcs(vertex);
@@ -108,9 +140,13 @@ final class WitnessFinder {
       int source = in.neighbors[in.starts[vertex] + inIndex];
       long inWeight = in.weights[in.starts[vertex] + inIndex];
       long inUnits = matrix.scaleDown(inWeight);
+      // The row of an undirected terminal is empty, so its pairs are tested from their other end.
+      boolean isReversed = !graph.directed && graph.terminal[source];
+      int row = indexes[source];
       for (int outIndex = graph.directed ? 0 : inIndex + 1; outIndex < outCount; outIndex++) {
         long units = DistanceLayout.FIXED_POINT.add(inUnits, outUnits[outIndex]);
-        if (matrix.getBound(indexes[source], outColumns[outIndex]) < units) {
+        int column = outColumns[outIndex];
+        if ((isReversed ? matrix.getBound(column, row) : matrix.getBound(row, column)) < units) {
           continue;
         }
         int target = out.neighbors[out.starts[vertex] + outIndex];
@@ -118,8 +154,14 @@ final class WitnessFinder {
         if (source == target) {
           continue;
         }
-        testedPairCount++;
-        if (hasWitness(source, target, vertex, inWeight, outWeight, units)) {
+        testedPairCount += testsTies ? 1 : 0;
+        if (testsTies
+            && hasDetour(
+                isReversed ? target : source,
+                isReversed ? source : target,
+                vertex,
+                inWeight,
+                outWeight)) {
           tiedPairCount++;
         } else {
           if (collect) {
@@ -142,15 +184,6 @@ final class WitnessFinder {
       outUnits[index] = matrix.scaleDown(out.weights[out.starts[vertex] + index]);
     }
     return out.sizes[vertex];
-  }
-
-  private boolean hasWitness(
-      int source, int target, int avoided, long first, long second, long units) {
-    if (!graph.directed && graph.terminal[source]) {
-      return matrix.getBound(indexes[target], indexes[source]) < units
-          || hasDetour(target, source, avoided, first, second);
-    }
-    return hasDetour(source, target, avoided, first, second);
   }
 
   /**
