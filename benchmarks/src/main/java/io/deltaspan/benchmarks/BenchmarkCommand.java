@@ -57,7 +57,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
       paramLabel = "JOB",
       defaultValue = "depots,one-source,mst",
       description =
-          "Any of depots, reads, tables, export, one-source, no-index, mst, analysts, priority, concurrent, kill-worker, kill-leader (default: ${DEFAULT-VALUE}).")
+          "Any of depots, reads, tables, export, one-source, no-index, mst, analysts, priority, concurrent, pause-worker, pause-leader, kill-worker, kill-leader (default: ${DEFAULT-VALUE}).")
   List<Scenario> requestedScenarios;
 
   @Option(

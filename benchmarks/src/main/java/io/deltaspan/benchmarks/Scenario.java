@@ -15,6 +15,8 @@ enum Scenario {
   ANALYSTS,
   PRIORITY,
   CONCURRENT,
+  PAUSE_WORKER,
+  PAUSE_LEADER,
   KILL_WORKER,
   KILL_LEADER;
 
@@ -35,7 +37,16 @@ enum Scenario {
         || this == CONCURRENT
         || this == TABLES
         || this == EXPORT
+        || pausesMachine()
         || this == KILL_WORKER
         || this == KILL_LEADER;
+  }
+
+  boolean pausesMachine() {
+    return this == PAUSE_WORKER || this == PAUSE_LEADER;
+  }
+
+  boolean affectsLeader() {
+    return this == PAUSE_LEADER || this == KILL_LEADER;
   }
 }

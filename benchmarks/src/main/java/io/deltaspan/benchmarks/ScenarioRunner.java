@@ -88,7 +88,8 @@ final class ScenarioRunner {
       case MST ->
           checker.checkForest(
               client, timeJob(scenario, () -> client.submitMst(new MstRequest(Workload.SNAPSHOT))));
-      case KILL_WORKER, KILL_LEADER -> timeWithMachineLoss(scenario, sources, delta);
+      case PAUSE_WORKER, PAUSE_LEADER, KILL_WORKER, KILL_LEADER ->
+          timeWithMachineLoss(scenario, sources, delta);
       case DEPOTS, ONE_SOURCE, NO_INDEX -> {
         SsspRequest request =
             new SsspRequest(Workload.SNAPSHOT, sources, delta, scenario == Scenario.NO_INDEX);
@@ -111,8 +112,9 @@ final class ScenarioRunner {
   }
 
   /**
-   * Kills a machine after half of the latest fault-free time, and restores it after the job. A job
-   * that completes before the kill is a fault-free run, so the scenario is repeated with its time.
+   * Kills or pauses a machine after half of the latest fault-free time, and restores it after the
+   * job. A job that completes before the kill is a fault-free run, so the scenario is repeated with
+   * its time.
    */
   private void timeWithMachineLoss(
       Scenario scenario, List<String> sources, @Nullable String delta) {
@@ -121,9 +123,7 @@ final class ScenarioRunner {
         nodes.stream().filter(ClusterStatus.Node::leader).findFirst().orElseThrow().machine();
     List<LocalNode> candidates =
         cluster.getNodes().stream()
-            .filter(
-                node ->
-                    node.getMachine().equals(leaderMachine) == (scenario == Scenario.KILL_LEADER))
+            .filter(node -> node.getMachine().equals(leaderMachine) == scenario.affectsLeader())
             .toList();
     String machine = candidates.getLast().getMachine();
     List<LocalNode> killedNodes =
@@ -135,7 +135,9 @@ final class ScenarioRunner {
         CompletableFuture.runAsync(
             () -> {
               if (decided.compareAndSet(false, true)) {
-                killedNodes.parallelStream().forEach(LocalNode::kill);
+                killedNodes.parallelStream()
+                    .forEach(
+                        scenario.pausesMachine() ? node -> node.setPaused(true) : LocalNode::kill);
               }
             },
             CompletableFuture.delayedExecutor(
@@ -151,6 +153,9 @@ final class ScenarioRunner {
     }
     measurements.addJob(scenario.getLabel(), seconds, job);
     Futures.awaitResult(kill);
+    if (scenario.pausesMachine()) {
+      killedNodes.forEach(node -> node.setPaused(false));
+    }
     cluster.start();
     if (!Polling.waitUntil(
         REPAIR_TIMEOUT, () -> client.getClusterStatus().underReplicatedCount() == 0)) {

@@ -1,6 +1,7 @@
 package io.deltaspan.control;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * The intervals and bounds of the control plane. Tests shorten them.
@@ -14,6 +15,7 @@ import java.time.Duration;
  * @param maxRetryDelay the limit of the exponential delay between failed attempts
  * @param exclusionDuration how long a failed link or a slow node is first avoided
  * @param inventoryInterval the maximum age of a node's inventory and garbage collection
+ * @param nanoClock the monotonic clock on which the leader measures its jobs' and repairs' bounds
  */
 public record ControlTimings(
     Duration probeInterval,
@@ -24,7 +26,8 @@ public record ControlTimings(
     Duration stallTimeout,
     Duration maxRetryDelay,
     Duration exclusionDuration,
-    Duration inventoryInterval) {
+    Duration inventoryInterval,
+    LongSupplier nanoClock) {
   public static final ControlTimings DEFAULT =
       new ControlTimings(
           Duration.ofMillis(200),
@@ -35,7 +38,12 @@ public record ControlTimings(
           Duration.ofMinutes(10),
           Duration.ofSeconds(2),
           Duration.ofSeconds(30),
-          Duration.ofMinutes(1));
+          Duration.ofMinutes(1),
+          System::nanoTime);
+
+  public long getNanos() {
+    return nanoClock.getAsLong();
+  }
 
   /** Lengthens the timeouts that a busy node could exceed, the probe interval and exclusions. */
   public ControlTimings scaleBy(int factor) {
@@ -48,6 +56,7 @@ public record ControlTimings(
         stallTimeout,
         maxRetryDelay,
         exclusionDuration.multipliedBy(factor),
-        inventoryInterval.multipliedBy(factor));
+        inventoryInterval.multipliedBy(factor),
+        nanoClock);
   }
 }

@@ -189,7 +189,8 @@ class FaultToleranceTest {
             Duration.ofDays(1),
             TIMINGS.maxRetryDelay(),
             TIMINGS.exclusionDuration(),
-            TIMINGS.inventoryInterval()));
+            TIMINGS.inventoryInterval(),
+            System::nanoTime));
     AtomicBoolean lost = new AtomicBoolean();
     CompletableFuture<Void> testEnd = new CompletableFuture<>();
     cluster.network.setDeliveryHook(
@@ -269,7 +270,8 @@ class FaultToleranceTest {
             second,
             TIMINGS.maxRetryDelay(),
             TIMINGS.exclusionDuration(),
-            TIMINGS.inventoryInterval()));
+            TIMINGS.inventoryInterval(),
+            System::nanoTime));
     cluster.setHook(new StepGate(assignment -> assignment.job().request().kind() == JobKind.LOAD));
     assertThat(cluster.runJob(createLoad("rail", null)).failure().message())
         .contains("no node reported progress");

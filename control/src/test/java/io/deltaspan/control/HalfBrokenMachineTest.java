@@ -46,7 +46,8 @@ class HalfBrokenMachineTest {
             usual.stallTimeout(),
             usual.maxRetryDelay(),
             Duration.ofSeconds(2),
-            usual.inventoryInterval());
+            usual.inventoryInterval(),
+            System::nanoTime);
     cluster = TestCluster.start(directory, CLUSTER_SIZE, 2, timings);
     snapshot = cluster.loadSnapshot("roads");
     leader = cluster.getLeaderIndex();

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -37,8 +38,10 @@ class TaskStageTest {
 
   private static final int NODE_COUNT = 6;
 
+  private final AtomicLong clockOffsetNanos = new AtomicLong();
+
   /** No node is declared down for its silence, so a stage that waited for that would time out. */
-  private static final ControlTimings TIMINGS =
+  private final ControlTimings timings =
       new ControlTimings(
           Duration.ofMillis(50),
           Duration.ofMinutes(10),
@@ -48,7 +51,8 @@ class TaskStageTest {
           Duration.ofMinutes(10),
           Duration.ofMillis(20),
           Duration.ofSeconds(60),
-          Duration.ofSeconds(2));
+          Duration.ofSeconds(2),
+          () -> System.nanoTime() + clockOffsetNanos.get());
 
   private final List<Run> runs = new CopyOnWriteArrayList<>();
   private final Set<Long> stageIds = ConcurrentHashMap.newKeySet();
@@ -58,7 +62,7 @@ class TaskStageTest {
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, NODE_COUNT, 2, TIMINGS);
+    cluster = TestCluster.start(directory, NODE_COUNT, 2, timings);
     snapshot = cluster.loadSnapshot("roads");
     setHook((_, _, _, _) -> {});
   }
@@ -168,6 +172,20 @@ class TaskStageTest {
     JobRecord failed = cluster.awaitJob(submitJob());
     assertThat(failed.state()).isEqualTo(JobState.FAILED);
     assertThat(failed.failure().code()).isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void failsTheJobAfterThreeStagesWithoutProgress() {
+    setHook((_, _, _, context) -> awaitCondition(context, released::get));
+    JobRecord job = submitJob();
+    for (int stageCount = 1; stageCount <= 3; stageCount++) {
+      int expectedCount = stageCount;
+      waitUntil("the next stage runs", () -> stageIds.size() == expectedCount);
+      clockOffsetNanos.addAndGet(timings.stallTimeout().toNanos());
+    }
+    assertThat(cluster.awaitJob(job).failure())
+        .isEqualTo(
+            new JobRecord.Failure(ErrorCode.UNAVAILABLE, "no node reported progress for 600 s"));
   }
 
   @Test

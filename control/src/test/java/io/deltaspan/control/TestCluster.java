@@ -54,7 +54,8 @@ final class TestCluster implements AutoCloseable {
           Duration.ofSeconds(60),
           Duration.ofMillis(20),
           Duration.ofSeconds(60),
-          Duration.ofSeconds(2));
+          Duration.ofSeconds(2),
+          System::nanoTime);
 
   final MemoryNetwork network = new MemoryNetwork();
   private final Path directory;

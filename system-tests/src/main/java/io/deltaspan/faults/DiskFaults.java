@@ -109,9 +109,9 @@ final class DiskFaults {
 
   /** Fails every file write of the process, the Raft log's included, while {@code action} runs. */
   static void runWithFullDisk(LocalNode node, Runnable action) {
-    FaultyCluster.runCommand(node, "prlimit --fsize=0: --pid");
+    node.runProcessCommand("prlimit --fsize=0: --pid");
     action.run();
-    FaultyCluster.runCommand(node, "prlimit --fsize=unlimited: --pid");
+    node.runProcessCommand("prlimit --fsize=unlimited: --pid");
   }
 
   /** Replaces the blob directory by a regular file while {@code action} runs. */
@@ -120,15 +120,15 @@ final class DiskFaults {
     Path hiddenDirectory = directory.resolveSibling("blobs.hidden");
     try {
       // The node is paused, since it would recreate a missing directory.
-      FaultyCluster.sendSignal(node, "STOP");
+      node.setPaused(true);
       Files.move(Files.createDirectories(directory), hiddenDirectory);
       Files.createFile(directory);
-      FaultyCluster.sendSignal(node, "CONT");
+      node.setPaused(false);
       action.run();
-      FaultyCluster.sendSignal(node, "STOP");
+      node.setPaused(true);
       Files.delete(directory);
       Files.move(hiddenDirectory, directory);
-      FaultyCluster.sendSignal(node, "CONT");
+      node.setPaused(false);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

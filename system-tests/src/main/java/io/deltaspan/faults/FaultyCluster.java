@@ -124,11 +124,11 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   static void pauseNodes(List<LocalNode> nodes, Runnable action) {
-    nodes.forEach(node -> sendSignal(node, "STOP"));
+    nodes.forEach(node -> node.setPaused(true));
     try {
       action.run();
     } finally {
-      nodes.forEach(node -> sendSignal(node, "CONT"));
+      nodes.forEach(node -> node.setPaused(false));
     }
   }
 
@@ -144,29 +144,6 @@ final class FaultyCluster implements AutoCloseable {
 
   void killAllNodes() {
     cluster.kill();
-  }
-
-  /** Sends {@code signal}, such as STOP or CONT, to the process of {@code node}. */
-  static void sendSignal(LocalNode node, String signal) {
-    runCommand(node, "kill -" + signal);
-  }
-
-  /** Runs {@code command} in a shell, with the process id of {@code node} as its last argument. */
-  static void runCommand(LocalNode node, String command) {
-    long pid =
-        node.findPid()
-            .orElseThrow(
-                () ->
-                    new IllegalStateException(
-                        "node-" + node.getIndex() + " has exited; see " + node.getLogFile()));
-    try {
-      Process process = new ProcessBuilder("sh", "-c", command + " " + pid).start();
-      if (process.onExit().join().exitValue() != 0) {
-        throw new IllegalStateException("'" + command + "' failed for node-" + node.getIndex());
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 
   private synchronized void addLinkRules(List<LinkRule> rules) {

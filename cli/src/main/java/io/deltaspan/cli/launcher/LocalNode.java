@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,6 +153,29 @@ public final class LocalNode {
   /** Sends SIGKILL if {@code force}, otherwise SIGTERM, without waiting. */
   void signalTermination(boolean force) {
     findProcess().ifPresent(force ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+  }
+
+  /** Sends SIGSTOP or SIGCONT. */
+  public void setPaused(boolean paused) {
+    runProcessCommand(paused ? "kill -STOP" : "kill -CONT");
+  }
+
+  /** Runs {@code command} in a shell, with the node's process id as its last argument. */
+  public void runProcessCommand(String command) {
+    long pid =
+        findPid()
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "node-" + index + " has exited; see " + getLogFile()));
+    try {
+      Process process = new ProcessBuilder("sh", "-c", command + " " + pid).start();
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IllegalStateException("'" + command + "' failed for node-" + index);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Sends SIGKILL and waits until the process has exited and released its ports. */

@@ -78,7 +78,7 @@ final class CollectiveRun {
    */
   StepResult runStep(long continuedId) {
     dispatchStep(continuedId);
-    accountedAtNanos = System.nanoTime();
+    accountedAtNanos = context.getNanos();
     JobRecord.Failure failure = awaitOutcomes();
     if (failure != null) {
       services.endStage(artifactId, plan.participants());
@@ -138,7 +138,7 @@ final class CollectiveRun {
   /** Returns null once every participant has a result, or else why the attempt must be aborted. */
   private JobRecord.@Nullable Failure awaitOutcomes() {
     List<?> lastProgress = List.of();
-    long progressedAtNanos = System.nanoTime();
+    long progressedAtNanos = context.getNanos();
     while (true) {
       long seenVersion = context.changes().getVersion();
       boolean complete = hasAllOutcomes();
@@ -151,9 +151,9 @@ final class CollectiveRun {
               .toList();
       if (!progress.equals(lastProgress)) {
         lastProgress = progress;
-        progressedAtNanos = System.nanoTime();
+        progressedAtNanos = context.getNanos();
       }
-      stalled = System.nanoTime() - progressedAtNanos > context.timings().stallTimeout().toNanos();
+      stalled = context.getNanos() - progressedAtNanos > context.timings().stallTimeout().toNanos();
       Optional<String> reason = findAbortReason();
       if (reason.isPresent()) {
         firstFailure.compareAndSet(
@@ -201,9 +201,9 @@ final class CollectiveRun {
                         .membership()
                         .findProgress(plan.participants().get(index).getId(), artifactId)
                         .isPresent())) {
-      accountedAtNanos = System.nanoTime();
+      accountedAtNanos = context.getNanos();
     }
-    return System.nanoTime() - accountedAtNanos
+    return context.getNanos() - accountedAtNanos
         > LOST_CALL_FACTOR * context.timings().probeTimeout().toNanos();
   }
 

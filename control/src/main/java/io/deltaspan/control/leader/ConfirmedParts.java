@@ -105,7 +105,7 @@ record ConfirmedParts(List<PartPlacement> parts, List<Member> nodes, TaskProgram
 
   private static void awaitCalls(
       LeaderContext context, List<CompletableFuture<Confirmation>> calls) {
-    long startNanos = System.nanoTime();
+    long startNanos = context.getNanos();
     Signal answers = new Signal();
     AtomicInteger answerCount = new AtomicInteger();
     for (CompletableFuture<Confirmation> call : calls) {
@@ -121,7 +121,7 @@ record ConfirmedParts(List<PartPlacement> parts, List<Member> nodes, TaskProgram
     answers.waitUntil(
         () -> answerCount.get() == calls.size(),
         Duration.ofNanos(
-            Math.max(toleranceNanos, (MEDIAN_FACTOR - 1) * (System.nanoTime() - startNanos))));
+            Math.max(toleranceNanos, (MEDIAN_FACTOR - 1) * (context.getNanos() - startNanos))));
   }
 
   private static boolean hasLostCopy(CompletableFuture<Confirmation> call) {

@@ -97,7 +97,7 @@ final class InventoryCollector {
   void recordCopyFailure(int nodeId) {
     Failures latest = failures.get(nodeId);
     if (latest == null || hasElapsed(latest.timeNanos(), context.timings().probeTimeout())) {
-      failures.put(nodeId, new Failures(countFailures(nodeId) + 1, System.nanoTime()));
+      failures.put(nodeId, new Failures(countFailures(nodeId) + 1, context.getNanos()));
     }
   }
 
@@ -252,7 +252,7 @@ final class InventoryCollector {
       Inventory inventory = Inventory.compareListing(placements, member.getId(), listing);
       entries.put(
           member.getId(),
-          new Entry(inventory, member.getDiskVersion(), generation, System.nanoTime()));
+          new Entry(inventory, member.getDiskVersion(), generation, context.getNanos()));
       revision.incrementAndGet();
       context.changes().notifyChange();
     } finally {
@@ -272,7 +272,7 @@ final class InventoryCollector {
                 context.timings().probeTimeout()));
   }
 
-  private static boolean hasElapsed(long startNanos, Duration duration) {
-    return System.nanoTime() - startNanos > duration.toNanos();
+  private boolean hasElapsed(long startNanos, Duration duration) {
+    return context.getNanos() - startNanos > duration.toNanos();
   }
 }

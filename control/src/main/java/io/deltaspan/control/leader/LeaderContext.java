@@ -38,6 +38,10 @@ record LeaderContext(
     return baseTimings.scaleBy(endpoint.getTimeoutScale());
   }
 
+  long getNanos() {
+    return baseTimings.getNanos();
+  }
+
   /** Commits {@code command} and returns its response. After {@code UNAVAILABLE} it is in doubt. */
   JsonNode commitCommand(Command command) {
     checkLeading();

@@ -176,7 +176,7 @@ final class Reconciler {
 
   /** Returns the rest of a plan's input, so that an unchanged cluster is not planned again. */
   private List<?> listRevisions() {
-    retryAtNanosByGroup.values().removeIf(retryAtNanos -> System.nanoTime() - retryAtNanos >= 0);
+    retryAtNanosByGroup.values().removeIf(retryAtNanos -> context.getNanos() - retryAtNanos >= 0);
     return List.of(
         context.catalog().getPlacementRevision(),
         inventories.getRevision(),
@@ -256,7 +256,7 @@ final class Reconciler {
   }
 
   private void deferGroup(MoveExecution execution, Duration delay) {
-    retryAtNanosByGroup.put(execution.getMove().group(), System.nanoTime() + delay.toNanos());
+    retryAtNanosByGroup.put(execution.getMove().group(), context.getNanos() + delay.toNanos());
   }
 
   private void commitMoves(List<MoveExecution> executions) {

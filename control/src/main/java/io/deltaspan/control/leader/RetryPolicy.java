@@ -28,16 +28,17 @@ final class RetryPolicy {
   private int stallCount;
   private int dataLossCount;
   private boolean exclusive;
-  private long retryAtNanos = System.nanoTime();
+  private long retryAtNanos;
   private @Nullable String blockage;
   private long blockedSinceNanos;
 
   RetryPolicy(ControlTimings timings) {
     this.timings = timings;
+    retryAtNanos = timings.getNanos();
   }
 
   boolean isDue() {
-    return System.nanoTime() - retryAtNanos >= 0;
+    return timings.getNanos() - retryAtNanos >= 0;
   }
 
   /** Returns whether the step needs all memory, having run out of it with a share. */
@@ -67,7 +68,7 @@ final class RetryPolicy {
 
   /** Records that no attempt can start; returns the job's failure if it has waited long enough. */
   Optional<JobRecord.Failure> recordBlocked(DeltaspanException reason, boolean isPermanent) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = timings.getNanos();
     if (blockage == null) {
       blockedSinceNanos = nowNanos;
     }
@@ -88,7 +89,7 @@ final class RetryPolicy {
     int delayedCount = ++failureCount - IMMEDIATE_RETRIES;
     if (delayedCount > 0 || failure.code() == ErrorCode.DATA_LOST) {
       long delayNanos = FIRST_DELAY.toNanos() << Math.clamp(delayedCount, 0, 16);
-      retryAtNanos = System.nanoTime() + Math.min(delayNanos, timings.maxRetryDelay().toNanos());
+      retryAtNanos = timings.getNanos() + Math.min(delayNanos, timings.maxRetryDelay().toNanos());
     }
     boolean retries =
         switch (failure.code()) {

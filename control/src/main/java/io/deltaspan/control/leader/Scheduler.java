@@ -41,7 +41,7 @@ final class Scheduler {
     /** What one copy of the job's further output takes, as last measured. */
     long remainingDiskBytes;
 
-    long servedAtNanos = System.nanoTime();
+    long servedAtNanos;
     int preemptionCount;
 
     /** Whether the next stage is known to be collective, although the job may have task stages. */
@@ -191,12 +191,13 @@ final class Scheduler {
 
   private Task createTask(JobRecord job) {
     Task task = new Task(++lastTurn, new RetryPolicy(context.timings()));
+    task.servedAtNanos = context.getNanos();
     task.remainingDiskBytes = services.driver().estimateRemainingBytes(job);
     return task;
   }
 
   private List<JobEntry> sortByTurn(List<JobEntry> entries) {
-    long overdueNanos = System.nanoTime() - MAX_PRIORITY_DELAY.toNanos();
+    long overdueNanos = context.getNanos() - MAX_PRIORITY_DELAY.toNanos();
     return entries.stream()
         .sorted(
             Comparator.comparing(
@@ -333,7 +334,7 @@ final class Scheduler {
       return;
     }
     task.turn = ++lastTurn;
-    task.servedAtNanos = System.nanoTime();
+    task.servedAtNanos = context.getNanos();
     userTurns.put(job.request().user(), ++lastTurn);
     if (failure == null) {
       task.retryPolicy = new RetryPolicy(context.timings());

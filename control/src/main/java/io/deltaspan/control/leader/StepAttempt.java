@@ -72,7 +72,7 @@ final class StepAttempt {
   private final String jobId;
   private final JobRequest request;
   private final double memoryShare;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private volatile StepPlanner.Plan plan;
   private volatile Supplier<Optional<JobRecord.Progress>> progressSource = Optional::empty;
   private BooleanSupplier hasStalled = () -> false;
@@ -89,6 +89,7 @@ final class StepAttempt {
   StepAttempt(Services services, JobRecord job, StepPlanner.Plan plan, double memoryShare) {
     this.services = services;
     this.context = services.context();
+    this.startNanos = context.getNanos();
     this.jobId = job.jobId();
     this.request = job.request();
     this.plan = plan;
@@ -296,7 +297,7 @@ final class StepAttempt {
   }
 
   private long getElapsedMillis() {
-    return Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    return Duration.ofNanos(context.getNanos() - startNanos).toMillis();
   }
 
   private JobRecord getJob() {

@@ -50,12 +50,12 @@ final class TaskCoordinator {
   private final Signal answers = new Signal();
   private final TaskPoller poller;
   private final Map<Integer, Rewrite> rewritesByPart = new HashMap<>();
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private volatile double fraction;
   private int progress;
   private int partCountAtStart = -1;
-  private long progressedAtNanos = startNanos;
-  private long busyAtNanos = startNanos;
+  private long progressedAtNanos;
+  private long busyAtNanos;
 
   /**
    * Creates a coordinator that has not contacted any node.
@@ -72,6 +72,9 @@ final class TaskCoordinator {
     this.artifactId = artifactId;
     this.isOpen = isOpen;
     this.reassigner = reassigner;
+    startNanos = context.getNanos();
+    progressedAtNanos = startNanos;
+    busyAtNanos = startNanos;
     poller = new TaskPoller(context, services.membership(), artifactId, answers);
   }
 
@@ -85,7 +88,7 @@ final class TaskCoordinator {
   }
 
   boolean hasStalled() {
-    return System.nanoTime() - progressedAtNanos > context.timings().stallTimeout().toNanos();
+    return context.getNanos() - progressedAtNanos > context.timings().stallTimeout().toNanos();
   }
 
   /** Starts a generation that computes the parts other than {@code finishedParts}. */
@@ -168,7 +171,7 @@ final class TaskCoordinator {
     fraction = Math.max(fraction, ledger.getFraction());
     if (ledger.measureProgress() > progress) {
       progress = ledger.measureProgress();
-      progressedAtNanos = System.nanoTime();
+      progressedAtNanos = context.getNanos();
     }
   }
 
@@ -184,7 +187,7 @@ final class TaskCoordinator {
           ErrorCode.UNAVAILABLE,
           "no node reported progress for " + context.timings().stallTimeout().toSeconds() + " s");
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     if (reports.values().stream().anyMatch(report -> report.activity() == Activity.BUSY)
         || awaitsLateNode(reports.keySet())) {
       busyAtNanos = nowNanos;
@@ -242,7 +245,7 @@ final class TaskCoordinator {
   }
 
   private void requestRewrites(PartLedger ledger, Set<Integer> avoidedIds) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     long deadlineNanos = nowNanos + Math.max(MIN_REWRITE_TIMEOUT.toNanos(), nowNanos - startNanos);
     Map<Integer, List<Integer>> partsByNode = new HashMap<>();
     ledger

@@ -79,10 +79,10 @@ final class TaskPoller {
     synchronized (this) {
       for (Peer peer : peers.values()) {
         if (peer.poll == null
-            && (!peer.hasFailed || System.nanoTime() - peer.sentNanos > wait.toNanos())) {
+            && (!peer.hasFailed || context.getNanos() - peer.sentNanos > wait.toNanos())) {
           Poll poll = createPoll(peer, wait);
           peer.poll = poll;
-          peer.sentNanos = System.nanoTime();
+          peer.sentNanos = context.getNanos();
           sends.add(
               () -> {
                 var _ =
@@ -133,7 +133,7 @@ final class TaskPoller {
     Map<Integer, Member> members = membership.getMembers();
     Duration tolerance =
         TOLERANCE.plusMillis(peers.size() / 2).multipliedBy(context.endpoint().getTimeoutScale());
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     Map<Integer, Report> reports = new TreeMap<>();
     peers.forEach(
         (nodeId, peer) -> {

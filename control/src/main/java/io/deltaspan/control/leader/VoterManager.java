@@ -108,7 +108,7 @@ final class VoterManager {
    * their machine is faulty. A voter gets the replacement delay to recover from a fault.
    */
   private Set<String> findUnwritableAddresses(List<Member> members, List<String> voters) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     long timeoutNanos = REJOIN_DELAY_FACTOR * context.timings().replacementDelay().toNanos();
     List<String> rejoiningAddresses = context.log().getRejoiningAddresses();
     rejoiningSinceNanos.keySet().retainAll(rejoiningAddresses);
