@@ -60,6 +60,23 @@ The times of the plain search are from two sources. `express-24` takes 2.9 ns, a
 5.0 ns. `terminals-24` keeps 53 million arcs and takes 150 ns: its top graph grows faster than the snapshot.
 `flights` pays for a first round that removes 0.3% of its cut edges, about 1.4 µs per vertex.
 
+## More landmarks for the hubs
+
+The edges that pruning leaves on `terminals-23` (2,056 hubs), per vertex, and its CPU time on a busy host. The edges between other vertices are about 3.74.
+
+| Landmarks | 4 | 16 | **128** | 1,024 |
+|---|---|---|---|---|
+| Edges | 3.873 | 3.847 | 3.826 | 3.812 |
+| Seconds | 20 | 21 | 28 | 136 |
+
+The earlier limit on one reduction allowed only 8 landmarks at scale 26. Distances are now reduced in pieces, and a candidate stops at the first
+landmark that beats it. Exact distances between all hubs would gain as much again, in quadratic time.
+
+## Little memory
+
+Pruning was skipped if a worker could not hold the edges of all its cells, which silently left `skips` without a useful index. Such a worker now keeps
+only a bit per edge and the labels, and reads a cell again for each step. The pruned edges are the same.
+
 ## When to build no index
 
 If `skips` and `express` keep only the direction in which each edge is listed, few links have a detour that these searches find: the rounds remove 10% and 37%

@@ -15,9 +15,9 @@ final class CellEdges {
 
   final CellLayout layout;
   final boolean directed;
-  final int[] sources;
-  final int[] targets;
-  final float[] weights;
+  int[] sources = new int[0];
+  int[] targets = new int[0];
+  float[] weights = new float[0];
   int edgeCount;
 
   /** The pruned edges, by index in the cell. */
@@ -32,18 +32,31 @@ final class CellEdges {
     this.directed = directed;
     this.float64 = float64;
     layout = cell.layout();
-    sources = new int[cell.getEdgeCount()];
-    targets = new int[sources.length];
-    weights = new float[sources.length];
-    for (int edge = 0; edge < sources.length; edge++) {
+    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
       int source = cell.edgeSources()[edge];
       int target = cell.edgeTargets()[edge];
-      if (source != target && !isHub(source) && !isHub(target)) {
-        listedEdges.set(edge);
-        sources[edgeCount] = source;
-        targets[edgeCount] = target;
-        weights[edgeCount++] = convertWeight(cell.weights()[edge]);
-      }
+      listedEdges.set(edge, source != target && !isHub(source) && !isHub(target));
+    }
+    restoreEdges(cell);
+  }
+
+  /** Frees the arrays of the edges until {@link #restoreEdges}. */
+  void releaseEdges() {
+    sources = new int[0];
+    targets = new int[0];
+    weights = new float[0];
+  }
+
+  void restoreEdges(Cell cell) {
+    edgeCount = listedEdges.cardinality();
+    sources = new int[edgeCount];
+    targets = new int[edgeCount];
+    weights = new float[edgeCount];
+    for (int position = 0, edge = -1; position < edgeCount; position++) {
+      edge = listedEdges.nextSetBit(edge + 1);
+      sources[position] = cell.edgeSources()[edge];
+      targets[position] = cell.edgeTargets()[edge];
+      weights[position] = convertWeight(cell.weights()[edge]);
     }
   }
 

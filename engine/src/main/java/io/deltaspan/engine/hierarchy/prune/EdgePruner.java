@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Removes edges for which a strictly shorter walk exists. Such an edge is on no shortest path, so
@@ -43,8 +45,8 @@ public final class EdgePruner {
   /** The rounds end unless they have removed this share of the cut edges. */
   private static final double MIN_PRUNED_SHARE = 0.02;
 
-  /** The labels of a vertex, and its share of the halos and ghosts. */
-  private static final int BYTES_PER_VERTEX = 24;
+  /** The labels of a vertex, and its share of the halos, ghosts and hub edges. */
+  private static final int BYTES_PER_VERTEX = 40;
 
   /** The graphs and candidates of the one cell that a worker searches at a time. */
   private static final int SEARCH_BYTES_PER_EDGE = 80;
@@ -53,9 +55,21 @@ public final class EdgePruner {
   private final AssignedSnapshot snapshot;
   private final SortedMap<Integer, CellEdges> cells = new TreeMap<>();
 
-  private EdgePruner(Exchange exchange, AssignedSnapshot snapshot) {
-    this.exchange = exchange;
+  /** Whether the edges of all cells fit the memory. If not, each step reads them again. */
+  private final boolean retainsEdges;
+
+  private EdgePruner(Worker worker, AssignedSnapshot snapshot) {
+    exchange = worker.getExchange();
     this.snapshot = snapshot;
+    SnapshotLayout layout = snapshot.layout();
+    long bytes =
+        (long) SEARCH_BYTES_PER_EDGE * Arrays.stream(layout.cellEdgeCounts()).max().orElse(0);
+    for (int cell : snapshot.getCellsOfRank(exchange.getRank())) {
+      bytes +=
+          (long) CellEdges.BYTES_PER_EDGE * layout.cellEdgeCounts()[cell]
+              + (long) BYTES_PER_VERTEX * layout.cellVertexCounts()[cell];
+    }
+    retainsEdges = bytes <= worker.getMemoryBudgetBytes();
   }
 
   /** Returns whether so many boundary vertices are far more than those of a road network. */
@@ -76,13 +90,14 @@ public final class EdgePruner {
         layout.hubCount() >= MIN_HUB_COUNT);
   }
 
-  /** Prunes nothing unless every worker has the memory for its cells' edges. */
   static Result pruneEdges(
       Worker worker, AssignedSnapshot snapshot, boolean byClusters, boolean byHubs) {
-    EdgePruner pruner = new EdgePruner(worker.getExchange(), snapshot);
-    if (!(byClusters || byHubs) || !pruner.readCells(worker, byHubs)) {
+    if (!byClusters && !byHubs) {
       return new Result(Map.of(), snapshot.layout().boundaryVertexCount());
     }
+    worker.reportProgress("prune", 0);
+    EdgePruner pruner = new EdgePruner(worker, snapshot);
+    pruner.readCells(byHubs);
     if (byClusters) {
       long cutEdgeCount = pruner.countCutEdges();
       for (PruningRound round : PruningRound.SCHEDULE) {
@@ -95,45 +110,40 @@ public final class EdgePruner {
     return pruner.renumberBoundaries();
   }
 
-  /** Collective: reads the cells and prunes the hubs' edges. Returns false if memory is short. */
-  private boolean readCells(Worker worker, boolean byHubs) {
-    worker.reportProgress("prune", 0);
+  /** Collective: reads the cells and prunes the hubs' edges. */
+  private void readCells(boolean byHubs) {
     SnapshotLayout layout = snapshot.layout();
     HubEdgePruner hubPruner = new HubEdgePruner(layout);
-    long maxEdgeCount = Arrays.stream(layout.cellEdgeCounts()).max().orElse(0);
-    long freeBytes = worker.getMemoryBudgetBytes() - SEARCH_BYTES_PER_EDGE * maxEdgeCount;
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
-      if (freeBytes >= 0) {
-        exchange.checkAborted();
-        Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
-        CellEdges edges = new CellEdges(cell, layout.directed(), layout.weightFormat().float64());
-        cells.put(cellIndex, edges);
-        freeBytes -=
-            (long) CellEdges.BYTES_PER_EDGE * cell.getEdgeCount()
-                + (long) BYTES_PER_VERTEX * cell.layout().firstHub()
-                + (byHubs ? hubPruner.addCell(cell, edges) : 0);
+      exchange.checkAborted();
+      Cell cell = readCell(cellIndex);
+      CellEdges edges = new CellEdges(cell, layout.directed(), layout.weightFormat().float64());
+      cells.put(cellIndex, edges);
+      if (!retainsEdges) {
+        edges.releaseEdges();
+      }
+      if (byHubs) {
+        hubPruner.addCell(cell, edges);
       }
     }
-    boolean fits = Reductions.minValue(exchange, freeBytes) >= 0;
-    if (fits && byHubs) {
+    if (byHubs) {
       hubPruner.pruneEdges(exchange);
     }
-    return fits;
+  }
+
+  private Cell readCell(int cellIndex) {
+    return Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
   }
 
   private long countCutEdges() {
-    long count = 0;
-    for (CellEdges edges : cells.values()) {
-      for (int edge = 0; edge < edges.edgeCount; edge++) {
-        count += edges.isCut(edge) ? 1 : 0;
-      }
-    }
-    return Reductions.sumValue(exchange, count);
+    Map<Integer, Long> counts =
+        mapEdges(edges -> IntStream.range(0, edges.edgeCount).filter(edges::isCut).count());
+    return Reductions.sumValue(exchange, counts.values().stream().mapToLong(count -> count).sum());
   }
 
   private void runRound(PruningRound round) {
     Map<Integer, SeedLabels> labels =
-        mapCells(edges -> SeedLabels.growClusters(edges, round.clusterSize()));
+        mapEdges(edges -> SeedLabels.growClusters(edges, round.clusterSize()));
     fetchGhostValues(mapCells(edges -> getOfCell(labels, edges).fromSeed()));
     if (snapshot.layout().directed()) {
       fetchGhostValues(mapCells(edges -> getOfCell(labels, edges).toSeed()));
@@ -142,7 +152,7 @@ public final class EdgePruner {
         edges -> new ClusterGraph(edges, getOfCell(labels, edges));
     Map<Integer, SortedMap<Integer, byte[]>> halos = exchangeHalos(buildGraph);
     pruneEdges(
-        mapCells(
+        mapEdges(
             edges -> {
               List<byte[]> ownHalos = new ArrayList<>(getOfCell(halos, edges).values());
               return buildGraph
@@ -157,8 +167,8 @@ public final class EdgePruner {
     Map<Integer, SortedMap<Integer, byte[]>> halos = mapCells(_ -> new TreeMap<>());
     exchange.exchangeRecords(
         outbox ->
-            cells.forEach(
-                (sender, edges) ->
+            visitEdges(
+                edges ->
                     buildGraph
                         .apply(edges)
                         .encodeHalos()
@@ -167,7 +177,7 @@ public final class EdgePruner {
                                 outbox
                                     .beginRecord(snapshot.rankOfCell()[receiver])
                                     .putVarLong(receiver)
-                                    .putVarLong(sender)
+                                    .putVarLong(edges.layout.cellIndex())
                                     .putByteArray(halo))),
         (_, records) -> {
           while (records.hasRemaining()) {
@@ -185,10 +195,7 @@ public final class EdgePruner {
   private void pruneEdges(Map<Integer, BitSet> beatenByCell) {
     Map<Integer, Long2IntOpenHashMap> limitsByCell = mapCells(_ -> new Long2IntOpenHashMap());
     exchange.exchangeRecords(
-        outbox ->
-            cells
-                .values()
-                .forEach(edges -> sendCutEdges(outbox, edges, getOfCell(beatenByCell, edges))),
+        outbox -> visitEdges(edges -> sendCutEdges(outbox, edges, getOfCell(beatenByCell, edges))),
         (_, records) -> {
           while (records.hasRemaining()) {
             CellEdges edges = Objects.requireNonNull(cells.get(records.getVarInt()));
@@ -197,18 +204,19 @@ public final class EdgePruner {
             getOfCell(limitsByCell, edges).mergeInt(ends, records.getInt(), Math::min);
           }
         });
-    for (CellEdges edges : cells.values()) {
-      BitSet beaten = getOfCell(beatenByCell, edges);
-      Long2IntOpenHashMap limits = getOfCell(limitsByCell, edges);
-      for (int edge = 0; edge < edges.edgeCount; edge++) {
-        if (edges.isCut(edge)) {
-          long ends = packEnds(edges, edges.sources[edge], edges.targets[edge]);
-          int weightBits = Float.floatToRawIntBits(edges.weights[edge]);
-          beaten.set(edge, weightBits >= limits.getOrDefault(ends, Integer.MAX_VALUE));
-        }
-      }
-      edges.pruneEdges(beaten);
-    }
+    visitEdges(
+        edges -> {
+          BitSet beaten = getOfCell(beatenByCell, edges);
+          Long2IntOpenHashMap limits = getOfCell(limitsByCell, edges);
+          for (int edge = 0; edge < edges.edgeCount; edge++) {
+            if (edges.isCut(edge)) {
+              long ends = packEnds(edges, edges.sources[edge], edges.targets[edge]);
+              int weightBits = Float.floatToRawIntBits(edges.weights[edge]);
+              beaten.set(edge, weightBits >= limits.getOrDefault(ends, Integer.MAX_VALUE));
+            }
+          }
+          edges.pruneEdges(beaten);
+        });
   }
 
   private void sendCutEdges(Exchange.Outbox outbox, CellEdges edges, BitSet beaten) {
@@ -231,7 +239,7 @@ public final class EdgePruner {
   }
 
   private Result renumberBoundaries() {
-    Map<Integer, BitSet> cutEnds = mapCells(CellEdges::findCutEnds);
+    Map<Integer, BitSet> cutEnds = mapEdges(CellEdges::findCutEnds);
     Map<Integer, long[]> addresses =
         mapCells(edges -> PrunedCell.numberBoundary(edges.layout, getOfCell(cutEnds, edges)));
     fetchGhostValues(addresses);
@@ -258,6 +266,27 @@ public final class EdgePruner {
     GhostValues.fetchGhostValues(exchange, snapshot.rankOfCell(), layouts, valuesByCell);
   }
 
+  /** Visits each cell while its edges are in memory. */
+  private void visitEdges(Consumer<CellEdges> consumer) {
+    for (CellEdges edges : cells.values()) {
+      exchange.checkAborted();
+      if (!retainsEdges) {
+        edges.restoreEdges(readCell(edges.layout.cellIndex()));
+      }
+      consumer.accept(edges);
+      if (!retainsEdges) {
+        edges.releaseEdges();
+      }
+    }
+  }
+
+  private <T> Map<Integer, T> mapEdges(Function<CellEdges, T> function) {
+    Map<Integer, T> results = new HashMap<>();
+    visitEdges(edges -> results.put(edges.layout.cellIndex(), function.apply(edges)));
+    return results;
+  }
+
+  /** Like {@link #mapEdges}, for a function that does not read the edges. */
   private <T> Map<Integer, T> mapCells(Function<CellEdges, T> function) {
     Map<Integer, T> results = new HashMap<>();
     for (CellEdges edges : cells.values()) {

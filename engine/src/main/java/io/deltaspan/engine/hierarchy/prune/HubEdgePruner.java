@@ -8,6 +8,7 @@ import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -22,10 +23,15 @@ import java.util.List;
  * in one cell, so no other cell has to agree.
  */
 final class HubEdgePruner {
-  private static final int MAX_LANDMARK_COUNT = 16;
+  private static final int MAX_LANDMARK_COUNT = 128;
 
-  /** Limits the landmarks times the hubs, which is the size of one reduction. */
-  private static final int MAX_DISTANCE_COUNT = 1 << 17;
+  /** The landmarks times the hubs are at most this many, and one per so many edges. */
+  private static final int MAX_DISTANCE_COUNT = 1 << 21;
+
+  private static final int MIN_EDGES_PER_DISTANCE = 100;
+
+  /** The distances of one reduction. */
+  private static final int REDUCTION_LENGTH = 1 << 17;
 
   private static final int MAX_ROUND_COUNT = 8;
 
@@ -47,17 +53,20 @@ final class HubEdgePruner {
 
   HubEdgePruner(SnapshotLayout layout) {
     this.layout = layout;
-    int affordableCount = MAX_DISTANCE_COUNT / Math.max(1, layout.hubCount());
+    int affordableCount =
+        Math.clamp(
+                layout.edgeCount() / MIN_EDGES_PER_DISTANCE, REDUCTION_LENGTH, MAX_DISTANCE_COUNT)
+            / Math.max(1, layout.hubCount());
     landmarkCount = Math.min(layout.hubCount(), Math.clamp(affordableCount, 1, MAX_LANDMARK_COUNT));
   }
 
-  /** Adds a cell whose beaten edges go to {@code edges}. Returns the bytes that this retains. */
-  long addCell(Cell cell, CellEdges edges) {
+  /** Adds a cell whose beaten edges go to {@code edges}. */
+  void addCell(Cell cell, CellEdges edges) {
     int vertexCount = cell.layout().getFirstGhost();
     int[] sources = cell.edgeSources();
     int[] targets = cell.edgeTargets();
     if ((long) MAX_EDGES_PER_HUB_EDGE * (sources.length - edges.edgeCount) < sources.length) {
-      return 0;
+      return;
     }
     BoundGraph.Builder arcs = new BoundGraph.Builder((edges.directed ? 1 : 2) * sources.length);
     for (int edge = 0; edge < sources.length; edge++) {
@@ -67,11 +76,11 @@ final class HubEdgePruner {
       }
     }
     SeedLabels labels = SeedLabels.labelVertices(edges, arcs, vertexCount, edges::isHub);
-    return 12L * addHubArcs(cell, edges, labels) + 16L * addCandidates(cell, edges, labels);
+    addHubArcs(cell, edges, labels);
+    addCandidates(cell, edges, labels);
   }
 
-  /** Returns the number of added arcs. */
-  private int addHubArcs(Cell cell, CellEdges edges, SeedLabels labels) {
+  private void addHubArcs(Cell cell, CellEdges edges, SeedLabels labels) {
     CellLayout cellLayout = cell.layout();
     int[] hubIndexes = cellLayout.hubIndexes();
     BoundGraph.Builder arcs = new BoundGraph.Builder(0);
@@ -93,11 +102,9 @@ final class HubEdgePruner {
         hubArcs.addArc(hubIndexes[hub], hubIndexes[graph.targets()[arc]], graph.weights()[arc]);
       }
     }
-    return graph.getArcCount();
   }
 
-  /** Returns the number of added candidates. */
-  private int addCandidates(Cell cell, CellEdges edges, SeedLabels labels) {
+  private void addCandidates(Cell cell, CellEdges edges, SeedLabels labels) {
     CellLayout cellLayout = cell.layout();
     Candidates candidates =
         new Candidates(
@@ -122,7 +129,6 @@ final class HubEdgePruner {
       }
     }
     candidatesOfCells.add(candidates);
-    return candidates.edges.size();
   }
 
   /** Collective: marks the beaten edges of all added cells. */
@@ -137,11 +143,12 @@ final class HubEdgePruner {
         int first = candidates.firstHubs.getInt(index) * landmarkCount;
         int last = candidates.lastHubs.getInt(index) * landmarkCount;
         float bound = first == last ? 0 : Float.POSITIVE_INFINITY;
-        for (int landmark = 0; landmark < landmarkCount; landmark++) {
+        float slack = candidates.slacks.getFloat(index);
+        for (int landmark = 0; landmark < landmarkCount && bound >= slack; landmark++) {
           bound =
               Math.min(bound, addUp(toLandmarks[first + landmark], fromLandmarks[last + landmark]));
         }
-        if (bound < candidates.slacks.getFloat(index)) {
+        if (bound < slack) {
           candidates.prunedEdges.set(candidates.edges.getInt(index));
         }
       }
@@ -156,30 +163,38 @@ final class HubEdgePruner {
     for (int landmark = 0; landmark < landmarkCount; landmark++) {
       distances[landmark * landmarkCount + landmark] = 0;
     }
-    long[] previousBits = {};
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+      boolean hasImproved = false;
       for (int hub = 0; hub < layout.hubCount(); hub++) {
         for (int arc = graph.starts()[hub]; arc < graph.starts()[hub + 1]; arc++) {
           int targetRow = graph.targets()[arc] * landmarkCount;
           for (int landmark = 0; landmark < landmarkCount; landmark++) {
-            float sum = distances[hub * landmarkCount + landmark] + graph.weights()[arc];
+            float sum = addUp(distances[hub * landmarkCount + landmark], graph.weights()[arc]);
             if (sum < distances[targetRow + landmark]) {
-              distances[targetRow + landmark] = Math.nextUp(sum);
+              distances[targetRow + landmark] = sum;
+              hasImproved = true;
             }
           }
         }
       }
-      long[] bits = new long[distances.length];
-      Arrays.setAll(bits, index -> Float.floatToRawIntBits(distances[index]));
-      bits = exchange.allReduce(bits, Exchange.Reducer.MIN);
-      if (Arrays.equals(bits, previousBits)) {
+      if (Reductions.maxValue(exchange, hasImproved ? 1 : 0) == 0) {
         break;
       }
-      previousBits = bits;
-      for (int index = 0; index < bits.length; index++) {
-        distances[index] = Float.intBitsToFloat((int) bits[index]);
-      }
+      reduceMinima(exchange, distances);
     }
     return distances;
+  }
+
+  private static void reduceMinima(Exchange exchange, float[] distances) {
+    for (int start = 0; start < distances.length; start += REDUCTION_LENGTH) {
+      long[] bits = new long[Math.min(REDUCTION_LENGTH, distances.length - start)];
+      for (int index = 0; index < bits.length; index++) {
+        bits[index] = Float.floatToRawIntBits(distances[start + index]);
+      }
+      bits = exchange.allReduce(bits, Exchange.Reducer.MIN);
+      for (int index = 0; index < bits.length; index++) {
+        distances[start + index] = Float.intBitsToFloat((int) bits[index]);
+      }
+    }
   }
 }

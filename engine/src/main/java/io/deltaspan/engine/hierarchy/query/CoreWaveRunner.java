@@ -155,9 +155,12 @@ public final class CoreWaveRunner {
         exchange.allReduce(
             new long[] {sweptArcCount, sweptArcCount},
             (left, right) -> new long[] {Math.max(left[0], right[0]), left[1] + right[1]});
+    // The relaxations are counted against all arcs of the snapshot, not those of the core.
+    long arcCount = (snapshot.layout().directed() ? 1 : 2) * snapshot.layout().edgeCount() * width;
     return new WaveOutput(
         totals.collectTotals(exchange),
-        work.add(WorkCounters.ofWork(sweepWork[0], sweepWork[1], exchange.getWorkerCount()))
+        work.withRelaxations(0, arcCount - work.reachedArcCount())
+            .add(WorkCounters.ofWork(sweepWork[0], sweepWork[1], exchange.getWorkerCount()))
             .add(WorkCounters.collectTraffic(exchange)));
   }
 

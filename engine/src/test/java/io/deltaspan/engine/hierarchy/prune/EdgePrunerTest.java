@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,9 +55,17 @@ class EdgePrunerTest {
     int hubDegree = random.nextBoolean() ? NO_HUBS : random.nextInt(4, 12);
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(graph, random.nextInt(1, 7), hubDegree, seed);
-    Map<Integer, PrunedCell> pruned =
-        pruneCells(snapshot, random.nextInt(1, 5), seed, LARGE_BUDGET_BYTES);
+    int workerCount = random.nextInt(1, 5);
+    Map<Integer, PrunedCell> pruned = pruneCells(snapshot, workerCount, seed, LARGE_BUDGET_BYTES);
     assertThat(pruned).hasSize(snapshot.layout().countCells());
+    // Without memory for the edges, each step reads them again.
+    assertThat(pruneCells(snapshot, workerCount, seed, 10))
+        .hasSameSizeAs(pruned)
+        .allSatisfy(
+            (cellIndex, cell) ->
+                assertThat(pruned.get(cellIndex))
+                    .extracting(PrunedCell::prunedEdges)
+                    .isEqualTo(cell.prunedEdges()));
     SequentialDijkstra oracle = new SequentialDijkstra(graph);
     Map<Long, BigDecimal[]> distancesBySource = new HashMap<>();
     List<List<Long>> outgoingCopies = new ArrayList<>();
@@ -108,12 +115,5 @@ class EdgePrunerTest {
     assertThat(pruneCells(TestSnapshots.createSnapshot(graph, 2, NO_HUBS, 0), 2, 0, 1 << 20))
         .hasSize(2)
         .allSatisfy((_, cell) -> assertThat(cell.prunedEdges().cardinality()).isZero());
-  }
-
-  @Test
-  void prunesNothingWithoutMemoryForTheEdges() {
-    TestGraph graph = TestGraph.fromTriples(true, 0, 1, 1, 1, 2, 1, 2, 3, 1, 0, 3, 9);
-    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 2, NO_HUBS, 1);
-    assertThat(pruneCells(snapshot, 2, 0, 10)).isEmpty();
   }
 }
