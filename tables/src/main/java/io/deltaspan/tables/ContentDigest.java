@@ -18,6 +18,9 @@ public final class ContentDigest {
   public static final int BLOCK_BYTES = 1 << 20;
   public static final int WORD_COUNT = 4;
 
+  /** An array of a whole block would be large enough to make the heap grow. */
+  private static final int BUFFER_BYTES = BLOCK_BYTES / 4;
+
   private ContentDigest() {}
 
   /** Returns the digest of {@code files}, which it reads on all processors. */
@@ -42,7 +45,14 @@ public final class ContentDigest {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       digest.update(ByteBuffer.allocate(16).putLong(fileIndex).putLong(blockIndex).array());
-      byte[] hash = digest.digest(file.readRange(blockIndex * BLOCK_BYTES, BLOCK_BYTES));
+      long end = Math.min(file.getSizeBytes(), (blockIndex + 1) * BLOCK_BYTES);
+      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+      for (long offset = blockIndex * BLOCK_BYTES; offset < end; offset += BUFFER_BYTES) {
+        int length = (int) Math.min(BUFFER_BYTES, end - offset);
+        file.readFully(offset, buffer.clear().limit(length));
+        digest.update(buffer.array(), 0, length);
+      }
+      byte[] hash = digest.digest();
       long[] words = new long[WORD_COUNT];
       ByteBuffer.wrap(hash).asLongBuffer().get(words);
       return words;

@@ -46,7 +46,7 @@ final class ChunkReader implements AutoCloseable {
     }
     long offset = chunk.offset();
     byte[] bytes;
-    if (inspection.blockSizes() != null) {
+    if (inspection.blocks() != null) {
       bytes = inspector.readBlock(chunk.fileIndex(), chunk.indexInFile());
     } else {
       FileContent file = plan.getFile(chunk.fileIndex());

@@ -3,9 +3,11 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
-import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
+import io.deltaspan.runtime.Collectives;
+import io.deltaspan.runtime.Collectives.Proposal;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.edges.ParsedChunk;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -13,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Checks that the values of the edge_id column are unique across all workers. */
@@ -25,26 +26,25 @@ record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
     if (areIdsIncreasing()) {
       return;
     }
-    Agreement agreement = new Agreement(exchange);
-    long localDuplicate = findSmallestDuplicate();
-    Optional<Proposal> duplicate =
-        agreement.selectFirst(
-            localDuplicate == NONE ? List.of() : List.of(Proposal.ofText(localDuplicate, "")));
-    if (duplicate.isPresent()) {
-      long edgeId = duplicate.get().order();
-      List<Proposal> rows = findFirstTwoRows(edgeId);
-      Proposal first = agreement.selectFirst(rows).orElseThrow();
-      Proposal second =
-          agreement
-              .selectFirst(rows.stream().filter(row -> row.order() > first.order()).toList())
+    // The offset makes the order unsigned, in which NONE is last.
+    long edgeId =
+        Reductions.minValue(exchange, findSmallestDuplicate() - Long.MIN_VALUE) + Long.MIN_VALUE;
+    if (edgeId != NONE) {
+      List<Proposal<String>> rows = findFirstTwoRows(edgeId);
+      Proposal<String> first = Collectives.selectFirst(exchange, rows, String.class).orElseThrow();
+      Proposal<String> second =
+          Collectives.selectFirst(
+                  exchange,
+                  rows.stream().filter(row -> row.order() > first.order()).toList(),
+                  String.class)
               .orElseThrow();
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          second.getText()
+          second.value()
               + ": duplicate edge_id "
               + edgeId
               + ", first used at "
-              + first.getText()
+              + first.value()
               + "; to ignore the column and number the edges by row, pass --columns edge_id=-");
     }
   }
@@ -110,8 +110,8 @@ record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
         .orElse(NONE);
   }
 
-  private List<Proposal> findFirstTwoRows(long edgeId) {
-    List<Proposal> rows = new ArrayList<>();
+  private List<Proposal<String>> findFirstTwoRows(long edgeId) {
+    List<Proposal<String>> rows = new ArrayList<>();
     for (Map.Entry<Chunk, ParsedChunk> entry : input.getOwnChunks().entrySet()) {
       LongArrayList ids = entry.getValue().getEdgeIds();
       for (int row = 0; row < ids.size() && rows.size() < 2; row++) {

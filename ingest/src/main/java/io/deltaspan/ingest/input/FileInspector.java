@@ -4,8 +4,9 @@ import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
-import io.deltaspan.ingest.input.Agreement.Proposal;
+import io.deltaspan.runtime.Collectives;
+import io.deltaspan.runtime.Collectives.Proposal;
+import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.FileContent;
@@ -20,18 +21,19 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part in finding out what each file is. The workers take the files in turn. A file
  * that can only be read from its start is decoded by its worker, which distributes the text in
- * blocks to all workers; they keep their blocks in the upload store until this is closed.
+ * blocks to all workers; they keep their blocks in the upload store until this is closed. A gzip
+ * file that is a large part of the input is decoded by all workers, which keep their own text.
  */
 final class FileInspector implements AutoCloseable {
   private static final int BLOCK_BYTES = 2 << 20;
@@ -43,10 +45,16 @@ final class FileInspector implements AutoCloseable {
    * What all workers know of a file.
    *
    * @param slices the rows of a Parquet file
-   * @param blockSizes the blocks of a decoded file's text, or null if the file is read as it is
+   * @param blocks the blocks of a decoded file's text, or null if the file is read as it is
    */
   record Inspection(
-      int fileIndex, FileLayout layout, List<Slice> slices, int @Nullable [] blockSizes) {}
+      int fileIndex, FileLayout layout, List<Slice> slices, @Nullable List<Block> blocks) {}
+
+  /** A piece of decoded text, and the worker that has it. */
+  record Block(int rank, int sizeBytes) {}
+
+  /** Parallel decoding takes three passes, so it pays for a file of more workers' shares. */
+  private static final int MIN_PARALLEL_SHARE_COUNT = 4;
 
   private record BlockId(int fileIndex, int blockIndex) {}
 
@@ -64,33 +72,35 @@ final class FileInspector implements AutoCloseable {
     exchange = worker.getExchange();
   }
 
-  static int getRankOfBlock(int fileIndex, int blockIndex, int workerCount) {
-    return (fileIndex + blockIndex) % workerCount;
-  }
-
   /** Returns the inspection of every file, in order. A collective call. */
   List<Inspection> inspectFiles(List<FileContent> files) {
-    Agreement agreement = new Agreement(exchange);
-    List<byte[]> inspections = new ArrayList<>();
+    DeferredFailures failures = new DeferredFailures(exchange);
+    List<Proposal<Inspection>> inspections = new ArrayList<>();
     worker.reportProgress("opening files", 0);
     if (files.size() > 1) {
       shareFirstLayout(files);
     }
+    Map<Integer, Inspection> decoded = decodeLargeFiles(files);
     exchange.exchangeRecords(
         outbox -> {
           for (int index = exchange.getRank();
-              index < files.size() && !agreement.hasLocalFailure();
+              index < files.size() && !failures.hasLocalFailure();
               index += exchange.getWorkerCount()) {
             exchange.checkAborted();
             try {
-              inspections.add(Json.encode(inspectFile(index, files.get(index), outbox)));
+              inspections.add(
+                  new Proposal<>(
+                      index,
+                      decoded.containsKey(index)
+                          ? decoded.get(index)
+                          : inspectFile(index, files.get(index), outbox)));
             } catch (DeltaspanException failure) {
               // Any other failure may come from inside the exchange, which cannot continue.
               if (failure.getCode() != ErrorCode.INVALID_INPUT
                   && failure.getCode() != ErrorCode.INPUT_LOST) {
                 throw failure;
               }
-              agreement.addFailure(index, failure);
+              failures.addFailure(index, failure);
             }
           }
         },
@@ -99,31 +109,81 @@ final class FileInspector implements AutoCloseable {
             receiveRecord(records);
           }
         });
-    agreement.throwFirstFailure();
-    return agreement.gatherAll(inspections).stream()
-        .map(encoded -> Json.decode(encoded, Inspection.class))
-        .sorted(Comparator.comparingInt(Inspection::fileIndex))
-        .toList();
+    failures.throwFirstFailure();
+    return Collectives.gatherAll(exchange, inspections, Inspection.class);
+  }
+
+  /** Collective: returns the inspections of the files that all workers could decode together. */
+  private Map<Integer, Inspection> decodeLargeFiles(List<FileContent> files) {
+    long shareBytes =
+        files.stream().mapToLong(FileContent::getSizeBytes).sum() / exchange.getWorkerCount();
+    long minBytes = MIN_PARALLEL_SHARE_COUNT * Math.max(shareBytes, ParallelGzip.MIN_SEGMENT_BYTES);
+    Map<Integer, Inspection> inspections = new HashMap<>();
+    for (int index = 0; index < files.size(); index++) {
+      if (files.get(index).getSizeBytes() > minBytes) {
+        decodeTogether(index, files.get(index))
+            .ifPresent(found -> inspections.put(found.fileIndex(), found));
+      }
+    }
+    return inspections;
+  }
+
+  /** Collective. Without a result, one worker reads the file, and names any fault that it has. */
+  private Optional<Inspection> decodeTogether(int fileIndex, FileContent file) {
+    Optional<Long> firstBit =
+        Collectives.computeOnce(exchange, () -> TextDecoder.findFirstGzipBlock(file), Long.class);
+    if (firstBit.isEmpty()) {
+      return Optional.empty();
+    }
+    FileLayout layout =
+        Collectives.computeOnce(exchange, () -> detectTextLayout(file), FileLayout.class)
+            .orElseThrow();
+    worker.reportProgress("decompressing", 0);
+    // Until their indexes in the file are known, the blocks have negative ones.
+    IntArrayList sizes = new IntArrayList();
+    BlockCutter cutter =
+        new BlockCutter(
+            (bytes, sizeBytes) -> {
+              storeBlock(new BlockId(fileIndex, ~sizes.size()), bytes, sizeBytes);
+              sizes.add(sizeBytes);
+            });
+    boolean isDecoded = ParallelGzip.decodeFile(exchange, file, firstBit.get(), cutter::write);
+    DeferredFailures failures = new DeferredFailures(exchange);
+    failures.runAction(0, cutter::finishText);
+    failures.throwFirstFailure();
+    List<int[]> sizesOfRank =
+        Collectives.gatherAll(
+            exchange, List.of(new Proposal<>(exchange.getRank(), sizes.toIntArray())), int[].class);
+    List<Block> blocks = new ArrayList<>();
+    for (int rank = 0; rank < sizesOfRank.size(); rank++) {
+      for (int position = 0; position < sizesOfRank.get(rank).length; position++) {
+        if (rank == exchange.getRank()) {
+          UploadedChunk block =
+              Objects.requireNonNull(ownBlocks.remove(new BlockId(fileIndex, ~position)));
+          if (isDecoded) {
+            ownBlocks.put(new BlockId(fileIndex, blocks.size()), block);
+          } else {
+            store.deleteChunks(List.of(block.chunkId()));
+          }
+        }
+        blocks.add(new Block(rank, sizesOfRank.get(rank)[position]));
+      }
+    }
+    return isDecoded
+        ? Optional.of(new Inspection(fileIndex, layout, List.of(), blocks))
+        : Optional.empty();
   }
 
   /** Tells all workers the layout of the first file, whose header the others may lack. */
   private void shareFirstLayout(List<FileContent> files) {
-    Agreement agreement = new Agreement(exchange);
-    List<Proposal> layouts = new ArrayList<>();
-    if (exchange.getRank() == 0) {
-      agreement.runDeferringFailure(
-          0,
-          () ->
-              files.stream()
-                  .filter(file -> file.getSizeBytes() > 0)
-                  .findFirst()
-                  .flatMap(this::detectTextLayout)
-                  .ifPresent(layout -> layouts.add(new Proposal(0, Json.encode(layout)))));
-    }
-    agreement.throwFirstFailure();
-    agreement
-        .selectFirst(layouts)
-        .map(layout -> Json.decode(layout.content(), FileLayout.class))
+    Collectives.computeOnce(
+            exchange,
+            () ->
+                files.stream()
+                    .filter(file -> file.getSizeBytes() > 0)
+                    .findFirst()
+                    .flatMap(this::detectTextLayout),
+            FileLayout.class)
         .ifPresent(layout -> detector = detector.withFirstPart(layout));
   }
 
@@ -164,8 +224,10 @@ final class FileInspector implements AutoCloseable {
           fileIndex, detector.detectLayout(file.getName(), head), List.of(), null);
     }
     BlockDistributor distributor = new BlockDistributor(fileIndex, file.getName(), outbox);
-    TextDecoder.decodeFile(file, distributor, worker.getMemoryBudgetBytes());
-    return distributor.finishFile();
+    BlockCutter cutter = new BlockCutter(distributor::sendBlock);
+    TextDecoder.decodeFile(file, cutter, worker.getMemoryBudgetBytes());
+    cutter.finishText();
+    return distributor.createInspection();
   }
 
   private void receiveRecord(ByteReader records) {
@@ -174,14 +236,16 @@ final class FileInspector implements AutoCloseable {
     ByteBuffer block = partialBlocks.computeIfAbsent(id, _ -> ByteBuffer.allocate(sizeBytes));
     if (!block.put(records.getByteArray()).hasRemaining()) {
       partialBlocks.remove(id);
-      storeBlock(id, block.array());
+      storeBlock(id, block.array(), sizeBytes);
     }
   }
 
-  private void storeBlock(BlockId id, byte[] content) {
+  private void storeBlock(BlockId id, byte[] content, int sizeBytes) {
     try {
       ownBlocks.put(
-          id, store.storeChunk(new ByteArrayInputStream(content), UploadStore.createChunkId(), 0));
+          id,
+          store.storeChunk(
+              new ByteArrayInputStream(content, 0, sizeBytes), UploadStore.createChunkId(), 0));
     } catch (DeltaspanException failure) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
@@ -194,19 +258,13 @@ final class FileInspector implements AutoCloseable {
     store.deleteChunks(ownBlocks.values().stream().map(UploadedChunk::chunkId).toList());
   }
 
-  /** Cuts a file's text into blocks, after a line feed where there is one, and sends them. */
-  private final class BlockDistributor extends OutputStream {
-    private final int fileIndex;
-    private final String fileName;
-    private final Exchange.Outbox outbox;
+  /** Cuts text into blocks, after a line feed where there is one. */
+  private static final class BlockCutter extends OutputStream {
+    private final ObjIntConsumer<byte[]> consumer;
     private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
-    private final IntArrayList blockSizes = new IntArrayList();
-    private @Nullable FileLayout layout;
 
-    BlockDistributor(int fileIndex, String fileName, Exchange.Outbox outbox) {
-      this.fileIndex = fileIndex;
-      this.fileName = fileName;
-      this.outbox = outbox;
+    BlockCutter(ObjIntConsumer<byte[]> consumer) {
+      this.consumer = consumer;
     }
 
     @Override
@@ -225,25 +283,50 @@ final class FileInspector implements AutoCloseable {
           while (end > BLOCK_BYTES / 2 && block.get(end - 1) != '\n') {
             end--;
           }
-          sendBlock(end);
+          consumer.accept(block.array(), end);
+          block.flip().position(end).compact();
         }
       }
     }
 
-    Inspection finishFile() {
-      sendBlock(block.position());
-      return new Inspection(
-          fileIndex, Objects.requireNonNull(layout), List.of(), blockSizes.toIntArray());
+    void finishText() {
+      if (block.position() > 0) {
+        consumer.accept(block.array(), block.position());
+      }
+    }
+  }
+
+  /** Sends a file's blocks to the workers in turn. */
+  private final class BlockDistributor {
+    private final int fileIndex;
+    private final String fileName;
+    private final Exchange.Outbox outbox;
+    private final List<Block> blocks = new ArrayList<>();
+    private @Nullable FileLayout layout;
+
+    BlockDistributor(int fileIndex, String fileName, Exchange.Outbox outbox) {
+      this.fileIndex = fileIndex;
+      this.fileName = fileName;
+      this.outbox = outbox;
     }
 
-    private void sendBlock(int sizeBytes) {
+    Inspection createInspection() {
+      return new Inspection(
+          fileIndex,
+          layout == null ? detector.detectLayout(fileName, new byte[0]) : layout,
+          List.of(),
+          blocks);
+    }
+
+    void sendBlock(byte[] bytes, int sizeBytes) {
       exchange.checkAborted();
       if (layout == null) {
-        byte[] head =
-            Arrays.copyOf(block.array(), Math.min(sizeBytes, LayoutDetector.HEAD_SIZE_BYTES));
-        layout = detector.detectLayout(fileName, head);
+        layout =
+            detector.detectLayout(
+                fileName,
+                Arrays.copyOf(bytes, Math.min(sizeBytes, LayoutDetector.HEAD_SIZE_BYTES)));
       }
-      int rank = getRankOfBlock(fileIndex, blockSizes.size(), exchange.getWorkerCount());
+      int rank = (fileIndex + blocks.size()) % exchange.getWorkerCount();
       // The last record fills a frame, which the empty one after it sends, so no block stays
       // partial.
       for (int start = 0, end = sizeBytes % RECORD_BYTES;
@@ -252,14 +335,13 @@ final class FileInspector implements AutoCloseable {
         outbox
             .beginRecord(rank)
             .putInt(fileIndex)
-            .putInt(blockSizes.size())
+            .putInt(blocks.size())
             .putInt(sizeBytes)
             .putVarLong(end - start)
-            .putBytes(block.array(), start, end - start);
+            .putBytes(bytes, start, end - start);
       }
       var _ = outbox.beginRecord(rank);
-      blockSizes.add(sizeBytes);
-      block.flip().position(sizeBytes).compact();
+      blocks.add(new Block(rank, sizeBytes));
     }
   }
 }

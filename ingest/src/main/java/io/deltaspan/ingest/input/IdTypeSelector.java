@@ -4,10 +4,10 @@ import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.TextIds;
-import io.deltaspan.ingest.input.Agreement.Proposal;
+import io.deltaspan.runtime.Collectives;
+import io.deltaspan.runtime.Collectives.Proposal;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.EndpointColumns;
@@ -204,7 +204,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
 
   /** Among text ids, a line such as {@code #12,#13,5} may be a row, and must not vanish. */
   private void refuseCommentedRows() {
-    List<Proposal> lines = new ArrayList<>();
+    List<Proposal<String>> lines = new ArrayList<>();
     input
         .getOwnChunks()
         .forEach(
@@ -214,12 +214,13 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
                     .ifPresent(
                         line ->
                             lines.add(
-                                Proposal.ofText(chunk.index(), input.describeLine(chunk, line)))));
-    Optional<Proposal> first = new Agreement(worker.getExchange()).selectFirst(lines);
+                                new Proposal<>(chunk.index(), input.describeLine(chunk, line)))));
+    Optional<Proposal<String>> first =
+        Collectives.selectFirst(worker.getExchange(), lines, String.class);
     if (first.isPresent()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          first.get().getText()
+          first.get().value()
               + ": the line may be a comment or a row whose text id starts like one; remove the"
               + " line, or quote the id");
     }
@@ -231,20 +232,18 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
 
   private Optional<Located> locateFirst(
       Predicate<InputPlan.Chunk> chunks, Function<EndpointColumns, Optional<Name>> finder) {
-    List<Proposal> rows = new ArrayList<>();
+    List<Proposal<Located>> rows = new ArrayList<>();
     for (Map.Entry<InputPlan.Chunk, ParsedChunk> entry : input.getOwnChunks().entrySet()) {
       Optional<Name> name =
           chunks.test(entry.getKey())
               ? finder.apply(entry.getValue().getEndpoints())
               : Optional.empty();
       if (name.isPresent()) {
-        Proposal row = input.proposeRow(entry.getKey(), name.get().row());
-        rows.add(new Proposal(row.order(), Json.encode(new Located(row.getText(), name.get()))));
+        Proposal<String> row = input.proposeRow(entry.getKey(), name.get().row());
+        rows.add(new Proposal<>(row.order(), new Located(row.value(), name.get())));
         break;
       }
     }
-    return new Agreement(worker.getExchange())
-        .selectFirst(rows)
-        .map(row -> Json.decode(row.content(), Located.class));
+    return Collectives.selectFirst(worker.getExchange(), rows, Located.class).map(Proposal::value);
   }
 }

@@ -8,6 +8,7 @@ import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class InputGenerator {
       edgeCounts[block] = chunks.getLast().edgeCount();
       worker.reportProgress("generate", (block + 1.0) / edgeCounts.length);
     }
-    long[] rowOffsets = InputReader.sumPrefixes(exchange, edgeCounts);
+    long[] rowOffsets = Reductions.sumPrefixes(exchange, edgeCounts);
     for (int i = 0; i < chunks.size(); i++) {
       long firstRowIndex = rowOffsets[exchange.getRank() + i * workerCount];
       chunks.set(i, chunks.get(i).renumberEdges(memory.store(), firstRowIndex));

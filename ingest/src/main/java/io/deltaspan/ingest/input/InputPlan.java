@@ -20,7 +20,7 @@ final class InputPlan {
   private static final int MIN_CHUNK_BYTES = 256 << 10;
 
   /** The arrays of such a chunk stay in the cache, and are too small to make the heap grow. */
-  private static final int PREFERRED_CHUNK_BYTES = 1 << 20;
+  private static final int PREFERRED_CHUNK_BYTES = 900 << 10;
 
   /** Every worker holds the whole plan, so chunks grow beyond this count. */
   private static final int PREFERRED_MAX_CHUNK_COUNT = 1 << 15;
@@ -110,16 +110,16 @@ final class InputPlan {
 
   private void cutFile(Inspection inspection, long chunkBytes) {
     int fileIndex = inspection.fileIndex();
-    int[] blockSizes = inspection.blockSizes();
+    List<FileInspector.Block> blocks = inspection.blocks();
     if (inspection.layout().dialect() == FileLayout.Dialect.PARQUET) {
       for (Slice slice : inspection.slices()) {
         addChunk(fileIndex, slice.offset(), slice.sizeBytes());
       }
-    } else if (blockSizes != null) {
+    } else if (blocks != null) {
       long offset = 0;
-      for (int sizeBytes : blockSizes) {
-        addChunk(fileIndex, offset, sizeBytes);
-        offset += sizeBytes;
+      for (FileInspector.Block block : blocks) {
+        addChunk(fileIndex, offset, block.sizeBytes());
+        offset += block.sizeBytes();
       }
     } else if (files.get(fileIndex) instanceof UploadedFile file) {
       file.getChunksByOffset()
@@ -154,9 +154,10 @@ final class InputPlan {
     long shareBytes = chunks.stream().mapToLong(Chunk::sizeBytes).sum() / workerCount;
     int[] ranks = new int[chunks.size()];
     for (Chunk chunk : chunks) {
+      List<FileInspector.Block> blocks = getInspection(chunk.fileIndex()).blocks();
       int rank =
-          getInspection(chunk.fileIndex()).blockSizes() != null
-              ? FileInspector.getRankOfBlock(chunk.fileIndex(), chunk.indexInFile(), workerCount)
+          blocks != null
+              ? blocks.get(chunk.indexInFile()).rank()
               : findHolderIds(chunk).stream()
                   .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
                   .min(leastLoaded)

@@ -1,13 +1,12 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.common.Json;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
-import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.ColumnResolver;
@@ -15,8 +14,8 @@ import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.LayoutDetector;
 import io.deltaspan.tables.edges.ValueOptions;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The first phase of a load: turns files into chunks of edges spread over the workers. Bad or lost
@@ -101,33 +100,19 @@ public final class InputReader {
     }
   }
 
-  /** Adds all workers' {@code counts}, and returns the sum before each index, then the total. */
-  static long[] sumPrefixes(Exchange exchange, long[] counts) {
-    long[] totals = exchange.allReduce(counts, Exchange.Reducer.SUM);
-    long[] offsets = new long[totals.length + 1];
-    for (int i = 0; i < totals.length; i++) {
-      offsets[i + 1] = offsets[i] + totals[i];
-    }
-    return offsets;
-  }
-
   /** Lists imported files on one worker only, so that all agree on their names and sizes. */
   static List<SourceFile> listFiles(Exchange exchange, LoadRequest request, NodeContext context) {
     if (request.files().stream().allMatch(file -> file.chunks() != null)) {
       return SourceFile.listFiles(request, context.importDirectories());
     }
-    Agreement agreement = new Agreement(exchange);
-    List<Proposal> listing = new ArrayList<>();
-    if (exchange.getRank() == 0) {
-      agreement.runDeferringFailure(
-          0,
-          () ->
-              listing.add(
-                  new Proposal(
-                      0, Json.encode(SourceFile.listFiles(request, context.importDirectories())))));
-    }
-    agreement.throwFirstFailure();
     return List.of(
-        Json.decode(agreement.selectFirst(listing).orElseThrow().content(), SourceFile[].class));
+        Collectives.computeOnce(
+                exchange,
+                () ->
+                    Optional.of(
+                        SourceFile.listFiles(request, context.importDirectories())
+                            .toArray(SourceFile[]::new)),
+                SourceFile[].class)
+            .orElseThrow());
   }
 }

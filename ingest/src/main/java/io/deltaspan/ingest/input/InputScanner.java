@@ -3,6 +3,7 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.ContentDigest;
 import io.deltaspan.tables.edges.FileContent;
@@ -27,8 +28,8 @@ public final class InputScanner {
             .boxed()
             .collect(Collectors.groupingBy(rank -> context.nodeIdOfRank()[rank]));
     List<long[]> digests = new ArrayList<>();
-    Agreement agreement = new Agreement(exchange);
-    agreement.runDeferringFailure(
+    DeferredFailures failures = new DeferredFailures(exchange);
+    failures.runAction(
         0,
         () -> {
           long counter = 0;
@@ -47,7 +48,7 @@ public final class InputScanner {
             }
           }
         });
-    agreement.throwFirstFailure();
+    failures.throwFirstFailure();
     long[] words =
         digests.stream().reduce(new long[ContentDigest.WORD_COUNT], ContentDigest::addWords);
     return LoadFingerprint.create(
@@ -75,13 +76,13 @@ public final class InputScanner {
     if (pipes.isEmpty() || Boolean.TRUE.equals(request.allowMissingNewline())) {
       return;
     }
-    Agreement agreement = new Agreement(exchange);
+    DeferredFailures failures = new DeferredFailures(exchange);
     for (int index = exchange.getRank(); index < pipes.size(); index += exchange.getWorkerCount()) {
       LoadRequest.InputFile pipe = pipes.get(index);
       FileContent content =
           new UploadedFile(
               pipe.name(), Objects.requireNonNull(pipe.chunks()), context.uploadReader());
-      agreement.runDeferringFailure(
+      failures.runAction(
           index,
           () -> {
             if (TextDecoder.lacksFinalNewline(content)) {
@@ -92,6 +93,6 @@ public final class InputScanner {
             }
           });
     }
-    agreement.throwFirstFailure();
+    failures.throwFirstFailure();
   }
 }

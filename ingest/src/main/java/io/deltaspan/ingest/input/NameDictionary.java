@@ -10,6 +10,7 @@ import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.EndpointColumns;
@@ -44,8 +45,9 @@ public final class NameDictionary {
   private static final int MAX_SEED_COUNT = 32;
 
   /** Slots of a sender's cache of recent names, which keeps a hub from flooding its owner. */
-  private static final int CACHE_SLOT_COUNT = 1 << 14;
+  private static final int CACHE_SLOT_COUNT = 1 << 11;
 
+  private static final int BATCH_LENGTH = 256;
   private static final int ABSENT = -1;
 
   private final Exchange exchange;
@@ -162,12 +164,13 @@ public final class NameDictionary {
             }
           }
         });
-    return new Agreement(exchange)
-        .selectFirst(
+    return Collectives.selectFirst(
+            exchange,
             smallestMatch.entrySet().stream()
-                .map(match -> Agreement.Proposal.ofText(match.getKey(), match.getValue()))
-                .toList())
-        .map(Agreement.Proposal::getText);
+                .map(match -> new Collectives.Proposal<>(match.getKey(), match.getValue()))
+                .toList(),
+            String.class)
+        .map(Collectives.Proposal::value);
   }
 
   private void sendRespelledNames(Exchange.Outbox outbox) {
@@ -242,19 +245,41 @@ public final class NameDictionary {
         });
   }
 
+  /** Works in batches, whose two cache misses per name overlap in loops of their own. */
   private void addNames(byte[] frame) {
-    for (int position = 0; position < frame.length; ) {
-      int end = findEnd(frame, position);
-      int start = findStart(frame, position);
-      int offset =
-          offsetOfKey.putIfAbsent(TextIds.computeKey(seed, frame, start, end), names.getSize());
-      if (offset == ABSENT) {
-        names.putBytes(frame, position, end - position);
-      } else {
-        byte[] known = names.getArray();
-        hasCollision |= !Arrays.equals(frame, position, end, known, offset, findEnd(known, offset));
+    int[] positions = new int[BATCH_LENGTH + 1];
+    long[] keys = new long[BATCH_LENGTH];
+    int[] offsets = new int[BATCH_LENGTH];
+    byte[] loadedBytes = new byte[BATCH_LENGTH];
+    while (positions[0] < frame.length) {
+      int count = 0;
+      for (; count < BATCH_LENGTH && positions[count] < frame.length; count++) {
+        positions[count + 1] = findEnd(frame, positions[count]);
+        keys[count] =
+            TextIds.computeKey(
+                seed, frame, findStart(frame, positions[count]), positions[count + 1]);
       }
-      position = end;
+      for (int index = 0; index < count; index++) {
+        offsets[index] = offsetOfKey.get(keys[index]);
+      }
+      for (int index = 0; index < count; index++) {
+        loadedBytes[index] = names.getArray()[Math.max(0, offsets[index])];
+      }
+      for (int index = 0; index < count; index++) {
+        addName(frame, positions[index], positions[index + 1], keys[index], offsets[index]);
+      }
+      positions[0] = positions[count];
+    }
+  }
+
+  private void addName(byte[] frame, int position, int end, long key, int knownOffset) {
+    int offset =
+        knownOffset == ABSENT ? offsetOfKey.putIfAbsent(key, names.getSize()) : knownOffset;
+    if (offset == ABSENT) {
+      names.putBytes(frame, position, end - position);
+    } else {
+      byte[] known = names.getArray();
+      hasCollision |= !Arrays.equals(frame, position, end, known, offset, findEnd(known, offset));
     }
   }
 

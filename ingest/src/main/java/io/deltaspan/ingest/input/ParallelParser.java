@@ -2,6 +2,7 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.ParsedChunk;
@@ -27,7 +28,7 @@ final class ParallelParser {
 
   private final Worker worker;
   private final Exchange exchange;
-  private final Agreement agreement;
+  private final DeferredFailures failures;
   private final InputPlan plan;
   private final ChunkReader reader;
   private final LoadMemory memory;
@@ -43,7 +44,7 @@ final class ParallelParser {
     this.worker = worker;
     this.plan = plan;
     exchange = worker.getExchange();
-    agreement = new Agreement(exchange);
+    failures = new DeferredFailures(exchange);
     this.reader = reader;
     ownChunks =
         plan.getChunks().stream()
@@ -58,11 +59,11 @@ final class ParallelParser {
       prefixes.forEach(
           (chunk, prefix) -> {
             exchange.checkAborted();
-            if (!agreement.hasLocalFailure()) {
-              agreement.runDeferringFailure(chunk.index(), () -> parseChunk(chunk, prefix));
+            if (!failures.hasLocalFailure()) {
+              failures.runAction(chunk.index(), () -> parseChunk(chunk, prefix));
             }
           });
-      agreement.throwFirstFailure();
+      failures.throwFirstFailure();
     } while (passRemainders(prefixes));
     return new ParsedInput(exchange, plan, parsedChunks);
   }

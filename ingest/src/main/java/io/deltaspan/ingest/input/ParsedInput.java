@@ -2,9 +2,12 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.ingest.input.Agreement.Proposal;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
+import io.deltaspan.runtime.Collectives;
+import io.deltaspan.runtime.Collectives.Proposal;
+import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.FileLayout.Dialect;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** One worker's parsed chunks, with their row and line positions in the whole input. */
 final class ParsedInput {
   private final Exchange exchange;
-  private final Agreement agreement;
+
   private final InputPlan plan;
 
   private final Map<Chunk, ParsedChunk> ownChunks;
@@ -39,7 +42,7 @@ final class ParsedInput {
     this.plan = plan;
 
     this.ownChunks = ownChunks;
-    agreement = new Agreement(exchange);
+
     rowOffsets = sumPrefixes(ParsedChunk::getRowCount);
     lineOffsets = sumPrefixes(ParsedChunk::getLineCount);
   }
@@ -77,20 +80,20 @@ final class ParsedInput {
   }
 
   /** Proposes the file and line of a row of an own chunk, ordered by its index in the input. */
-  Proposal proposeRow(Chunk chunk, int row) {
+  Proposal<String> proposeRow(Chunk chunk, int row) {
     int lineIndex = Objects.requireNonNull(ownChunks.get(chunk)).getLineIndex(row);
-    return Proposal.ofText(getFirstRowIndex(chunk) + row, describeLine(chunk, lineIndex));
+    return new Proposal<>(getFirstRowIndex(chunk) + row, describeLine(chunk, lineIndex));
   }
 
   /**
    * Names the first row that {@code finder} returns for a chunk of any worker. A collective call.
    */
   Optional<String> locateFirstRow(BiFunction<Chunk, ParsedChunk, OptionalInt> finder) {
-    List<Proposal> rows = new ArrayList<>();
+    List<Proposal<String>> rows = new ArrayList<>();
     ownChunks.forEach(
         (chunk, parsed) ->
             finder.apply(chunk, parsed).ifPresent(row -> rows.add(proposeRow(chunk, row))));
-    return agreement.selectFirst(rows).map(Proposal::getText);
+    return Collectives.selectFirst(exchange, rows, String.class).map(Proposal::value);
   }
 
   /** Names the file and the line, or the row of a Parquet file, at {@code lineIndex} of a chunk. */
@@ -110,17 +113,18 @@ final class ParsedInput {
 
   /** Throws, on all workers, for the first bad row or truncated file. */
   void validateRows(@Nullable Long expectedRowCount) {
+    DeferredFailures failures = new DeferredFailures(exchange);
     ownChunks.forEach(
         (chunk, parsed) -> {
           if (parsed.getError() != null) {
-            agreement.addFailure(
+            failures.addFailure(
                 chunk.index(),
                 new DeltaspanException(
                     ErrorCode.INVALID_INPUT,
                     describeLine(chunk, parsed.getLineCount()) + ": " + parsed.getError()));
           }
         });
-    agreement.throwFirstFailure();
+    failures.throwFirstFailure();
     for (int fileIndex = 0; fileIndex < plan.getFileCount(); fileIndex++) {
       FileLayout layout = plan.getLayout(fileIndex);
       long rowCount = countRowsOfFile(fileIndex);
@@ -231,6 +235,6 @@ final class ParsedInput {
   private long[] sumPrefixes(ToIntFunction<ParsedChunk> count) {
     long[] counts = new long[plan.getChunks().size()];
     ownChunks.forEach((chunk, parsed) -> counts[chunk.index()] = count.applyAsInt(parsed));
-    return InputReader.sumPrefixes(exchange, counts);
+    return Reductions.sumPrefixes(exchange, counts);
   }
 }

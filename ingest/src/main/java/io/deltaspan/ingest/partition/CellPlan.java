@@ -38,7 +38,8 @@ record CellPlan(
       int hubCount,
       long hubEdgeCount,
       int requestedVertices,
-      long cellsPerWorker) {
+      long cellsPerWorker,
+      long maxCellEdges) {
     long[] loadOfFloor = sumLoadsByFloor(exchange, countByDegree(degrees));
     long degreeSum = loadOfFloor[1];
     long vertexCount = loadOfFloor[0];
@@ -59,7 +60,10 @@ record CellPlan(
     long requiredCount =
         loadOfFloor[floor] <= maxLoad ? 1 : divideLoad(loadOfFloor[floor], maxLoad);
     long usefulCount =
-        Math.max(vertexCount / MIN_AUTOMATIC_VERTICES, degreeSum / (2 * MIN_AUTOMATIC_EDGES));
+        Math.max(
+            vertexCount / MIN_AUTOMATIC_VERTICES,
+            degreeSum
+                / (2L * Math.clamp(maxCellEdges, MIN_AUTOMATIC_EDGES / 4, MIN_AUTOMATIC_EDGES)));
     long cellCount =
         Math.max(Math.max(requiredCount, hubCellCount), Math.min(usefulCount, parallelCount));
     if (automatic && cellCount > 1) {

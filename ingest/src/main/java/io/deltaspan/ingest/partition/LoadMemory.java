@@ -189,9 +189,13 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
         Math.ceilDiv(BUDGET_PER_CELL_EDGE * edgeCount / workerCount(), budgetBytes()));
   }
 
+  long getMaxCellEdges() {
+    return budgetBytes() / BUDGET_PER_CELL_EDGE;
+  }
+
   /** Returns the most edges at one vertex that leave room for others in its cell. */
   long getMaxVertexDegree() {
-    return Math.clamp(budgetBytes() / BUDGET_PER_CELL_EDGE / 4, 1 << 10, 1 << 19);
+    return Math.clamp(getMaxCellEdges() / 4, 1 << 10, 1 << 19);
   }
 
   /** Returns into how many cells one of {@code load} is divided if nearly all its edges are cut. */

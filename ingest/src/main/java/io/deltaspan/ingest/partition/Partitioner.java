@@ -105,7 +105,8 @@ final class Partitioner {
             hubs.getHubCount(),
             Reductions.sumValue(exchange, hubEdgeCount[0]),
             options.maxCellVertexCount(),
-            memory.countCellsPerWorker(input.edgeCount()));
+            memory.countCellsPerWorker(input.edgeCount()),
+            memory.getMaxCellEdges());
     int[] loads = plan.convertToLoads(degrees);
     Partitioner partitioner = new Partitioner(exchange, plan, memory, input.shares());
     Level level = partitioner.partitionLevel(graph, loads, BorderRefiner.Strategy.FINE_FLOW);

@@ -40,9 +40,19 @@ final class NullMarkers {
     boolean isPadded = bytes[end - 1] == ' ';
     return (isPadded
             || (end - start <= MAX_MARKER_BYTES
+                && INITIALS.indexOf(bytes[start]) >= 0
                 && !Character.isDigit(bytes[end - 1])
-                && INITIALS.indexOf(bytes[start]) >= 0))
+                && !hasNonZeroDigit(bytes, start, end)))
         && mayBeMissing(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+  }
+
+  private static boolean hasNonZeroDigit(byte[] bytes, int start, int end) {
+    for (int offset = end - 1; offset >= start; offset--) {
+      if (bytes[offset] > '0' && bytes[offset] <= '9') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the vertex id {@code name} is more likely a missing value than a name. */

@@ -13,6 +13,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.compress.MemoryLimitException;
@@ -46,6 +47,17 @@ public final class TextDecoder {
   /** Returns whether a file that starts with {@code head} needs {@link #decodeFile}. */
   public static boolean isEncoded(byte[] head) {
     return isCompressed(head) || hasSignature(head, UTF_16);
+  }
+
+  /** Returns the bit offset of the first block of a gzip file whose content is not UTF-16. */
+  public static Optional<Long> findFirstGzipBlock(FileContent file) {
+    return GzipSegment.findFirstBlock(file.readRange(0, LayoutDetector.HEAD_SIZE_BYTES))
+        .filter(
+            _ -> {
+              boolean[] isUtf8 = {false};
+              readDecompressed(file, 0, (_, isUtf16) -> isUtf8[0] = !isUtf16);
+              return isUtf8[0];
+            });
   }
 
   private static boolean isCompressed(byte[] head) {
