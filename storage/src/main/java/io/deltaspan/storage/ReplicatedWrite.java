@@ -111,7 +111,9 @@ final class ReplicatedWrite {
     if (cause.getCode() == ErrorCode.TOO_LARGE || cause.getCode() == ErrorCode.CONFLICT) {
       return cause;
     }
-    endpoint.getPeerHealth().recordLate(address);
+    if (!PeerUnreachableException.isDropped(cause)) {
+      endpoint.getPeerHealth().recordLate(address);
+    }
     return new PeerUnreachableException(address, "replica write failed: " + cause.getMessage());
   }
 

@@ -5,6 +5,9 @@ import io.deltaspan.common.ErrorCode;
 
 /** The link to {@code peerAddress} broke or timed out. */
 public final class PeerUnreachableException extends DeltaspanException {
+  /** Ends the message of a failure that a new connection to the same peer will not have. */
+  public static final String DROPPED_REASON = "the connection was dropped silently";
+
   private final String peerAddress;
   private final boolean relayed;
 
@@ -21,6 +24,15 @@ public final class PeerUnreachableException extends DeltaspanException {
   /** Returns whether another node observed the failure, so that this node's link may be intact. */
   public boolean isRelayed() {
     return relayed;
+  }
+
+  /**
+   * Returns whether {@code failure} is that of a dropped connection of this node to a healthy peer.
+   */
+  public static boolean isDropped(DeltaspanException failure) {
+    return failure instanceof PeerUnreachableException link
+        && !link.relayed
+        && link.getMessage().endsWith(DROPPED_REASON);
   }
 
   public String getPeerAddress() {

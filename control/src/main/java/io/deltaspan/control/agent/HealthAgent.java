@@ -46,7 +46,7 @@ public final class HealthAgent {
   private static final Duration LATE_WRITE = Duration.ofMillis(200);
   private static final Duration TEST_FILE_INTERVAL = Duration.ofMillis(300);
   private static final Duration DISK_WINDOW = Duration.ofMillis(700);
-  private static final Duration PING_WINDOW = Duration.ofSeconds(1);
+  private static final Duration PING_WINDOW = Duration.ofMillis(500);
   private static final Duration LATE_PING = Duration.ofMillis(80);
   private static final Duration LATE_TRANSFER = Duration.ofMillis(125);
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
@@ -61,14 +61,19 @@ public final class HealthAgent {
   /** A link that carries this much, in both directions together, is busy, not slow. */
   private static final double BUSY_BYTES_PER_NANO = 0.03;
 
+  /** The same for late round trips, which congestion causes only near the speed of a usual link. */
+  private static final double CONGESTED_BYTES_PER_NANO = 0.1;
+
   private static final int PING_COUNT = 150;
   private static final int LATE_PING_LIMIT = 2;
 
   /** The small transfer spares a very slow link the large one. */
   private static final int[] TRANSFER_BYTES = {160 << 10, 2 << 20};
 
-  private static final int MIN_RETRANSMISSION_COUNT = 3;
-  private static final double MAX_LOSS_RATIO = 0.015;
+  /** With a busy connection most losses are repaired quickly, and only TCP's counters show them. */
+  private static final int MIN_RETRANSMISSION_COUNT = 6;
+
+  private static final double MAX_LOSS_RATIO = 0.001;
 
   private static final Measurement BUSY = new Measurement(null, true, 0, 0);
 
@@ -202,9 +207,9 @@ public final class HealthAgent {
     TcpCounters startCounters = TcpCounters.readCounters();
     long startBytes = endpoint.countTransferredBytes();
     while (pingCount < PING_COUNT
-        && totalNanos < scaleDuration(PING_WINDOW)
+        && totalNanos < scaleDuration(PING_WINDOW) + lateCount * lateNanos
         && lateCount < LATE_PING_LIMIT) {
-      long nanos = measureEcho(address, 0, scaleDuration(PING_WINDOW));
+      long nanos = measureEcho(address, 0, 2 * lateNanos);
       minRoundTripNanos = Math.min(minRoundTripNanos, nanos);
       totalNanos += nanos;
       pingCount++;
@@ -212,27 +217,32 @@ public final class HealthAgent {
     }
     TcpCounters segments = TcpCounters.readCounters().subtract(startCounters);
     double lossRatio = (double) segments.retransmittedCount() / Math.max(1, segments.sentCount());
-    NodeFault fault = null;
-    if (lateCount >= LATE_PING_LIMIT || minRoundTripNanos > lateNanos) {
-      boolean isLoss = minRoundTripNanos <= lateNanos || segments.retransmittedCount() >= lateCount;
-      fault =
-          createFault(
-              isLoss ? NodeFault.Kind.PACKET_LOSS : NodeFault.Kind.SLOW_LINK,
-              "%d of %d round trips to %s took over %d ms"
-                  .formatted(lateCount, pingCount, address, lateNanos / 1_000_000));
-    } else if (segments.retransmittedCount() >= MIN_RETRANSMISSION_COUNT
-        && lossRatio > MAX_LOSS_RATIO) {
-      fault =
-          createFault(
-              NodeFault.Kind.PACKET_LOSS,
-              "it retransmitted %d of %d TCP segments"
-                  .formatted(segments.retransmittedCount(), segments.sentCount()));
+    boolean isLossy =
+        segments.retransmittedCount() >= MIN_RETRANSMISSION_COUNT && lossRatio > MAX_LOSS_RATIO;
+    if (lateCount < (isLossy ? 1 : LATE_PING_LIMIT)) {
+      return measureTransfers(address, minRoundTripNanos, lossRatio);
     }
-    if (fault != null && !isLinkBusy(startBytes, totalNanos)) {
-      return new Measurement(
-          fault, false, Long.MAX_VALUE, lateCount < LATE_PING_LIMIT ? lossRatio : 1);
+    long trafficBytes = endpoint.countTransferredBytes() - startBytes;
+    if (trafficBytes > CONGESTED_BYTES_PER_NANO * totalNanos) {
+      return BUSY;
     }
-    return fault != null ? BUSY : measureTransfers(address, minRoundTripNanos, lossRatio);
+    // Without retransmissions, late round trips beside other traffic have waited in a queue.
+    boolean isLoss =
+        isLossy || (minRoundTripNanos <= lateNanos && trafficBytes < TRANSFER_BYTES[0]);
+    String detail =
+        "%d of %d round trips to %s took over %d ms, and %d of %d TCP segments were retransmitted"
+            .formatted(
+                lateCount,
+                pingCount,
+                address,
+                lateNanos / 1_000_000,
+                segments.retransmittedCount(),
+                segments.sentCount());
+    return new Measurement(
+        createFault(isLoss ? NodeFault.Kind.PACKET_LOSS : NodeFault.Kind.SLOW_LINK, detail),
+        false,
+        Long.MAX_VALUE,
+        lateCount < LATE_PING_LIMIT ? lossRatio : 1);
   }
 
   private Measurement measureTransfers(String address, long roundTripNanos, double lossRatio) {
@@ -241,21 +251,17 @@ public final class HealthAgent {
     long nanos = 0;
     for (int sizeBytes : TRANSFER_BYTES) {
       long startBytes = endpoint.countTransferredBytes() + sizeBytes;
-      nanos = measureEcho(address, sizeBytes, 4 * lateNanos);
+      nanos = measureEcho(address, sizeBytes, 3 * lateNanos);
       if (nanos > lateNanos) {
         String detail =
             "sending %d KiB to %s and back took at least %d ms"
                 .formatted(sizeBytes >> 10, address, nanos / 1_000_000);
-        return isLinkBusy(startBytes, nanos)
+        return endpoint.countTransferredBytes() - startBytes > BUSY_BYTES_PER_NANO * nanos
             ? BUSY
             : new Measurement(createFault(NodeFault.Kind.SLOW_LINK, detail), false, nanos, 1);
       }
     }
     return new Measurement(null, false, nanos, lossRatio);
-  }
-
-  private boolean isLinkBusy(long startBytes, long nanos) {
-    return endpoint.countTransferredBytes() - startBytes > BUSY_BYTES_PER_NANO * nanos;
   }
 
   private String[] findUnreachable(String[] addresses) {

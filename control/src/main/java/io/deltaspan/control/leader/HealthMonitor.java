@@ -147,8 +147,8 @@ final class HealthMonitor {
 
   /** Repeats the check until it passes or confirms the fault; returns false if it did neither. */
   private boolean checkSuspect(Suspects.Suspect suspect) {
-    // One disk check spans several writes.
-    int remainingCount = suspect.part() == Suspects.Part.DISK ? 1 : 2;
+    // One check of a disk or of a link's speed consists of several measurements.
+    int remainingCount = suspect.part() == Suspects.Part.CONNECTION ? 2 : 1;
     int inconclusiveCount = 0;
     long deadlineNanos = System.nanoTime() + getConfirmationNanos();
     while (!context.tasks().isClosed() && inconclusiveCount < MAX_INCONCLUSIVE_COUNT) {

@@ -77,6 +77,9 @@ final class Membership {
   /** After this long, times the timeout scale, other voters are asked about a silent node. */
   private static final Duration SILENT_PROBE = Duration.ofMillis(400);
 
+  /** If more nodes return at once, they were not down for links of their own. */
+  private static final int MAX_PROBATION_COUNT = 4;
+
   private final LeaderContext context;
   private final AttemptFences fences;
   private final TimeoutScale timeoutScale = new TimeoutScale();
@@ -387,9 +390,11 @@ final class Membership {
       recordSuspicions(peer, heartbeat.suspicions());
       peer.unansweredSinceNanos = peer.probing ? peer.sentProbeNanos : Long.MAX_VALUE;
       if (!wasLive) {
-        if (peer.liveSinceNanos != 0) {
+        if (peer.liveSinceNanos != 0
+            && peers.values().stream().filter(other -> other.probationEndNanos > clockNanos).count()
+                < MAX_PROBATION_COUNT) {
           suspects.requestLinkCheck(peer.entry.getAddress(), System.nanoTime());
-          peer.probationEndNanos = clockNanos + context.baseTimings().probeTimeout().toNanos();
+          peer.probationEndNanos = clockNanos + context.baseTimings().replacementDelay().toNanos();
         }
         peer.liveSinceNanos = System.nanoTime();
       }

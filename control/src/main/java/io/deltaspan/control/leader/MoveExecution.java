@@ -7,6 +7,7 @@ import io.deltaspan.control.placement.Move;
 import io.deltaspan.control.placement.Transfer;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.storage.PlacementTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ final class MoveExecution {
   private static final Logger LOG = LoggerFactory.getLogger(MoveExecution.class);
   private static final int MAX_PAGE_COPIES = 128;
   private static final long MAX_PAGE_BYTES = 32L << 20;
+  private static final int PAUSE_FACTOR = 8;
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
 
   private final LeaderContext context;
@@ -128,14 +132,25 @@ final class MoveExecution {
       page.add(copies.next());
       pageBytes += page.getLast().sizeBytes();
       if (page.size() == MAX_PAGE_COPIES || pageBytes >= MAX_PAGE_BYTES || !copies.hasNext()) {
+        long startNanos = System.nanoTime();
         if (cancelled || context.tasks().isClosed() || !copyPage(page)) {
           return;
         }
+        yieldToJobs(System.nanoTime() - startNanos);
         page.clear();
         pageBytes = 0;
       }
     }
     complete = true;
+  }
+
+  /** Returning exceptions to their group adds no redundancy, so it must not slow down jobs. */
+  private void yieldToJobs(long pageNanos) {
+    if (move.copyCount() >= move.holderIds().length
+        && PlacementTable.hasSameNodes(transfer.getOldHolderIds(), move.holderIds())
+        && !context.catalog().listUnfinishedJobs().isEmpty()) {
+      LockSupport.parkNanos(Math.min(PAUSE_FACTOR * pageNanos, MAX_PAUSE.toNanos()));
+    }
   }
 
   /** Returns whether every target has answered. */

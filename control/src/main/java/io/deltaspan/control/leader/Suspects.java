@@ -28,6 +28,9 @@ final class Suspects {
     int checkCount;
     long checkedAtNanos;
     boolean checking;
+
+    /** Whether a check was requested that has not begun yet. */
+    boolean requested;
   }
 
   private static final int MAX_RUNNING_CHECKS_PER_PART = 2;
@@ -53,6 +56,7 @@ final class Suspects {
     history.reportCount = Integer.MAX_VALUE / 2;
     history.reportedAtNanos = nowNanos;
     history.checkCount = 0;
+    history.requested = true;
   }
 
   synchronized boolean isLinkCheckPending(String address) {
@@ -90,7 +94,10 @@ final class Suspects {
         entry ->
             runningCounts.merge(entry.getKey().part(), 1, Integer::sum)
                 > MAX_RUNNING_CHECKS_PER_PART);
-    due.forEach(entry -> entry.getValue().checking = true);
+    for (Map.Entry<Suspect, History> entry : due) {
+      entry.getValue().checking = true;
+      entry.getValue().requested = false;
+    }
     return due.stream().map(Map.Entry::getKey).toList();
   }
 
@@ -98,6 +105,9 @@ final class Suspects {
   synchronized void finishCheck(Suspect suspect, boolean conclusive, long nowNanos) {
     History history = Objects.requireNonNull(histories.get(suspect));
     history.checking = false;
+    if (history.requested) {
+      return;
+    }
     history.reportCount = !conclusive && history.reportCount > 1 ? 1 : 0;
     history.checkCount++;
     history.checkedAtNanos = nowNanos;

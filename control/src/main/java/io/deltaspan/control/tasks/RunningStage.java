@@ -227,6 +227,7 @@ final class RunningStage {
       return;
     }
     try {
+      node.checkNotExcluded();
       event.run();
       runner.startTasks();
       stealer.sendQueries(output::holdsParts);

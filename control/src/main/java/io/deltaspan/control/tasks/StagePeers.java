@@ -2,12 +2,15 @@ package io.deltaspan.control.tasks;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.TaskProgram;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -38,6 +41,10 @@ final class StagePeers implements StageNode {
   private final int selfId;
   private final StageLayout layout;
   private final TaskExecutor.Queue queue;
+
+  /** The stage has such nodes only if it cannot do without them. */
+  private final Set<String> initiallyExcluded;
+
   private final LongAdder busyNanos = new LongAdder();
   private final LongAdder bytesSent = new LongAdder();
   private final LongAdder messageCount = new LongAdder();
@@ -53,6 +60,7 @@ final class StagePeers implements StageNode {
     this.selfId = selfId;
     this.layout = layout;
     this.queue = queue;
+    initiallyExcluded = services.endpoint().getPeerHealth().getExcludedAddresses();
   }
 
   @Override
@@ -77,6 +85,10 @@ final class StagePeers implements StageNode {
 
   @Override
   public CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout) {
+    // Such a node may answer promptly, and still wait for inputs that it cannot reach.
+    if (isNewlyExcluded(nodeId)) {
+      return CompletableFuture.failedFuture(describeExclusion(nodeId));
+    }
     CompletableFuture<byte[]> response =
         services
             .endpoint()
@@ -99,6 +111,23 @@ final class StagePeers implements StageNode {
 
   <T> CompletableFuture<T> submitTask(long memoryBytes, Supplier<T> function) {
     return queue.submitTask(memoryBytes, () -> callTimed(function));
+  }
+
+  /** Fails with {@code UNAVAILABLE} if the leader has excluded this node since the stage began. */
+  void checkNotExcluded() {
+    if (isNewlyExcluded(selfId)) {
+      throw describeExclusion(selfId);
+    }
+  }
+
+  private boolean isNewlyExcluded(int nodeId) {
+    String address = layout.getAddress(nodeId);
+    return services.endpoint().getPeerHealth().getExcludedAddresses().contains(address)
+        && !initiallyExcluded.contains(address);
+  }
+
+  private static DeltaspanException describeExclusion(int nodeId) {
+    return new DeltaspanException(ErrorCode.UNAVAILABLE, "node " + nodeId + " was excluded");
   }
 
   void yieldThread() {

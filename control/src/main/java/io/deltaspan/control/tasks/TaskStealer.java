@@ -251,6 +251,7 @@ final class TaskStealer {
     offeredId = offeredId == peerId ? 0 : offeredId;
     if (suspectedIds.add(peerId)) {
       endpoint.getPeerHealth().recordSuspect(layout.getAddress(peerId));
+      endpoint.getPeerHealth().recordSuspect(layout.getAddress(peerId));
       LOG.info("stage {} takes over the tasks of node {}: {}", artifactId, peerId, reason);
     }
     // From the last one: a node that was only late continues with its first.

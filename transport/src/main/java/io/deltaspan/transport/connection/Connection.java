@@ -24,10 +24,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private static final int HANDSHAKE_TICK_COUNT = 40;
 
-  /** A peer is a suspect if messages arrive at less than 20 MB/s for this long. */
-  private static final long SLOW_INPUT_NANOS = Duration.ofMillis(100).toNanos();
-
-  private static final long SLOW_NANOS_PER_BYTE = 50;
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int CHUNKS_PER_TASK = 4;
   private static final int MAX_PAYLOAD_BYTES = Integer.MAX_VALUE - 8;
@@ -47,8 +43,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   final long createdAtNanos = System.nanoTime();
   volatile long readAtNanos = createdAtNanos;
   private final LinkFaults.Sender faultState = new LinkFaults.Sender();
-  private long partialInputNanos;
-  private long partialInputBytes;
 
   private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
   private final int timeoutTickCount;
@@ -244,7 +238,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf bytes = (ByteBuf) input;
     hasReadSinceTick = true;
     try {
-      recordInput(bytes.readableBytes());
+      readAtNanos = System.nanoTime();
+      network.transferredBytes.add(bytes.readableBytes());
       startTimer();
       while (!isClosed && bytes.isReadable()) {
         int limit = isAuthenticated ? MAX_PAYLOAD_BYTES : Handshake.MAX_PAYLOAD_BYTES;
@@ -256,24 +251,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     } finally {
       bytes.release();
     }
-  }
-
-  /** While a message is incomplete, the time between reads shows the link's speed. */
-  private void recordInput(int byteCount) {
-    long nowNanos = System.nanoTime();
-    network.transferredBytes.add(byteCount);
-    if (isAuthenticated && decoder.hasPartialMessage()) {
-      partialInputNanos += nowNanos - readAtNanos;
-      partialInputBytes += byteCount;
-      if (partialInputNanos > SLOW_INPUT_NANOS * network.getTimeoutScale()) {
-        if (partialInputNanos > SLOW_NANOS_PER_BYTE * partialInputBytes) {
-          network.getPeerHealth().recordSuspect(peerAddress);
-        }
-        partialInputNanos = 0;
-        partialInputBytes = 0;
-      }
-    }
-    readAtNanos = nowNanos;
   }
 
   @Override

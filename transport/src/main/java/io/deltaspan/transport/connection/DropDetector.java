@@ -1,5 +1,6 @@
 package io.deltaspan.transport.connection;
 
+import io.deltaspan.transport.PeerUnreachableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DropDetector {
   private static final Logger LOG = LoggerFactory.getLogger(DropDetector.class);
-  private static final String REASON = "the connection was dropped silently";
+
   private static final int MAX_PING_COUNT = 8;
 
   // These durations are multiplied by the timeout scale.
@@ -112,7 +113,8 @@ final class DropDetector {
     if (connection instanceof OutboundConnection outbound) {
       outbound.retire();
     }
-    connection.scheduleTask(() -> connection.close(REASON), Duration.ZERO);
+    connection.scheduleTask(
+        () -> connection.close(PeerUnreachableException.DROPPED_REASON), Duration.ZERO);
   }
 
   private boolean isSilentSince(long cutoffNanos) {

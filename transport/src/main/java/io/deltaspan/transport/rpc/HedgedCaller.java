@@ -2,11 +2,15 @@ package io.deltaspan.transport.rpc;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.transport.PeerUnreachableException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +105,8 @@ public final class HedgedCaller {
     private DeltaspanException failure =
         new DeltaspanException(ErrorCode.DATA_LOST, "no live node has a copy");
     private @Nullable Future<?> timer;
+    private final Set<String> repeatedAddresses = new HashSet<>();
+    private final Queue<String> dueAddresses = new ArrayDeque<>();
 
     HedgedCall(
         Iterator<String> addresses,
@@ -123,11 +129,11 @@ public final class HedgedCaller {
 
     private synchronized Runnable prepareAttempt() {
       cancelTimer();
-      if (result.isDone() || !addresses.hasNext()) {
+      if (result.isDone() || (dueAddresses.isEmpty() && !addresses.hasNext())) {
         DeltaspanException cause = failure;
         return attempts.isEmpty() ? () -> result.completeExceptionally(cause) : () -> {};
       }
-      String address = addresses.next();
+      String address = dueAddresses.isEmpty() ? addresses.next() : dueAddresses.remove();
       long startNanos = System.nanoTime();
       CompletableFuture<R> attempt = starter.apply(address);
       attempts.put(address, attempt);
@@ -177,6 +183,9 @@ public final class HedgedCaller {
       }
       synchronized (this) {
         attempts.remove(address);
+        if (PeerUnreachableException.isDropped(cause) && repeatedAddresses.add(address)) {
+          dueAddresses.add(address);
+        }
         failure = failure.getCode() == ErrorCode.DATA_LOST ? cause : failure;
       }
       startAttempt();

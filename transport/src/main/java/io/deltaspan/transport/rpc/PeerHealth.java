@@ -57,6 +57,10 @@ public final class PeerHealth {
     excludedAddresses = addresses;
   }
 
+  public Set<String> getExcludedAddresses() {
+    return excludedAddresses;
+  }
+
   public boolean isAvoided(String address) {
     Lateness lateness = latePeers.get(address);
     return excludedAddresses.contains(address)
