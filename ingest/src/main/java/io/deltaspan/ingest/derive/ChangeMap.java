@@ -22,16 +22,31 @@ final class ChangeMap {
   private final int entryLength;
   private final int capacity;
   private final BitSet matchedSlots = new BitSet();
+  private int addedCount;
+  private int entryCount;
+  private boolean hasMatchedAddition;
 
-  ChangeMap(long entryCount, boolean hasReverseWeights) {
+  /** Keeps the compiler from dropping the loads of {@link #prefetchSlots}. */
+  long prefetchedSum;
+
+  ChangeMap(long maxEntryCount, boolean hasReverseWeights) {
     entryLength = hasReverseWeights ? 3 : 2;
-    capacity = Math.toIntExact(entryCount + entryCount / 2 + 1);
+    capacity = Math.toIntExact(maxEntryCount + maxEntryCount / 2 + 1);
     words = new long[Math.multiplyExact(capacity, entryLength)];
     Arrays.fill(words, EMPTY);
   }
 
   static long estimateBytes(long entryCount, boolean hasReverseWeights) {
     return entryCount * (hasReverseWeights ? 36 : 24);
+  }
+
+  /** Loads the first slot of each id in a loop without branches, whose cache misses overlap. */
+  void prefetchSlots(long[] edgeIds, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += words[findFirstSlot(edgeIds[index]) * entryLength];
+    }
+    prefetchedSum += sum;
   }
 
   /** Returns false if the map already has {@code edgeId}. */
@@ -41,6 +56,8 @@ final class ChangeMap {
     words[offset] = edgeId;
     words[offset + entryLength - 1] = reverseWeight;
     words[offset + 1] = weight;
+    entryCount++;
+    addedCount += weight == ADDED ? 1 : 0;
     return isNew;
   }
 
@@ -51,6 +68,7 @@ final class ChangeMap {
       return NOT_FOUND;
     }
     matchedSlots.set(slot);
+    hasMatchedAddition |= getWeight(slot) == ADDED;
     return slot;
   }
 
@@ -67,7 +85,8 @@ final class ChangeMap {
    * that did not.
    */
   LongStream streamInvalidIds(boolean added) {
-    return IntStream.range(0, capacity)
+    boolean isValid = !hasMatchedAddition && matchedSlots.cardinality() == entryCount - addedCount;
+    return IntStream.range(0, isValid ? 0 : capacity)
         .filter(
             slot ->
                 matchedSlots.get(slot) == added
@@ -76,8 +95,12 @@ final class ChangeMap {
         .mapToLong(slot -> words[slot * entryLength]);
   }
 
+  private int findFirstSlot(long edgeId) {
+    return (int) ((((edgeId * 0x9e3779b97f4a7c15L) >>> 32) * capacity) >>> 32);
+  }
+
   private int probeSlot(long edgeId) {
-    int slot = (int) Math.unsignedMultiplyHigh(edgeId * 0x9e3779b97f4a7c15L, capacity);
+    int slot = findFirstSlot(edgeId);
     while (words[slot * entryLength] != edgeId && words[slot * entryLength] != EMPTY) {
       slot = slot + 1 == capacity ? 0 : slot + 1;
     }

@@ -152,19 +152,28 @@ final class EdgeJoin {
 
   private void partitionRows(int pass, ChangeMap changes) {
     long[] repeatedId = {-1};
+    long[] ids = new long[ROWS_PER_RECORD];
+    long[] weights = new long[ROWS_PER_RECORD];
+    long[] reverseWeights = new long[ROWS_PER_RECORD];
     exchange.exchangeRecords(
         outbox ->
             tables.forEach(
                 table -> table.rows.forEach(rows -> sendRows(outbox, pass, table.change, rows))),
         (_, records) -> {
           while (records.hasRemaining()) {
-            long edgeId = records.getVarLong();
-            if (!changes.putChange(
-                    edgeId,
-                    records.getVarLong() - VALUE_BIAS,
-                    hasReverseWeights ? records.getVarLong() - VALUE_BIAS : ChangeMap.UNCHANGED)
-                && Long.compareUnsigned(edgeId, repeatedId[0]) < 0) {
-              repeatedId[0] = edgeId;
+            int count = 0;
+            for (; count < ROWS_PER_RECORD && records.hasRemaining(); count++) {
+              ids[count] = records.getVarLong();
+              weights[count] = records.getVarLong() - VALUE_BIAS;
+              reverseWeights[count] =
+                  hasReverseWeights ? records.getVarLong() - VALUE_BIAS : ChangeMap.UNCHANGED;
+            }
+            changes.prefetchSlots(ids, count);
+            for (int index = 0; index < count; index++) {
+              if (!changes.putChange(ids[index], weights[index], reverseWeights[index])
+                  && Long.compareUnsigned(ids[index], repeatedId[0]) < 0) {
+                repeatedId[0] = ids[index];
+              }
             }
           }
         });
@@ -252,28 +261,24 @@ final class EdgeJoin {
     }
   }
 
-  /** Decodes, probes and encodes in separate loops, so that the probes' cache misses overlap. */
   private void answerRequests(ChangeMap changes, ByteReader requests, List<ByteWriter> answers) {
     long[] ids = new long[ROWS_PER_RECORD];
     int[] positions = new int[ROWS_PER_RECORD];
-    int[] slots = new int[ROWS_PER_RECORD];
+
     while (requests.hasRemaining()) {
       int count = 0;
       for (; count < ids.length && requests.hasRemaining(); count++) {
         ids[count] = requests.getVarLong();
         positions[count] = requests.getVarInt();
       }
+      changes.prefetchSlots(ids, count);
+      ByteWriter output = new ByteWriter(6 * count);
       for (int index = 0; index < count; index++) {
-        slots[index] = changes.matchEdge(ids[index]);
-      }
-      ByteWriter output = new ByteWriter(8 * count);
-      for (int index = 0; index < count; index++) {
-        if (slots[index] != ChangeMap.NOT_FOUND) {
-          output
-              .putVarLong(positions[index])
-              .putVarLong(VALUE_BIAS + changes.getWeight(slots[index]));
+        int slot = changes.matchEdge(ids[index]);
+        if (slot != ChangeMap.NOT_FOUND) {
+          output.putVarLong(positions[index]).putVarLong(VALUE_BIAS + changes.getWeight(slot));
           if (hasReverseWeights) {
-            output.putVarLong(VALUE_BIAS + changes.getReverseWeight(slots[index]));
+            output.putVarLong(VALUE_BIAS + changes.getReverseWeight(slot));
           }
         }
       }

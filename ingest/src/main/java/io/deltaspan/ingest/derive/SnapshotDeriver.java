@@ -187,6 +187,9 @@ public final class SnapshotDeriver {
       return;
     }
     writePart(cellIndex, cell.encode());
+    if (!editor.hasAdditions() && old.getEdgeCount() == cell.getEdgeCount()) {
+      return;
+    }
     countCell(old, -1);
     countCell(cell, 1);
     directory.addCell(old, cell);

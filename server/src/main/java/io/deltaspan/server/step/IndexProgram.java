@@ -115,7 +115,9 @@ final class IndexProgram implements StepProgram {
   @Override
   public Outcome runWorker(Worker worker) {
     // First, so that its compilations end during the build and not during the next job.
-    if (base.equals(BaseIndex.NONE) && context.listCheckpoints().isEmpty()) {
+    // The build of a derived snapshot follows that of its base, and must be short.
+    if (LoadDetail.decode(context.getSnapshot()).derivation() == null
+        && context.listCheckpoints().isEmpty()) {
       WarmUpForest.runIfWorthwhile(worker, snapshot);
     }
     if (context.getPlan().output() == StagePlan.Output.CHECKPOINT) {
