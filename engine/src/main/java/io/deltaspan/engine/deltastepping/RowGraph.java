@@ -137,28 +137,35 @@ final class RowGraph {
           hubLinks.getInt(link), hubLinks.getInt(link + 1), hubLinks.getInt(link + 2), weight);
     }
     for (SearchGraph graph : graphs) {
-      CellLayout layout = graph.getLayout();
-      int[] rows = new int[layout.getFirstGhost()];
-      Arrays.setAll(rows, vertex -> findRow(layout, vertex));
-      for (int vertex = 0; vertex < rows.length; vertex++) {
-        visitRow(graph, vertex, rows, weight, consumer);
+      long[] locations = locateVertices(graph.getLayout());
+      // A loop of its own, in which the cache misses overlap.
+      long[] targets = new long[graph.getArcCount()];
+      for (int arc = 0; arc < targets.length; arc++) {
+        targets[arc] = locations[graph.getTarget(arc)];
+      }
+      for (int vertex = 0; vertex < graph.getLayout().getFirstGhost(); vertex++) {
+        for (int arc = graph.rowStarts[vertex]; arc < graph.rowStarts[vertex + 1]; arc++) {
+          graph.copyWeight(arc, weight);
+          consumer.acceptArc(
+              (int) locations[vertex], (int) (targets[arc] >>> 32), (int) targets[arc], weight);
+        }
       }
     }
   }
 
-  private void visitRow(
-      SearchGraph graph, int vertex, int[] rows, long[] weight, ArcConsumer consumer) {
-    for (int arc = graph.rowStarts[vertex]; arc < graph.rowStarts[vertex + 1]; arc++) {
-      int target = graph.getTarget(arc);
-      graph.copyWeight(arc, weight);
-      if (target < rows.length) {
-        consumer.acceptArc(rows[vertex], rank, rows[target], weight);
-      } else {
-        long address = graph.getLayout().ghostAddresses()[target - rows.length];
-        int cell = VertexAddress.getCellIndex(address);
-        int targetRow = firstRowOfCell[cell] + VertexAddress.getLocalIndex(address);
-        consumer.acceptArc(rows[vertex], rankOfCell[cell], targetRow, weight);
-      }
+  /** Returns, by local index, the rank of each vertex above its row. */
+  private long[] locateVertices(CellLayout layout) {
+    long[] locations = new long[layout.getLocalCount()];
+    for (int vertex = 0; vertex < layout.getFirstGhost(); vertex++) {
+      locations[vertex] = (long) rank << 32 | findRow(layout, vertex);
     }
+    for (int ghost = 0; ghost < layout.ghostAddresses().length; ghost++) {
+      long address = layout.ghostAddresses()[ghost];
+      int cell = VertexAddress.getCellIndex(address);
+      locations[layout.getFirstGhost() + ghost] =
+          (long) rankOfCell[cell] << 32
+              | firstRowOfCell[cell] + VertexAddress.getLocalIndex(address);
+    }
+    return locations;
   }
 }

@@ -63,9 +63,11 @@ sealed class LongRowStore extends RowStore permits PairRowStore {
     long[] rows = values;
     int[] pairs = arcs.arcs;
     int first = firstIndex + lane;
+    // A row of one vector is relaxed twice.
+    int second = Math.min(LENGTH, rowStride - LENGTH);
     int stride = rowStride;
     LongVector tail0 = fromArray(SPECIES, rows, first + row * stride);
-    LongVector tail1 = fromArray(SPECIES, rows, first + row * stride + LENGTH);
+    LongVector tail1 = fromArray(SPECIES, rows, first + row * stride + second);
     LongVector headroom0 = computeHeadroom(tail0);
     LongVector headroom1 = computeHeadroom(tail1);
     for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
@@ -74,11 +76,11 @@ sealed class LongRowStore extends RowStore permits PairRowStore {
       LongVector sum0 = weight.min(headroom0).add(tail0);
       LongVector sum1 = weight.min(headroom1).add(tail1);
       LongVector head0 = fromArray(SPECIES, rows, index);
-      LongVector head1 = fromArray(SPECIES, rows, index + LENGTH);
-      long improved = sum0.compare(LT, head0).toLong() | sum1.compare(LT, head1).toLong() << LENGTH;
+      LongVector head1 = fromArray(SPECIES, rows, index + second);
+      long improved = sum0.compare(LT, head0).toLong() | sum1.compare(LT, head1).toLong() << second;
       if (improved != 0) {
         head0.min(sum0).intoArray(rows, index);
-        head1.min(sum1).intoArray(rows, index + LENGTH);
+        head1.min(sum1).intoArray(rows, index + second);
         marks.markLanes(pairs[2 * arc], improved << lane);
       }
     }

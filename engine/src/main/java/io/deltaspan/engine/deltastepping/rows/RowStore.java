@@ -66,11 +66,12 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     this.saturation = saturation;
     wordCount = layout.getWordCount();
     valueMask = -1L >>> -laneBits;
+    int lineLength = CACHE_LINE_BYTES * Byte.SIZE / laneBits;
     // The kernels take two vectors at a time.
-    int pairLength = 2 * CACHE_LINE_BYTES * Byte.SIZE / laneBits;
+    int padding = laneCount <= lineLength ? lineLength : 2 * lineLength;
     boolean isPadded = laneCount >= MIN_VECTOR_LANE_COUNT && wordCount <= 2;
     isVectorized = isPadded && VectorSupport.HAS_INTRINSICS;
-    wordStride = isPadded ? Math.ceilDiv(laneCount, pairLength) * pairLength : laneCount;
+    wordStride = isPadded ? Math.ceilDiv(laneCount, padding) * padding : laneCount;
     rowStride = wordStride * wordCount;
     firstIndex = (CACHE_LINE_BYTES - ARRAY_HEADER_BYTES) * Byte.SIZE / laneBits;
     isCompressing = isVectorized && laneBits < Long.SIZE && VectorSupport.HAS_COMPRESSION;

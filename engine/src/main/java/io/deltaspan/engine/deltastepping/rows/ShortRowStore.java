@@ -81,9 +81,11 @@ final class ShortRowStore extends RowStore {
     short[] rows = values;
     int[] pairs = arcs.arcs;
     int first = firstIndex + lane;
-    int stride = MAX_LANE_COUNT;
+    // A row of one vector is relaxed twice.
+    int second = Math.min(LENGTH, rowStride - LENGTH);
+    int stride = rowStride;
     ShortVector tail0 = fromArray(SPECIES, rows, first + row * stride);
-    ShortVector tail1 = fromArray(SPECIES, rows, first + row * stride + LENGTH);
+    ShortVector tail1 = fromArray(SPECIES, rows, first + row * stride + second);
     ShortVector headroom0 = computeHeadroom(tail0);
     ShortVector headroom1 = computeHeadroom(tail1);
     for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
@@ -92,12 +94,12 @@ final class ShortRowStore extends RowStore {
       ShortVector sum0 = weight.lanewise(UMIN, headroom0).add(tail0);
       ShortVector sum1 = weight.lanewise(UMIN, headroom1).add(tail1);
       ShortVector head0 = fromArray(SPECIES, rows, index);
-      ShortVector head1 = fromArray(SPECIES, rows, index + LENGTH);
+      ShortVector head1 = fromArray(SPECIES, rows, index + second);
       long improved =
-          sum0.compare(ULT, head0).toLong() | sum1.compare(ULT, head1).toLong() << LENGTH;
+          sum0.compare(ULT, head0).toLong() | sum1.compare(ULT, head1).toLong() << second;
       if (improved != 0) {
         head0.lanewise(UMIN, sum0).intoArray(rows, index);
-        head1.lanewise(UMIN, sum1).intoArray(rows, index + LENGTH);
+        head1.lanewise(UMIN, sum1).intoArray(rows, index + second);
         marks.markLanes(pairs[2 * arc], improved << lane);
       }
     }
