@@ -1,0 +1,46 @@
+package io.deltaspan.ingest.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.Json;
+import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.TestWorkers;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoadCheckpointsTest extends LoadFixture {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "source,target,weight;%d,-%d,%d",
+        "source,target,weight;town %d,town %d,0.%d123456789012345",
+        "source,target,weight,reverse_weight;%d,%d,%d,-1"
+      })
+  void restoresTheEdgesThatWereRead(String format) {
+    String[] lines = format.split(";", -1);
+    String text =
+        IntStream.rangeClosed(1, 300)
+            .mapToObj(row -> lines[1].formatted(row, row * 7 % 101, row % 13))
+            .collect(Collectors.joining("\n", lines[0] + "\n", "\n"));
+    LoadRequest request = createRequest(upload("edges.csv", text, 1000, 2000));
+    MemoryArtifact parts = new MemoryArtifact();
+    LoadCheckpoints.Edges written =
+        TestWorkers.runWorkers(
+                3,
+                1,
+                parts,
+                worker -> LoadCheckpoints.writeEdges(worker, readEdges(worker, request)))
+            .getFirst();
+    LoadCheckpoints.Edges stored = Json.decode(Json.encode(written), LoadCheckpoints.Edges.class);
+
+    Outcome expected = load(request);
+    assertThat(expected.edges()).hasSize(300);
+    assertThat(
+            runWorkers(
+                worker -> LoadCheckpoints.readEdges(worker, createMemory(worker), stored, parts)))
+        .isEqualTo(expected);
+  }
+}
