@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import java.util.function.Supplier;
+
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.deltastepping.MergedGraph;
@@ -196,7 +198,12 @@ final class LevelDataflow implements ValueFetcher.Values {
     IndexLevel stored = summary.levels.get(level);
     return groups.getFuture(
         stored.firstPart() + group,
-        _ -> node.submitWork(0, () -> stored.loadGroup(indexParts, group)));
+        _ -> loadPart(() -> stored.loadGroup(indexParts, group)));
+  }
+
+  /** These parts are on other nodes, and waiting for them must not block a worker. */
+  private static <T> CompletableFuture<T> loadPart(Supplier<T> loader) {
+    return CompletableFuture.supplyAsync(loader, Thread.ofPlatform().name("index-loader").daemon()::start);
   }
 
   private CompletableFuture<UpwardSearch> getSearch(int level, int source) {
@@ -260,7 +267,7 @@ final class LevelDataflow implements ValueFetcher.Values {
         FutureCache.collectResults(
             IntStream.range(from, to).mapToObj(source -> fetchExit(topLevel - 1, source)).toList());
     CompletableFuture<MergedGraph> graph =
-        topGraph.getFuture(0, _ -> node.submitWork(0, () -> summary.loadMergedGraph(indexParts)));
+        topGraph.getFuture(0, _ -> loadPart(() -> summary.loadMergedGraph(indexParts)));
     long wordCount = summary.levels.getLast().remainingVertexCount() * layout.getWordCount();
     return CompletableFuture.allOf(exits, graph)
         .thenCompose(
