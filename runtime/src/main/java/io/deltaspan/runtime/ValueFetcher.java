@@ -1,5 +1,11 @@
 package io.deltaspan.runtime;
 
+import java.util.concurrent.atomic.AtomicLong;
+
+import java.util.concurrent.Executor;
+
+import java.util.Map;
+
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import java.time.Duration;
@@ -22,11 +28,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueFetcher {
   private static final long POLL_MILLIS = 150;
-  private static final long HEDGE_MILLIS = 400;
 
-  /** Many late nodes indicate overload, which hedging increases, so each doubles its delay. */
-  private static final int MAX_HEDGE_DOUBLINGS = 4;
+  /** An owner is late if it answers no call for this long. */
+  private static final long SILENCE_MILLIS = POLL_MILLIS + 300;
 
+  /** It is also late if one call takes this long, as on a slow link. */
+  private static final long SLOW_CALL_MILLIS = 1500;
+
+  /**
+   * Both limits grow by this multiple of the usual delay of an answer. In a cold or overloaded
+   * cluster all nodes are slow, and hedging would double their work.
+   */
+  private static final int DELAY_FACTOR = 6;
+
+  /** The usual delay is a moving average over about this many answers. */
+  private static final int AVERAGED_ANSWER_COUNT = 8;
+
+  private static final long INITIAL_DELAY_MILLIS = 200;
+  private static final Executor CHECK_TIMER =
+      CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final int CHUNK_BYTES = 1 << 20;
   private static final byte[] PENDING = new byte[0];
@@ -43,6 +63,8 @@ public final class ValueFetcher {
   private final StageNode node;
   private final Values values;
   private final Set<Integer> lateNodeIds = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> lastAnswerMillis = new ConcurrentHashMap<>();
+  private final AtomicLong usualDelayMillis = new AtomicLong(INITIAL_DELAY_MILLIS);
   private volatile boolean closed;
 
   public ValueFetcher(StageNode node, Values values) {
@@ -82,6 +104,27 @@ public final class ValueFetcher {
   /** Stops all requests. Unfinished fetches are cancelled when their calls return. */
   public void close() {
     closed = true;
+  }
+
+  /** Returns the time in scaled milliseconds, like all limits here. */
+  private long getMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) / node.getTimeoutScale();
+  }
+
+  private void recordAnswer(int ownerId, long startMillis) {
+    long nowMillis = getMillis();
+    long delayMillis = Math.max(0, nowMillis - startMillis - POLL_MILLIS);
+    lastAnswerMillis.put(ownerId, nowMillis);
+    // A late node's answers would hide that it is late.
+    if (!lateNodeIds.remove(ownerId)) {
+      usualDelayMillis.updateAndGet(mean -> mean + Math.floorDiv(delayMillis - mean, AVERAGED_ANSWER_COUNT));
+    }
+  }
+
+  private boolean isLate(int ownerId, long startMillis) {
+    long nowMillis = getMillis() - DELAY_FACTOR * usualDelayMillis.get();
+    long silenceStart = Math.max(startMillis, lastAnswerMillis.getOrDefault(ownerId, startMillis));
+    return nowMillis - silenceStart > SILENCE_MILLIS || nowMillis - startMillis > SLOW_CALL_MILLIS;
   }
 
   private final class Fetch {
@@ -168,26 +211,34 @@ public final class ValueFetcher {
       if (ownerId != fetch.preferredId) {
         request.putInt(fetch.preferredId);
       }
+      long startMillis = getMillis();
       CompletableFuture<byte[]> reply = node.callNode(ownerId, request.toByteArray(), CALL_TIMEOUT);
-      long delayMillis =
-          POLL_MILLIS
-              + (HEDGE_MILLIS << Math.clamp(lateNodeIds.size() - 1, 0, MAX_HEDGE_DOUBLINGS));
+      CHECK_TIMER.execute(() -> checkReply(reply, startMillis));
       var _ =
           reply
-              .copy()
-              .orTimeout(delayMillis * node.getTimeoutScale(), TimeUnit.MILLISECONDS)
-              .whenCompleteAsync(
-                  (_, failure) -> {
-                    if (failure != null && !fetch.result.isDone() && !closed) {
-                      lateNodeIds.add(ownerId);
-                      hedge.complete(true);
-                    }
+              .thenAcceptAsync(
+                  chunk -> {
+                    recordAnswer(ownerId, startMillis);
+                    acceptChunk(chunk);
                   },
-                  Thread::startVirtualThread);
-      var _ =
-          reply
-              .thenAcceptAsync(this::acceptChunk, Thread::startVirtualThread)
+                  Thread::startVirtualThread)
               .exceptionallyAsync(_ -> handleFailure(), Thread::startVirtualThread);
+    }
+
+    private void checkReply(CompletableFuture<byte[]> reply, long startMillis) {
+      if (reply.isDone() || fetch.result.isDone() || closed) {
+        return;
+      }
+      if (isLate(ownerId, startMillis)) {
+        bypassOwner();
+      } else {
+        CHECK_TIMER.execute(() -> checkReply(reply, startMillis));
+      }
+    }
+
+    private void bypassOwner() {
+      lateNodeIds.add(ownerId);
+      hedge.complete(true);
     }
 
     private @Nullable Void handleFailure() {
@@ -196,13 +247,12 @@ public final class ValueFetcher {
       } else if (fetch.recordFailure()) {
         fetch.computeLocally();
       } else {
-        hedge.complete(true);
+        bypassOwner();
       }
       return null;
     }
 
     private void acceptChunk(byte[] chunk) {
-      lateNodeIds.remove(ownerId);
       if (chunk.length > 0) {
         if (offset == 0) {
           value = new byte[new ByteReader(chunk).getInt()];
