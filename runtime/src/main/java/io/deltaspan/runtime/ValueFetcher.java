@@ -1,20 +1,17 @@
 package io.deltaspan.runtime;
 
-import java.util.concurrent.atomic.AtomicLong;
-
-import java.util.concurrent.Executor;
-
-import java.util.Map;
-
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +43,8 @@ public final class ValueFetcher {
 
   private static final long INITIAL_DELAY_MILLIS = 200;
   private static final Executor CHECK_TIMER =
-      CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+      CompletableFuture.delayedExecutor(
+          POLL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final int CHUNK_BYTES = 1 << 20;
   private static final byte[] PENDING = new byte[0];
@@ -117,7 +115,8 @@ public final class ValueFetcher {
     lastAnswerMillis.put(ownerId, nowMillis);
     // A late node's answers would hide that it is late.
     if (!lateNodeIds.remove(ownerId)) {
-      usualDelayMillis.updateAndGet(mean -> mean + Math.floorDiv(delayMillis - mean, AVERAGED_ANSWER_COUNT));
+      usualDelayMillis.updateAndGet(
+          mean -> mean + Math.floorDiv(delayMillis - mean, AVERAGED_ANSWER_COUNT));
     }
   }
 

@@ -12,6 +12,10 @@ record Footprint(long memoryBytes, long diskBytes) {
   private static final long INDEX_MEMORY_PER_EDGE = 22;
   private static final long INDEX_BYTES_PER_EDGE = 10;
   private static final long JOB_MEMORY_PER_EDGE = 22;
+
+  /** The run streams the index, and narrows its waves until their rows fit. */
+  private static final long INDEXED_RUN_MEMORY_PER_EDGE = 3;
+
   private static final long STORED_DISTANCES_PER_BYTE = 2;
   private static final long VERTICES_PER_PRUNED_BOUNDARY = 100;
 
@@ -42,7 +46,10 @@ record Footprint(long memoryBytes, long diskBytes) {
     // Every word of an exact sum takes about as much again in arcs.
     int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
     return new Footprint(
-        wordCount * estimateJob(layout, 0).memoryBytes,
+        wordCount
+            * (indexed
+                ? INDEXED_RUN_MEMORY_PER_EDGE * layout.edgeCount()
+                : estimateJob(layout, 0).memoryBytes),
         storedCount * sourceCount / STORED_DISTANCES_PER_BYTE);
   }
 

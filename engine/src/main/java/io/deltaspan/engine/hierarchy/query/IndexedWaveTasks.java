@@ -62,7 +62,11 @@ public final class IndexedWaveTasks implements TaskSet {
     for (int group = 0; group < groupCount; group++) {
       int middleCell = (groups.firstMembers()[group] + groups.firstMembers()[group + 1]) / 2;
       // Replicating the group's part takes about as long as sweeping a cell.
-      tasks.add(new Task(middleCell, new int[] {groups.getWavePartIndex(group)}, 1L + snapshot.cellEdgeCounts()[middleCell]));
+      tasks.add(
+          new Task(
+              middleCell,
+              new int[] {groups.getWavePartIndex(group)},
+              1L + snapshot.cellEdgeCounts()[middleCell]));
     }
     for (int cell = 0; cell < snapshot.countCells(); cell++) {
       tasks.add(Task.forPart(cell, 1L + snapshot.cellEdgeCounts()[cell]));

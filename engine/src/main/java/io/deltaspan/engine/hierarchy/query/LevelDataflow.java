@@ -1,7 +1,5 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import java.util.function.Supplier;
-
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.deltastepping.MergedGraph;
@@ -24,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -197,13 +196,13 @@ final class LevelDataflow implements ValueFetcher.Values {
   private CompletableFuture<GroupIndex> loadGroup(int level, int group) {
     IndexLevel stored = summary.levels.get(level);
     return groups.getFuture(
-        stored.firstPart() + group,
-        _ -> loadPart(() -> stored.loadGroup(indexParts, group)));
+        stored.firstPart() + group, _ -> loadPart(() -> stored.loadGroup(indexParts, group)));
   }
 
   /** These parts are on other nodes, and waiting for them must not block a worker. */
   private static <T> CompletableFuture<T> loadPart(Supplier<T> loader) {
-    return CompletableFuture.supplyAsync(loader, Thread.ofPlatform().name("index-loader").daemon()::start);
+    return CompletableFuture.supplyAsync(
+        loader, Thread.ofPlatform().name("index-loader").daemon()::start);
   }
 
   private CompletableFuture<UpwardSearch> getSearch(int level, int source) {
