@@ -140,6 +140,9 @@ final class LevelDataflow implements ValueFetcher.Values {
   @Override
   public int[] listOwnerIds(long packedKey) {
     Key key = Key.unpack(packedKey);
+    if (key.output() != Key.EXIT && key.level() < Math.min(topLevel, plan.repeatedLevelCount())) {
+      return new int[] {node.getNodeId()};
+    }
     int firstCell = key.group();
     int endCell = firstCell + 1;
     for (int level = key.level(); level >= 0; level--) {

@@ -13,8 +13,12 @@ import java.util.List;
  * @param blockWidths the sources that are computed together on each level, and then in the top
  *     graph: powers of two that do not increase
  * @param workerMemoryBytes the smallest memory budget of any worker
+ * @param repeatedLevelCount the lowest levels, whose sweeps each node repeats for its own cells
+ *     instead of fetching their rows. That sends less and computes more, so it is 0
+ *     (journal/depot-dataflow.md)
  */
-public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes) {
+public record WavePlan(
+    long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes, int repeatedLevelCount) {
   /** The lanes of the widest pass. A narrower wave leaves some idle. */
   private static final int FULL_WIDTH = 512;
 
@@ -98,7 +102,7 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
         levels.getLast().remainingArcCount() < SMALL_TOP_ARC_COUNT
             ? maxTopWidth
             : Math.min(maxTopWidth, Integer.highestOneBit(2 * sourcesPerSearcher - 1));
-    return new WavePlan(Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes);
+    return new WavePlan(Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes, 0);
   }
 
   private static int chooseWidth(
