@@ -60,6 +60,33 @@ public record NodeResources(long heapBytes, int threadCount) {
           "-XX:CompileCommand=CompileThresholdScaling,io.deltaspan.*::*,0.1",
           "-XX:CompileCommand=CompileThresholdScaling,it.unimi.dsi.fastutil.*::*,0.1");
 
+  /**
+   * Compiles each vector loop of the index's sweeps once, and not again inside every caller, and
+   * keeps their callers from the optimizing compiler. A first job otherwise spends more CPU time on
+   * compiling than on sweeping (journal/sweep-warm-up.md).
+   */
+  private static final List<String> SWEEP_COMPILATION_OPTIONS =
+      Stream.concat(
+              Stream.of(
+                      "simd.*::relax*",
+                      "simd.*::summarize*",
+                      "simd.*::*Row",
+                      "query.*::sweep*",
+                      "query.*::runSearch",
+                      "query.*::appendColumn")
+                  .map("-XX:CompileCommand=dontinline,io.deltaspan.engine.hierarchy.%s"::formatted),
+              Stream.of(
+                      "LevelDataflow",
+                      "FutureCache",
+                      "IndexedWaveTasks",
+                      "WaveSweeper",
+                      "SweepTotals",
+                      "SweepWarmUp")
+                  .map(
+                      "-XX:CompileCommand=CompileThresholdScaling,io.deltaspan.engine.hierarchy.query.%s::*,5.0"
+                          ::formatted))
+          .toList();
+
   public NodeResources {
     if (heapBytes < MIN_HEAP_BYTES || threadCount < 1) {
       throw new DeltaspanException(
@@ -138,6 +165,7 @@ public record NodeResources(long heapBytes, int threadCount) {
     }
     if (threadCount > 1) {
       options.addAll(EARLY_OPTIMIZATION_OPTIONS);
+      options.addAll(SWEEP_COMPILATION_OPTIONS);
     }
     options.addAll(overrides);
     return options;

@@ -133,7 +133,7 @@ public final class PairLaneSweep extends WordLaneSweep {
   void storeDistance(int slot, int lane, long[] output, int index) {
     int high = locateHigh(slot, lane);
     boolean isReached = pairs[high] < Double.POSITIVE_INFINITY;
-    long low = isReached ? (long) (pairs[high + LENGTH] / LOW_UNIT) : 0;
+    long low = isReached ? (long) (pairs[high + LENGTH] * LIMIT) : 0;
     output[2 * index] = isReached ? (long) pairs[high] + (low >> WORD_BITS) : UNREACHABLE;
     output[2 * index + 1] = low & WORD_MASK;
   }
@@ -294,11 +294,53 @@ public final class PairLaneSweep extends WordLaneSweep {
       rowOffsets[position - from] = program.slots()[position] * 2 * laneCount;
     }
     for (int lane = 0; lane < laneCount; lane += LENGTH) {
-      summarizeVector(from, to, lane);
+      if (!summarizeReachedVector(from, to, lane)) {
+        summarizeVector(from, to, lane);
+      }
     }
     if (to % FLUSH_INTERVAL == 0 || to == localIndexes.length) {
       flushSums((to - 1) % FLUSH_INTERVAL + 1);
     }
+    return true;
+  }
+
+  /**
+   * Takes 12 operations per position instead of the 18 of {@link #summarizeVector}. Returns false,
+   * and changes nothing, if any distance is infinite.
+   */
+  private boolean summarizeReachedVector(int from, int to, int lane) {
+    double[] rows = pairs;
+    int firstIndex = locateHigh(0, lane);
+    LongVector minimum = LongVector.fromArray(LONG_SPECIES, minDistances, lane);
+    LongVector maximum = LongVector.fromArray(LONG_SPECIES, maxDistances, lane);
+    IntVector checksum = LongVector.fromArray(LONG_SPECIES, checksums, lane).reinterpretAsInts();
+    LongVector highSum = LongVector.fromArray(LONG_SPECIES, highSums, lane);
+    LongVector lowSum = LongVector.fromArray(LONG_SPECIES, lowSums, lane);
+    for (int position = from; position < to; position++) {
+      int index = firstIndex + rowOffsets[position - from];
+      DoubleVector high = fromArray(SPECIES, rows, index);
+      DoubleVector rounded = high.add(fromArray(SPECIES, rows, index + LENGTH));
+      LongVector bits = rounded.mul(highUnit).reinterpretAsLongs();
+      minimum = bits.min(minimum);
+      maximum = bits.max(maximum);
+      checksum = bits.add(1).reinterpretAsInts().mul(vertexKeys[position - from]).add(checksum);
+      highSum = high.add(LIMIT).reinterpretAsLongs().add(highSum);
+      lowSum = rounded.sub(high).add(LOW_BIAS).reinterpretAsLongs().add(lowSum);
+    }
+    if (LONG_TYPE
+        .cast(maximum)
+        .eq(Double.doubleToRawLongBits(Double.POSITIVE_INFINITY))
+        .anyTrue()) {
+      return false;
+    }
+    LongVector.fromArray(LONG_SPECIES, reachedCounts, lane)
+        .add((long) to - from)
+        .intoArray(reachedCounts, lane);
+    LONG_TYPE.cast(minimum).intoArray(minDistances, lane);
+    LONG_TYPE.cast(maximum).intoArray(maxDistances, lane);
+    IntLaneSweep.TYPE.cast(checksum).reinterpretAsLongs().intoArray(checksums, lane);
+    LONG_TYPE.cast(highSum).intoArray(highSums, lane);
+    LONG_TYPE.cast(lowSum).intoArray(lowSums, lane);
     return true;
   }
 

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class IndexedWaveRunnerTest {
+class IndexedWaveTest {
   @ParameterizedTest
   @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
   void matchesDijkstraOnRandomGraphs(long seed) {
