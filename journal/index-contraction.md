@@ -132,3 +132,6 @@ vertices per visit, but their shortcuts make every later visit dearer.
 Pairs with a hub had been counted as ties, because an undirected hub has no matrix row. That happened to switch on exact
 priorities near the top of the hierarchy; correcting only the statistics doubled the core. The estimate now tests such
 a pair from its other end.
+
+Listing a vertex's unbeaten pairs once, without a branch, for both its priority and its shortcuts, and replacing the streams of
+a pass by loops, gave another 0.95 on `transport`, 0.92 on `layers` and 0.99 with two weights per row.

@@ -1,10 +1,12 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -122,14 +124,10 @@ public final class CellContractor {
       long maxFastCost =
           (VERTEX_COST + (long) graph.directions.length * MAX_FAST_PASS_DEGREE) * remaining.length;
       runPass(candidates, threshold, pass < MAX_FAST_PASS_COUNT && cost <= maxFastCost);
-      remaining =
-          Arrays.stream(remaining).filter(vertex -> priorities[vertex] != CONTRACTED).toArray();
-      int[] open =
-          Arrays.stream(remaining)
-              .map(vertex -> priorities[vertex])
-              .filter(priority -> priority != BLOCKED)
-              .sorted()
-              .toArray();
+      remaining = selectVertices(remaining, vertex -> priorities[vertex] != CONTRACTED);
+      int[] open = selectVertices(remaining, vertex -> priorities[vertex] != BLOCKED);
+      int[] openPriorities = RadixSort.permute(priorities, open);
+      Arrays.sort(openPriorities);
       long previousCost = cost;
       cost = computeCoreCost(remaining);
       candidates = selectCandidates(remaining);
@@ -140,21 +138,31 @@ public final class CellContractor {
         return;
       }
       if (open.length > 0) {
-        threshold = open[(int) ((long) open.length * THRESHOLD_PERCENTILE / 100)];
+        threshold = openPriorities[(int) ((long) open.length * THRESHOLD_PERCENTILE / 100)];
       }
     }
   }
 
   private long computeCoreCost(int[] remaining) {
-    return Arrays.stream(remaining)
-        .mapToLong(vertex -> VERTEX_COST + graph.countEdges(vertex))
-        .sum();
+    long cost = 0;
+    for (int vertex : remaining) {
+      cost += VERTEX_COST + graph.countEdges(vertex);
+    }
+    return cost;
   }
 
   private int[] selectCandidates(int[] remaining) {
-    return Arrays.stream(remaining)
-        .filter(vertex -> priorities[vertex] != BLOCKED || stale[vertex])
-        .toArray();
+    return selectVertices(remaining, vertex -> priorities[vertex] != BLOCKED || stale[vertex]);
+  }
+
+  private static int[] selectVertices(int[] vertices, IntPredicate condition) {
+    int[] selected = new int[vertices.length];
+    int count = 0;
+    for (int vertex : vertices) {
+      selected[count] = vertex;
+      count += condition.test(vertex) ? 1 : 0;
+    }
+    return Arrays.copyOf(selected, count);
   }
 
   private void runPass(int[] candidates, int threshold, boolean isFast) {

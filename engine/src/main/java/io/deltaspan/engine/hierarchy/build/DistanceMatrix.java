@@ -13,19 +13,11 @@ import java.util.Arrays;
 final class DistanceMatrix {
   private static final int WIDTH = MinPlusKernel.BLOCK_WIDTH;
 
-  /** All pairs of a smaller index and, from bit 8, a larger one, in the order of the larger. */
-  private static final char[] PAIRS = new char[Region.MAX_SIZE * Region.MAX_SIZE / 2];
-
-  static {
-    for (int second = 1, pair = 0; second < Region.MAX_SIZE; second++) {
-      for (int first = 0; first < second; first++) {
-        PAIRS[pair++] = (char) (second << 8 | first);
-      }
-    }
-  }
-
   /** Two entries can be added without overflow. */
   private static final int INFINITY = (1 << 30) - 1;
+
+  /** The value at which {@link #scaleDownToInt} clamps. */
+  static final int MAX_INT_UNITS = INFINITY / 2;
 
   /** Scaling leaves the geometric mean of the weights at least this many bits. */
   private static final int MEAN_WEIGHT_BITS = 16;
@@ -81,30 +73,9 @@ final class DistanceMatrix {
     return (column & -WIDTH) * Region.MAX_SIZE + (column & (WIDTH - 1));
   }
 
-  /**
-   * Counts the entries of {@code row}, at the columns' offsets, that are at least {@code units}
-   * plus the columns' own.
-   */
-  int countUnbeaten(int row, int units, int[] columnOffsets, int[] columnUnits, int columnCount) {
-    int count = 0;
-    for (int index = 0; index < columnCount; index++) {
-      count +=
-          (units + columnUnits[index] - 1 - entries[row * WIDTH + columnOffsets[index]]) >>> 31;
-    }
-    return count;
-  }
-
-  /** Counts like {@link #countUnbeaten} for all pairs of {@code count} vertices, in one loop. */
-  int countUnbeatenPairs(int[] rows, int[] columnOffsets, int[] units, int count) {
-    int unbeatenCount = 0;
-    for (int pair = 0, end = count * (count - 1) / 2; pair < end; pair++) {
-      int first = PAIRS[pair] & 0xff;
-      int second = PAIRS[pair] >> 8;
-      unbeatenCount +=
-          (units[first] + units[second] - 1 - entries[rows[first] * WIDTH + columnOffsets[second]])
-              >>> 31;
-    }
-    return unbeatenCount;
+  /** Returns 1 if the entry at a column's offset is at least {@code units}, and else 0. */
+  int countIfAtLeast(int row, int columnOffset, int units) {
+    return (units - 1 - entries[row * WIDTH + columnOffset]) >>> 31;
   }
 
   /**
@@ -112,7 +83,7 @@ final class DistanceMatrix {
    * entry.
    */
   int scaleDownToInt(long weight) {
-    return (int) Math.min(INFINITY / 2, scaleDown(weight));
+    return (int) Math.min(MAX_INT_UNITS, scaleDown(weight));
   }
 
   /** Returns a lower bound on {@code weight} in units. */

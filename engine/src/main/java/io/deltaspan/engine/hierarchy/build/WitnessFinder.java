@@ -17,6 +17,17 @@ import io.deltaspan.format.DistanceLayout;
  * matrix is valid for the next test. An arc of weight zero never has a witness.
  */
 final class WitnessFinder {
+  /** All pairs of a smaller index and, from bit 8, a larger one, in the order of the larger. */
+  private static final char[] ALL_PAIRS = new char[Region.MAX_SIZE * Region.MAX_SIZE / 2];
+
+  static {
+    for (int second = 1, pair = 0; second < Region.MAX_SIZE; second++) {
+      for (int first = 0; first < second; first++) {
+        ALL_PAIRS[pair++] = (char) (second << 8 | first);
+      }
+    }
+  }
+
   /** Ties are common if they are the only witness of one in this many pairs that need a test. */
   private static final int PAIRS_PER_TIE = 5;
 
@@ -41,15 +52,17 @@ final class WitnessFinder {
   private final ExactLengths exactLengths;
   private final EdgeList shortcuts = new EdgeList();
 
-  /** Per out-arc of the vertex under test: its matrix column, and its weight in units. */
-  private final int[] outColumns = new int[Region.MAX_SIZE];
-
-  private final long[] outUnits = new long[Region.MAX_SIZE];
-
-  /** The same for an estimate: the offset of the column, and a weight that is clamped. */
+  // Per out-arc of the vertex under test: its index in the lists, the row of its target, the offset
+  // of that target's column, and a lower bound on its weight in units.
+  private final int[] outArcs = new int[Region.MAX_SIZE];
+  private final int[] outRows = new int[Region.MAX_SIZE];
   private final int[] outOffsets = new int[Region.MAX_SIZE];
+  private final int[] outUnits = new int[Region.MAX_SIZE];
 
-  private final int[] clampedOutUnits = new int[Region.MAX_SIZE];
+  /** The pairs without a strictly shorter path: an in-arc's index and, from bit 8, an out-arc's. */
+  private final char[] pairs = new char[Region.MAX_SIZE * Region.MAX_SIZE];
+
+  private int terminalCount;
 
   WitnessFinder(RemainingGraph graph, Region region, DistanceMatrix matrix) {
     this.graph = graph;
@@ -86,104 +99,97 @@ final class WitnessFinder {
 
   /** Returns the number of neighbor pairs of {@code vertex} without a strictly shorter path. */
   int estimateShortcuts(int vertex, long maxCount) {
-    ArcLists in = graph.inArcs;
-    ArcLists out = graph.outArcs;
-    int outCount = out.sizes[vertex];
-    int terminalCount = 0;
-    for (int start = out.starts[vertex], arc = start; arc < start + outCount; arc++) {
-      // Terminals come last, since an undirected one has only a column.
-      boolean isTerminal = graph.terminal[out.neighbors[arc]];
-      int index = isTerminal ? outCount - 1 - terminalCount : arc - start - terminalCount;
-      terminalCount += isTerminal ? 1 : 0;
-      outColumns[index] = indexes[out.neighbors[arc]];
-      outOffsets[index] = DistanceMatrix.locateColumn(outColumns[index]);
-      clampedOutUnits[index] = matrix.scaleDownToInt(out.weights[arc]);
-    }
+    int pairCount = listPairs(vertex);
     // A shortcut between terminals may exist already, which the matrix does not show.
-    if (terminalCount > (graph.directed ? 0 : 1)) {
-      return scanPairs(vertex, maxCount, false, false);
-    }
-    if (!graph.directed) {
-      return matrix.countUnbeatenPairs(outColumns, outOffsets, clampedOutUnits, outCount);
-    }
-    int count = 0;
-    for (int arc = in.starts[vertex], end = arc + in.sizes[vertex]; arc < end; arc++) {
-      count +=
-          matrix.countUnbeaten(
-              indexes[in.neighbors[arc]],
-              matrix.scaleDownToInt(in.weights[arc]),
-              outOffsets,
-              clampedOutUnits,
-              outCount);
-    }
-    return count;
+    return terminalCount > (graph.directed ? 0 : 1)
+        ? scanPairs(vertex, pairCount, maxCount, false, false)
+        : pairCount;
   }
 
   /** Returns the number of edges that the shortcuts add, or any number above {@code maxCount}. */
   int countShortcuts(int vertex, long maxCount) {
-    return scanPairs(vertex, maxCount, true, false);
+    return scanPairs(vertex, listPairs(vertex), maxCount, true, false);
   }
 
   /** Returns the shortcuts that replace {@code vertex}, in a list that the next call reuses. */
   EdgeList findShortcuts(int vertex) {
     shortcuts.size = 0;
-    scanPairs(vertex, Long.MAX_VALUE, !tiesRare, true);
+    scanPairs(vertex, listPairs(vertex), Long.MAX_VALUE, !tiesRare, true);
     return shortcuts;
   }
 
-  private int scanPairs(int vertex, long maxNewCount, boolean testsTies, boolean collect) {
-    ArcLists in = graph.inArcs;
+  /** Fills {@link #pairs} without a branch per pair, and returns their number. */
+  private int listPairs(int vertex) {
     ArcLists out = graph.outArcs;
-    int outCount = scaleOutArcs(vertex);
-    int newCount = 0;
-    for (int inIndex = 0; inIndex < in.sizes[vertex] && newCount <= maxNewCount; inIndex++) {
-      int source = in.neighbors[in.starts[vertex] + inIndex];
-      long inWeight = in.weights[in.starts[vertex] + inIndex];
-      long inUnits = matrix.scaleDown(inWeight);
-      // The row of an undirected terminal is empty, so its pairs are tested from their other end.
-      boolean isReversed = !graph.directed && graph.terminal[source];
-      int row = indexes[source];
-      for (int outIndex = graph.directed ? 0 : inIndex + 1; outIndex < outCount; outIndex++) {
-        long units = DistanceLayout.FIXED_POINT.add(inUnits, outUnits[outIndex]);
-        int column = outColumns[outIndex];
-        if ((isReversed ? matrix.getBound(column, row) : matrix.getBound(row, column)) < units) {
-          continue;
-        }
-        int target = out.neighbors[out.starts[vertex] + outIndex];
-        long outWeight = out.weights[out.starts[vertex] + outIndex];
-        if (source == target) {
-          continue;
-        }
-        testedPairCount += testsTies ? 1 : 0;
-        if (testsTies
-            && hasDetour(
-                isReversed ? target : source,
-                isReversed ? source : target,
-                vertex,
-                inWeight,
-                outWeight)) {
-          tiedPairCount++;
-        } else {
-          if (collect) {
-            shortcuts.add(source, target, graph.weights.addWeights(inWeight, outWeight));
-          }
-          newCount +=
-              graph.terminal[source] && graph.terminal[target] && graph.hasFixedEdge(source, target)
-                  ? 0
-                  : 1;
-        }
+    int outCount = out.sizes[vertex];
+    int lastCount = 0;
+    for (int start = out.starts[vertex], arc = start; arc < start + outCount; arc++) {
+      // Terminals come last, since an undirected one has only a column.
+      boolean isTerminal = graph.terminal[out.neighbors[arc]];
+      int index = isTerminal ? outCount - 1 - lastCount : arc - start - lastCount;
+      lastCount += isTerminal ? 1 : 0;
+      outArcs[index] = arc;
+      outRows[index] = indexes[out.neighbors[arc]];
+      outOffsets[index] = DistanceMatrix.locateColumn(outRows[index]);
+      outUnits[index] = matrix.scaleDownToInt(out.weights[arc]);
+    }
+    terminalCount = lastCount;
+    int count = 0;
+    if (!graph.directed) {
+      for (int pair = 0, end = outCount * (outCount - 1) / 2; pair < end; pair++) {
+        int first = ALL_PAIRS[pair] & 0xff;
+        int second = ALL_PAIRS[pair] >> 8;
+        pairs[count] = ALL_PAIRS[pair];
+        count +=
+            matrix.countIfAtLeast(
+                outRows[first], outOffsets[second], outUnits[first] + outUnits[second]);
+      }
+      return count;
+    }
+    ArcLists in = graph.inArcs;
+    for (int first = 0, arc = in.starts[vertex]; first < in.sizes[vertex]; first++, arc++) {
+      int row = indexes[in.neighbors[arc]];
+      int inUnits = matrix.scaleDownToInt(in.weights[arc]);
+      for (int second = 0; second < outCount; second++) {
+        pairs[count] = (char) (second << 8 | first);
+        count += matrix.countIfAtLeast(row, outOffsets[second], inUnits + outUnits[second]);
       }
     }
-    return newCount;
+    return count;
   }
 
-  private int scaleOutArcs(int vertex) {
+  private int scanPairs(
+      int vertex, int pairCount, long maxNewCount, boolean testsTies, boolean collect) {
+    ArcLists in = graph.inArcs;
     ArcLists out = graph.outArcs;
-    for (int index = 0; index < out.sizes[vertex]; index++) {
-      outColumns[index] = indexes[out.neighbors[out.starts[vertex] + index]];
-      outUnits[index] = matrix.scaleDown(out.weights[out.starts[vertex] + index]);
+    int newCount = 0;
+    for (int pair = 0; pair < pairCount && newCount <= maxNewCount; pair++) {
+      int first = pairs[pair] & 0xff;
+      int inArc = graph.directed ? in.starts[vertex] + first : outArcs[first];
+      int outArc = outArcs[pairs[pair] >> 8];
+      int source = in.neighbors[inArc];
+      int target = out.neighbors[outArc];
+      if (source == target) {
+        continue;
+      }
+      boolean joinsTerminals = graph.terminal[source] && graph.terminal[target];
+      // Only a test finds the witness of a weight that was clamped.
+      if (testsTies
+          || Math.max(outUnits[pairs[pair] >> 8], matrix.scaleDownToInt(in.weights[inArc]))
+              == DistanceMatrix.MAX_INT_UNITS) {
+        testedPairCount++;
+        if (hasDetour(source, target, vertex, in.weights[inArc], out.weights[outArc])) {
+          tiedPairCount++;
+          continue;
+        }
+      }
+      if (collect) {
+        shortcuts.add(
+            source, target, graph.weights.addWeights(in.weights[inArc], out.weights[outArc]));
+      }
+      newCount += joinsTerminals && graph.hasFixedEdge(source, target) ? 0 : 1;
     }
-    return out.sizes[vertex];
+    return newCount;
   }
 
   /**
