@@ -61,3 +61,38 @@ Three candidates have too little to gain on `transport-26`, and were not built f
 the hubs' arcs, 5% of all. Frames are already varints, and 16 sources send under 60 MB in all, so neither tighter
 packing nor more overlap of sending and computing can matter: sending and receiving are not among the profile's 24
 largest entries. Aligned lanes need wavefronts that coincide, which holds on power-law graphs only.
+
+## Flat candidate lists
+
+A whole cell of `transport-23` from 300 seeds, one thread on a busy host. The variants alternated cell by cell, 80 times
+each; the figures are medians in ns per vertex, without counters, hubs or ghosts. They were a throwaway program.
+
+| Arcs | Relaxation | Distances | ns |
+|---|---|---|---|
+| Compressed rows, 8 bytes | A loop per row that stores every target's distance (as before) | 64 bits | 90 |
+| The same | Eight arcs unrolled into a bit mask | 64 bits | 84 |
+| The same | Rows expanded by vectors into one list, then one scalar loop (chosen) | 64 bits | 77 |
+| The same | That, with a vector gather | 64 bits | 78 |
+| Eight slots of 8 bytes per vertex | Expanded, scalar loop | 64 bits | 66 |
+| The same | Expanded, gather and compress | 32 bits | 58 |
+| Eight slots of 4 bytes | The same | 32 bits | 57 |
+
+Wrong guess: that fewer bytes per arc and distance decide. With the loop per row, all five layouts took 77 to 100 ns,
+in no order. The short loops were the cost: their exits are mispredicted, and they hold few cache misses in flight.
+
+Fixed slots were not taken. One vertex in eight has more than eight arcs, dense cores have only such vertices, and a
+road graph of degree 2 would need three times the memory. 32-bit distances need a second set of loops and an overflow
+path, for 12%, and do nothing for float64. Both remain the next steps for integer weights.
+
+| Later change, in a real search | ns per vertex and source |
+|---|---|
+| Reference, beside the variants on the same busy host | 68 to 75 |
+| A loop that only loads the targets' distances, then vector comparisons into bit masks (chosen) | 63 to 65 |
+| A loop that only touches the targets' distances, before the scalar selection | 68 to 71 |
+| A gather in the comparison | 68 to 83 |
+| No prefetch of the rows | 80 to 95 |
+| Batches of 64 or 256 rows instead of 128; not queueing a candidate that lost within its batch | Within the noise |
+
+A visit of a cell on fresh memory took 90 to 111 ns, and 61 to 71 ns on a recycled array. That led to the
+[window](source-window.md). With fixed Δ of 500, 2,000 and 5,000, a search took 137, 107 and 101 ns, so visits
+larger than the usual twelfth of a cell gain little.

@@ -31,6 +31,9 @@ final class ArcRelaxer {
   /** The arcs of one vector. Loading a row's last vector reads fewer than this beyond its end. */
   static final int LANE_COUNT = LONGS.length();
 
+  /** The JIT compiler allocates shorter vectors on the heap, which is slower than scalar code. */
+  private static final int MIN_LANE_COUNT = 4;
+
   /** Two keys below these limits add up without overflow. */
   private static final long INTEGER_LIMIT = 1L << 61;
 
@@ -69,13 +72,16 @@ final class ArcRelaxer {
   int relaxRows(SearchGraph graph, long[] distances, int rowCount, long arcCount) {
     long largestKey = Math.max(graph.maxKey, loadRowKeys(distances, graph.wordCount, rowCount));
     prefetchRows(graph, rowCount, arcCount);
-    if (graph.wordCount > 2
-        || largestKey >= (arithmetic.isAssociative() ? INTEGER_LIMIT : DOUBLE_LIMIT)
-        || (graph.isPacked() && !arithmetic.isAssociative())) {
-      return relaxCheckedArcs(graph, distances, rowCount);
+    boolean canOverflow = largestKey >= (arithmetic.isAssociative() ? INTEGER_LIMIT : DOUBLE_LIMIT);
+    if (graph.wordCount > 1) {
+      return graph.wordCount == 2 && !canOverflow
+          ? relaxPairArcs(graph, distances, rowCount)
+          : relaxWordArcs(graph, distances, rowCount);
     }
-    if (graph.wordCount == 2) {
-      return relaxPairArcs(graph, distances, rowCount);
+    if (LANE_COUNT < MIN_LANE_COUNT
+        || canOverflow
+        || (graph.isPacked() && !arithmetic.isAssociative())) {
+      return relaxScalarArcs(graph, distances, rowCount);
     }
     if (graph.isPacked()) {
       expandPackedRows(graph.weights, rowCount);
@@ -200,7 +206,22 @@ final class ArcRelaxer {
     return count;
   }
 
-  /** {@link #relaxCheckedArcs} for two words, without a branch that depends on a distance. */
+  /** Relaxes distances of one word without vectors, with sums that saturate. */
+  private int relaxScalarArcs(SearchGraph graph, long[] distances, int rowCount) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      for (int arc = starts[row], end = ends[row]; arc < end; arc++) {
+        int target = graph.getTarget(arc);
+        long difference = arithmetic.add(rowKeys[row], graph.getWeight(arc)) - distances[target];
+        distances[target] += difference & difference >> 63;
+        improvedSlots[count] = target;
+        count -= (int) (difference >> 63);
+      }
+    }
+    return count;
+  }
+
+  /** {@link #relaxWordArcs} for two words, without a branch that depends on a distance. */
   private int relaxPairArcs(SearchGraph graph, long[] distances, int rowCount) {
     long[] weights = graph.weights;
     int count = 0;
@@ -224,7 +245,7 @@ final class ArcRelaxer {
   }
 
   /** Relaxes any layout's arcs, with sums that saturate. */
-  private int relaxCheckedArcs(SearchGraph graph, long[] distances, int rowCount) {
+  private int relaxWordArcs(SearchGraph graph, long[] distances, int rowCount) {
     int count = 0;
     for (int row = 0; row < rowCount; row++) {
       for (int arc = starts[row]; arc < ends[row]; arc++) {
