@@ -39,3 +39,14 @@ group are stored on different nodes. The first table gains little; it also decod
 
 On `transport-26` (seed 302, 8 nodes of 3 threads) the only run had a load average of 100 to 240 on 32 cores, so it shows
 correct answers and little else: the first table took 15.6 s, after a depot run of 16.2 s.
+
+## Later: one sweep of the group, and fewer whole sweeps
+
+A task now takes [all cells of a group](scatter-gather.md). The whole sweeps that verify were then 66% of its samples on `transport-24`, because each depot got one.
+A depot's seeds are now verified by repeating its upward search, and one cell per task gets a whole sweep, since a faulty decoder shows in any. The first change took
+the nodes from 9.6 to 5.1 s of user time on a busy host; the second removes another 23% of the samples.
+
+The test that flips bits found that a source whose seeds are lost altogether passed as one from outside. Its stored minimum of 0 now selects it for a whole sweep.
+
+`verify` reads 16 sources in one SIMD sweep, and sorts a cell's edges by source, since in the order of their weights each missed the cache. For 64 sources of `transport-24`
+on a busy host, the nodes took 118 CPU seconds before, 94 with the first change and 83 with both, one run each.

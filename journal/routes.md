@@ -78,3 +78,5 @@ discarded and repeated at half the size.
 
 The bound accounts for the arcs and the doubling for the batches; their times were not measured apart. A bound per cell, from
 the stored minima, needs no extra read of distances, but every holder would read the minima of all cells.
+
+Later, cells were [no longer decoded whole](point-reads.md), which replaced the decoding ahead and the limit on retained arcs.

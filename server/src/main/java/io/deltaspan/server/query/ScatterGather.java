@@ -37,7 +37,7 @@ public final class ScatterGather {
     LOOKUP(Duration.ofMillis(100), Duration.ofMinutes(1)),
 
     /** Takes up to seconds, and has small responses. Always the same holder. */
-    TABLE(Duration.ofMillis(400), Duration.ofMinutes(30)),
+    TABLE(Duration.ofMillis(640), Duration.ofMinutes(30)),
 
     /** Has large responses, which are consumed in order. The holder with the fewest calls. */
     BULK(Duration.ofSeconds(1), Duration.ofMinutes(30));
@@ -269,7 +269,9 @@ public final class ScatterGather {
           : endpoint.call(address, service.method(), requests, workload.timeout);
     }
 
-    private long adjustDelay(long delayNanos) {
+    /** The calls of a table are alike and somebody waits for them, so they are late earlier. */
+    private long adjustDelay(long usualNanos) {
+      long delayNanos = workload == Workload.TABLE ? usualNanos * 5 / 8 : usualNanos;
       int callCount = startedCount.get();
       return callCount <= MAX_SMALL_CALL_COUNT || 2 * endedCount.get() >= callCount
           ? delayNanos
