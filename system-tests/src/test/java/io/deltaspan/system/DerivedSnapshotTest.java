@@ -2,8 +2,10 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
+import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.generate.GraphGenerator;
@@ -14,10 +16,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -189,6 +193,44 @@ class DerivedSnapshotTest {
         .containsExactly(3L, 1L);
     command[command.length - 1] = cluster.writeFile("0\n");
     cluster.run(command).requireFailure(2, "other content");
+  }
+
+  /** The base does not survive both losses, unless it happens to be repaired between them. */
+  @Test
+  void survivesALossAlthoughItsBaseLackedCopies() {
+    try (TestCluster own =
+        new TestCluster("derived", "--nodes=5", "--fault-tolerance=1", "--memory-per-node=256m")) {
+      own.run("generate", "transport", "--scale=18", "--name=base").requireSuccess();
+      Set<String> workerMachines =
+          own.getStatus().nodes().stream()
+              .filter(node -> !node.voter())
+              .map(ClusterStatus.Node::machine)
+              .collect(Collectors.toSet());
+      List<LocalNode> workers =
+          own.getLauncher().getNodes().stream()
+              .filter(node -> workerMachines.contains(node.getMachine()))
+              .toList();
+      assertThat(workers).hasSize(2);
+      workers.getFirst().kill();
+      Snapshot derived =
+          own.run(
+                  "snapshot",
+                  "derive",
+                  "base",
+                  "--name=derived",
+                  "--json",
+                  "--remove-edges",
+                  own.writeFile("0\n"))
+              .decodeJson(Snapshot.class);
+      workers.getLast().kill();
+      assertThat(
+              own.run("snapshot", "export", "derived", "--output=-")
+                  .requireSuccess()
+                  .output()
+                  .lines()
+                  .count())
+          .isEqualTo(1 + derived.edgeCount());
+    }
   }
 
   private Snapshot showSnapshot(String name) {

@@ -65,7 +65,8 @@ class DerivedIndexTest {
                 Stream.of(Variant.values())
                     .filter(
                         variant ->
-                            model.matches("express|skips|terminals")
+                            model.matches("transport|express|skips|terminals")
+                                || variant == Variant.UNDIRECTED
                                 || (variant.name().length() + model.length()) % 2 == 0)
                     .map(variant -> Arguments.of(model, variant)));
   }

@@ -11,11 +11,13 @@ import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.InputScanner;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.storage.PartPlacement;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -88,9 +90,20 @@ final class LoadProgram implements StepProgram {
     SnapshotDeriver.Result result =
         SnapshotDeriver.deriveSnapshot(
             worker, memory, base, request.withField("normalize_ids", normalizesIds), nodeContext);
-    if (worker.getExchange().getRank() == 0) {
-      result.sharedParts().stream().forEach(part -> context.sharePart(artifact, part));
-    }
+    Exchange exchange = worker.getExchange();
+    result.sharedParts().stream()
+        .filter(part -> part % exchange.getWorkerCount() == exchange.getRank())
+        .forEach(
+            part -> {
+              // A new snapshot must survive as many losses as a loaded one, even before the base is
+              // repaired.
+              if (Arrays.stream(artifact.findHolderIds(part))
+                  .allMatch(context.getReadableNodes()::containsKey)) {
+                context.sharePart(artifact, part);
+              } else {
+                worker.writePart(part, base.parts().readPart(part));
+              }
+            });
     return new Outcome(
         new LoadDetail(
             result.layout(),
