@@ -1,10 +1,14 @@
 package io.deltaspan.client;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.PackedUpload;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.Futures;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -16,6 +20,7 @@ final class ChunkUploader {
 
   private static final int CHUNKS_PER_NODE = 8;
   private static final int CONNECTION_COUNT = 16;
+  private static final int SAMPLE_BYTES = 4096;
 
   private final FailoverTransport transport;
 
@@ -43,10 +48,16 @@ final class ChunkUploader {
       for (InputSource input : inputs) {
         List<Future<UploadedChunk>> uploads = new ArrayList<>();
         for (long start = 0; start < input.getSizeBytes(); ) {
+          long first = start;
           long end = Math.min(input.getSizeBytes(), start + chunkBytes);
-          HttpCall<UploadedChunk> call = createUploadCall(input, start, end, replicated);
           int rotation = chunkIndex++;
-          uploads.add(executor.submit(() -> transport.send(call, nodeAddresses, rotation)));
+          uploads.add(
+              executor.submit(
+                  () ->
+                      transport.send(
+                          createUploadCall(input, first, end, replicated),
+                          nodeAddresses,
+                          rotation)));
           start = end;
         }
         uploadsByFile.add(uploads);
@@ -71,19 +82,40 @@ final class ChunkUploader {
   }
 
   private static HttpCall<UploadedChunk> createUploadCall(
-      InputSource input, long start, long end, boolean replicated) {
+      InputSource input, long start, long end, boolean replicated) throws IOException {
+    // The sample spares most other files a second reading.
+    byte[] packed =
+        packRange(input, start, Math.min(end, start + SAMPLE_BYTES)).isEmpty()
+            ? null
+            : packRange(input, start, end).orElse(null);
     HttpCall.Body body =
         new HttpCall.Body(
             "application/octet-stream",
-            end - start,
+            packed == null ? end - start : packed.length,
             true,
-            output -> input.copyRange(start, end, output));
+            packed == null
+                ? output -> input.copyRange(start, end, output)
+                : output -> output.write(packed));
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (!replicated) {
+      query.add("copies=1");
+    }
+    if (packed != null) {
+      query.add("unpacked_bytes=" + (end - start));
+    }
     return new HttpCall<>(
         "POST",
-        replicated ? "/v1/uploads" : "/v1/uploads?copies=1",
+        "/v1/uploads" + query,
         body,
         null,
         HttpCall.DATA_TIMEOUT,
         HttpCall.ResponseReader.decodeJson(UploadedChunk.class));
+  }
+
+  private static Optional<byte[]> packRange(InputSource input, long start, long end)
+      throws IOException {
+    PackedUpload.Packer packer = new PackedUpload.Packer((int) (end - start));
+    input.copyRange(start, end, packer);
+    return packer.getBody();
   }
 }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.PackedUpload;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -21,7 +23,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +38,7 @@ class LoadFilesTest {
   private final List<LoadRequest> submissions = new CopyOnWriteArrayList<>();
   private final List<StubNode> nodes = new ArrayList<>();
   private final List<String> uploadQueries = new CopyOnWriteArrayList<>();
+  private final AtomicLong sentByteCount = new AtomicLong();
   private volatile int lostLoadCount;
 
   @BeforeEach
@@ -63,9 +68,17 @@ class LoadFilesTest {
                   .toList());
       case "/v1/uploads" -> {
         String chunkId = UUID.randomUUID().toString();
-        chunksById.put(chunkId, body);
-        uploadQueries.add(String.valueOf(exchange.getRequestURI().getQuery()));
-        yield new UploadedChunk(chunkId, List.of(nodeId), body.length);
+        String[] query =
+            String.valueOf(exchange.getRequestURI().getQuery()).split("&?unpacked_bytes=", -1);
+        byte[] text =
+            query.length == 1
+                ? body
+                : PackedUpload.openText(new ByteArrayInputStream(body), Integer.parseInt(query[1]))
+                    .readAllBytes();
+        chunksById.put(chunkId, text);
+        uploadQueries.add(query[0]);
+        sentByteCount.addAndGet(body.length);
+        yield new UploadedChunk(chunkId, List.of(nodeId), text.length);
       }
       case "/v1/jobs/load" -> {
         submissions.add(Json.decode(body, LoadRequest.class));
@@ -109,13 +122,32 @@ class LoadFilesTest {
     assertThat(file.chunks()).extracting(chunk -> chunk.nodeIds().getFirst()).contains(0, 1, 2);
   }
 
+  /** The first chunk has a late 17th distinct byte, and the last has an odd size. */
+  @Test
+  void sendsRowsOfNumbersInHalfOfTheirSize() throws IOException {
+    String rows = "1,2,3\n".repeat(2000) + "abcdefghijkl,1,1\n" + createRows();
+    String text = rows + (rows.length() % 2 == 0 ? "\n" : "");
+    assertThat(
+            joinChunks(
+                loadFiles(Files.writeString(directory.resolve("edges.csv"), text)).getFirst()))
+        .isEqualTo(text);
+    assertThat(sentByteCount.get()).isCloseTo((text.length() + (1 << 20)) / 2, Offset.offset(100L));
+    for (int sizeBytes : new int[] {2, 5}) {
+      assertThatThrownBy(
+              () ->
+                  PackedUpload.openText(new ByteArrayInputStream(new byte[18]), sizeBytes)
+                      .readAllBytes())
+          .hasMessageContaining("the body must have");
+    }
+  }
+
   @Test
   void uploadsAgainAfterInputIsLost() throws IOException {
     lostLoadCount = 12;
     LoadRequest.InputFile file =
         loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
     assertThat(submissions).hasSize(13);
-    assertThat(uploadQueries).startsWith("copies=1").endsWith("null");
+    assertThat(uploadQueries).startsWith("copies=1").endsWith("");
     assertThat(file.chunks())
         .doesNotContainAnyElementsOf(submissions.getFirst().files().getFirst().chunks());
     assertThat(joinChunks(file)).isEqualTo(createRows());

@@ -12,6 +12,7 @@ import io.deltaspan.api.Job;
 import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.PackedUpload;
 import io.deltaspan.api.PrunePlan;
 import io.deltaspan.api.PruneRequest;
 import io.deltaspan.api.Snapshot;
@@ -73,9 +74,9 @@ public record ApiRoutes(
                             ApiRequest.parseCount("node id", request.getPathParameter()))),
             declare(
                     ANALYST,
-                    "POST /v1/uploads?[copies]",
+                    "POST /v1/uploads?[copies]&[unpacked_bytes]",
                     "uploadChunk",
-                    "Stores a piece of an input file for a load, on as many machines as a snapshot unless copies is lower.")
+                    "Stores a piece of an input file for a load, on as many machines as a snapshot unless copies is lower. With unpacked_bytes, the body has four bits per byte.")
                 .withResponse(UploadedChunk.class)
                 .serveBytes(BodyLimit.CHUNK, this::storeUpload),
             declareSubmission("Load", "Loads files as a snapshot.")
@@ -243,8 +244,11 @@ public record ApiRoutes(
   }
 
   private UploadedChunk storeUpload(ApiRequest request) {
+    int unpackedBytes = request.getCount("unpacked_bytes", -1);
     return uploads.acceptUpload(
-        request.getBody(),
+        unpackedBytes < 0
+            ? request.getBody()
+            : PackedUpload.openText(request.getBody(), unpackedBytes),
         request.getCount("copies", Integer.MAX_VALUE),
         node.getNodeId(),
         node.getControlPlane()::getClusterView);
