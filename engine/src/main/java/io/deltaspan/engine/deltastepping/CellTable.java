@@ -158,7 +158,21 @@ public final class CellTable implements DistanceTable, WaveSearch {
   }
 
   @Override
-  public long[] takeDistances(int cellIndex, int source) {
+  public void takeRows(int cellIndex, int firstSource, int width, long[] output) {
+    int rowCount = graphs[graphIndexOfCell.get(cellIndex)].layout.getFirstGhost();
+    for (int column = 0; column < width; column++) {
+      long[] distances = takeDistances(cellIndex, firstSource + column);
+      for (int row = 0; row < rowCount; row++) {
+        arithmetic.copyDistance(distances, row, output, row * width + column);
+      }
+    }
+  }
+
+  /**
+   * Returns and releases the distances by local index; those of owned vertices and mirrors are
+   * final.
+   */
+  long[] takeDistances(int cellIndex, int source) {
     int graphIndex = graphIndexOfCell.get(cellIndex);
     long[] distances = getState(graphIndex, source).distances;
     states[source][graphIndex] = null;

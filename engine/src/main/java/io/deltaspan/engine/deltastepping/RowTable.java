@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  * <p>A record is an int with the row and the block, a lane mask, and an update of the {@link
  * RowStore}, in that block's lane type.
  */
-public final class RowTable implements DistanceTable {
+public final class RowTable implements DistanceTable, WaveSearch {
   private static final int BLOCK_BITS = 4;
   public static final int MAX_SOURCE_COUNT = MAX_LANE_COUNT << BLOCK_BITS;
 
@@ -123,24 +123,14 @@ public final class RowTable implements DistanceTable {
             .count();
   }
 
-  /** Starts {@code source} at each vertex of a cell that {@code distances} reaches. */
-  public void addSeeds(int source, int cellIndex, long[] distances) {
-    DistanceLayout layout = format.toDistanceLayout();
-    for (int vertex = 0; vertex * layout.getWordCount() < distances.length; vertex++) {
-      if (distances[vertex * layout.getWordCount()] != WeightFormat.UNREACHABLE) {
-        addSeed(source, cellIndex, vertex, layout.getDistance(distances, vertex));
-      }
-    }
-  }
-
-  /** Starts {@code source} at an owned vertex or a mirror of one of this worker's cells. */
+  @Override
   public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {
     int lane = laneOfSource[source];
     blocks[lane / MAX_LANE_COUNT].addSeed(
         graph.findRow(layouts.get(cellIndex), localIndex), lane % MAX_LANE_COUNT, distance);
   }
 
-  /** Collective: see {@link DeltaStepping#runSearch}. */
+  @Override
   public WorkCounters runSearch(DoubleConsumer progressListener) {
     return DeltaStepping.runSearch(
         exchange,
@@ -160,11 +150,8 @@ public final class RowTable implements DistanceTable {
     return usualCount == 0 ? 1 : share / Math.pow(1 + Math.pow(share, 4), 0.25);
   }
 
-  /**
-   * Copies the distances of {@code width} consecutive sources at a cell's owned vertices and
-   * mirrors, with a row of {@code width} distances per vertex.
-   */
-  public void copyRows(int cellIndex, int firstSource, int width, long[] output) {
+  @Override
+  public void takeRows(int cellIndex, int firstSource, int width, long[] output) {
     visitTiles(
         cellIndex,
         firstSource,
@@ -173,7 +160,7 @@ public final class RowTable implements DistanceTable {
             store.copyLane(lane, rows, output, vertex * width + column, width));
   }
 
-  /** Copies the same distances to one array per source. */
+  /** Like {@link #takeRows}, with one array per source. */
   void copyColumns(int cellIndex, int firstSource, long[][] columns) {
     visitTiles(
         cellIndex,

@@ -27,9 +27,8 @@ public interface WaveSearch {
   WorkCounters runSearch(DoubleConsumer progressListener);
 
   /**
-   * Returns the unrounded distances of {@code source} in a cell of this worker by local index, and
-   * releases them. Entries below {@link CellLayout#getFirstGhost} are final, mirrors included; any
-   * others are meaningless.
+   * Copies the unrounded distances of {@code width} consecutive sources in a cell of this worker,
+   * as one row of {@code width} distances per owned vertex and mirror. The search may release them.
    */
-  long[] takeDistances(int cellIndex, int source);
+  void takeRows(int cellIndex, int firstSource, int width, long[] output);
 }

@@ -49,7 +49,7 @@ class WaveSearchTest {
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(graph, 1 + random.nextInt(7), hubDegree, randomSeed);
     List<List<Seed>> seeds =
-        Stream.generate(() -> drawSeeds(snapshot, random)).limit(1 + random.nextInt(7)).toList();
+        Stream.generate(() -> drawSeeds(snapshot, random)).limit(1 + random.nextInt(12)).toList();
     int workerCount = 1 + random.nextInt(4);
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     int cellCount = snapshot.layout().countCells();
@@ -69,7 +69,15 @@ class WaveSearchTest {
           int[] ownCells = assigned.getCellsOfRank(exchange.getRank());
           List<SearchGraph> own = Arrays.stream(ownCells).mapToObj(cells::get).toList();
           SearchOptions options = SearchOptions.withInitialDelta(0);
-          WaveSearch search = new CellTable(exchange, ranks, own, format, seeds.size(), options);
+          WaveSearch search =
+              randomSeed % 2 == 0
+                  ? new RowTable(
+                      exchange,
+                      ranks,
+                      own,
+                      format,
+                      new SplittableRandom(randomSeed).longs(seeds.size()).toArray())
+                  : new CellTable(exchange, ranks, own, format, seeds.size(), options);
           for (int source = 0; source < seeds.size(); source++) {
             for (Seed seed : seeds.get(source)) {
               if (ranks[seed.cellIndex()] == exchange.getRank()) {
@@ -92,7 +100,8 @@ class WaveSearchTest {
       WaveSearch search, DistanceLayout arithmetic, Cell cell, List<Map<Long, Long>> expected) {
     int count = cell.layout().getFirstGhost();
     for (int source = 0; source < expected.size(); source++) {
-      long[] actual = search.takeDistances(cell.layout().cellIndex(), source);
+      long[] actual = arithmetic.createDistances(count);
+      search.takeRows(cell.layout().cellIndex(), source, 1, actual);
       assertThat(Arrays.copyOf(arithmetic.roundDistances(actual, count), count))
           .isEqualTo(
               Arrays.stream(cell.vertexIds(), 0, count).map(expected.get(source)::get).toArray());

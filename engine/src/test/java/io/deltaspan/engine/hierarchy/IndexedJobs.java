@@ -119,11 +119,13 @@ public record IndexedJobs(
       long[] sourceAddresses, int workerCount, long orderSeed, MemoryArtifact wave) {
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     WaveRequest request = new WaveRequest(sourceAddresses, 0, null, 0);
+    boolean usesLanes = (orderSeed + sourceAddresses.length) % 3 != 0;
     return TestWorkers.runWorkers(
             workerCount,
             orderSeed,
             wave,
-            worker -> CoreWaveRunner.runWave(worker, assigned, index, request).orElseThrow())
+            worker ->
+                CoreWaveRunner.runWave(worker, assigned, index, request, usesLanes).orElseThrow())
         .getFirst();
   }
 

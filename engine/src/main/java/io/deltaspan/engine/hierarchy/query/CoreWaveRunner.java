@@ -3,10 +3,13 @@ package io.deltaspan.engine.hierarchy.query;
 import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.deltastepping.CellTable;
 import io.deltaspan.engine.deltastepping.RowTable;
 import io.deltaspan.engine.deltastepping.SearchGraph;
+import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
+import io.deltaspan.engine.deltastepping.WaveSearch;
 import io.deltaspan.engine.deltastepping.WaveTotals;
 import io.deltaspan.engine.deltastepping.WaveWidth;
 import io.deltaspan.engine.hierarchy.CellIndex;
@@ -15,6 +18,7 @@ import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceCodec;
@@ -37,14 +41,14 @@ import java.util.stream.IntStream;
 
 /**
  * Computes and stores one wave as a collective stage, if the top graph is large. It uses only the
- * first level of the index, and searches what that leaves with a {@link RowTable}. Its parts are
- * those of {@link IndexedWaveTasks}.
+ * first level of the index, and searches what that leaves with Δ-stepping. Its parts are those of
+ * {@link IndexedWaveTasks}.
  */
 public final class CoreWaveRunner {
   /** The cost per source of a search in lanes, and of a separate one, on a small-world core. */
   private static final double NANOS_PER_LANE_ARC = 4;
 
-  private static final double NANOS_PER_REPLICATED_ARC = 40;
+  private static final double NANOS_PER_SEPARATE_ARC = 40;
   private static final double NANOS_PER_SWEPT_VERTEX = 3;
 
   /** A top graph with less than one arc per this many vertices costs less than the sweeps. */
@@ -75,10 +79,14 @@ public final class CoreWaveRunner {
   /** The encoded rows of this worker's cells, for each block of sources. */
   private final Map<Integer, List<byte[]>> blocksByCell = new HashMap<>();
 
+  private final boolean usesLanes;
+  private final double searchNanos;
   private final double searchProgressShare;
   private long sweptArcCount;
 
-  private CoreWaveRunner(Worker worker, AssignedSnapshot snapshot, PartSource indexParts) {
+  private CoreWaveRunner(
+      Worker worker, AssignedSnapshot snapshot, PartSource indexParts, boolean usesLanes) {
+    this.usesLanes = usesLanes;
     this.worker = worker;
     this.snapshot = snapshot;
     this.indexParts = indexParts;
@@ -86,7 +94,9 @@ public final class CoreWaveRunner {
     layout = snapshot.layout().weightFormat().toDistanceLayout();
     level = IndexSummary.load(indexParts, snapshot.layout().countCells()).levels.getFirst();
     groups = level.groups();
-    double searchNanos = estimateSearchNanos(level);
+    searchNanos =
+        (usesLanes ? NANOS_PER_LANE_ARC : NANOS_PER_SEPARATE_ARC)
+            * (double) level.remainingArcCount();
     searchProgressShare =
         searchNanos
             / (searchNanos + NANOS_PER_SWEPT_VERTEX * (double) snapshot.layout().vertexCount() + 1);
@@ -107,24 +117,37 @@ public final class CoreWaveRunner {
    */
   public static boolean isFasterThanReplication(SnapshotLayout layout, IndexSummary summary) {
     IndexLevel top = summary.levels.getLast();
-    boolean isSmallWorld =
-        layout.hubCount() >= MIN_SMALL_WORLD_HUB_COUNT
-            || (top.remainingVertexCount() <= 2 * layout.boundaryVertexCount()
-                && layout.boundaryVertexCount() <= 4 * top.remainingVertexCount());
-    return isSmallWorld
+    return isSmallWorld(layout, summary)
         && top.remainingArcCount() > layout.vertexCount() / MAX_VERTICES_PER_TOP_ARC
-        && estimateSearchNanos(summary.levels.getFirst())
-            < NANOS_PER_REPLICATED_ARC * (double) top.remainingArcCount();
+        && NANOS_PER_LANE_ARC * (double) summary.levels.getFirst().remainingArcCount()
+            < NANOS_PER_SEPARATE_ARC * (double) top.remainingArcCount();
   }
 
-  private static double estimateSearchNanos(IndexLevel firstLevel) {
-    return NANOS_PER_LANE_ARC * (double) firstLevel.remainingArcCount();
+  /** Returns whether the top graph has many hubs, or consists of the ends of long edges. */
+  private static boolean isSmallWorld(SnapshotLayout layout, IndexSummary summary) {
+    long topCount = summary.levels.getLast().remainingVertexCount();
+    return layout.hubCount() >= MIN_SMALL_WORLD_HUB_COUNT
+        || (topCount <= 2 * layout.boundaryVertexCount()
+            && layout.boundaryVertexCount() <= 4 * topCount);
   }
 
   /** Collective: computes a prefix of the request's sources, unless one exceeds the memory. */
   public static Optional<WaveOutput> runWave(
       Worker worker, AssignedSnapshot snapshot, PartSource indexParts, WaveRequest request) {
-    CoreWaveRunner runner = new CoreWaveRunner(worker, snapshot, indexParts);
+    IndexSummary summary = IndexSummary.load(indexParts, snapshot.layout().countCells());
+    return runWave(worker, snapshot, indexParts, request, isSmallWorld(snapshot.layout(), summary));
+  }
+
+  /**
+   * Searches the core with a {@link RowTable} if {@code usesLanes}, or else a {@link CellTable}.
+   */
+  public static Optional<WaveOutput> runWave(
+      Worker worker,
+      AssignedSnapshot snapshot,
+      PartSource indexParts,
+      WaveRequest request,
+      boolean usesLanes) {
+    CoreWaveRunner runner = new CoreWaveRunner(worker, snapshot, indexParts, usesLanes);
     return runner.describeCosts().fitsMemory(worker)
         ? Optional.of(runner.runWave(request))
         : Optional.empty();
@@ -133,9 +156,17 @@ public final class CoreWaveRunner {
   private WaveOutput runWave(WaveRequest request) {
     int width = describeCosts().chooseWidth(worker, request);
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
-    RowTable search =
-        new RowTable(
-            exchange, rankOfGroup, ownGraphs, snapshot.layout().weightFormat(), sourceAddresses);
+    WeightFormat format = snapshot.layout().weightFormat();
+    WaveSearch search =
+        usesLanes
+            ? new RowTable(exchange, rankOfGroup, ownGraphs, format, sourceAddresses)
+            : new CellTable(
+                exchange,
+                rankOfGroup,
+                ownGraphs,
+                format,
+                width,
+                SearchOptions.withInitialDelta(request.delta()));
     searchUpward(sourceAddresses, search);
     WorkCounters work =
         search.runSearch(
@@ -169,19 +200,23 @@ public final class CoreWaveRunner {
     long vertexCount = level.remainingVertexCount() / exchange.getWorkerCount();
     return new WaveWidth(
         programs.stream().mapToLong(SweepProgram::getMemoryBytes).sum()
-            + RowTable.estimateFixedBytes(ownGraphs)
+            + (usesLanes
+                ? RowTable.estimateFixedBytes(ownGraphs)
+                : ownGraphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum())
             + programs.stream().mapToLong(WaveSweeper::estimateGroupBytes).max().orElse(0),
         // The encoded rows of the cells arrive while the table is still in use.
-        RowTable.estimateBytesPerSource(ownGraphs)
+        (usesLanes
+                ? RowTable.estimateBytesPerSource(ownGraphs)
+                : ownGraphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum())
             + (long) Long.BYTES * layout.getWordCount() * vertexCount,
         programs.stream().mapToInt(SweepProgram::countInputWords).max().orElse(0),
-        estimateSearchNanos(level) / exchange.getWorkerCount(),
-        FULL_WIDTH,
+        searchNanos / exchange.getWorkerCount(),
+        usesLanes ? FULL_WIDTH : BLOCK_WIDTH,
         BLOCK_WIDTH);
   }
 
   /** Collective: searches upward in each source's cell and group, and seeds {@code search}. */
-  private void searchUpward(long[] sourceAddresses, RowTable search) {
+  private void searchUpward(long[] sourceAddresses, WaveSearch search) {
     int wordCount = layout.getWordCount();
     exchange.exchangeRecords(
         outbox -> {
@@ -207,10 +242,18 @@ public final class CoreWaveRunner {
                     Objects.requireNonNull(ownGroups.get(group)),
                     cell - groups.firstMembers()[group],
                     DistanceCodec.readDistances(records, wordCount));
-            search.addSeeds(source, group, upward.coreDistances());
+            addSeeds(search, source, group, upward.coreDistances());
             groupSearches.put(new SearchKey(group, source), upward.dropCoreDistances());
           }
         });
+  }
+
+  private void addSeeds(WaveSearch search, int source, int group, long[] distances) {
+    for (int vertex = 0; vertex * layout.getWordCount() < distances.length; vertex++) {
+      if (distances[vertex * layout.getWordCount()] != WeightFormat.UNREACHABLE) {
+        search.addSeed(source, group, vertex, layout.getDistance(distances, vertex));
+      }
+    }
   }
 
   private SweepProgram loadProgram(int cell) {
@@ -225,7 +268,7 @@ public final class CoreWaveRunner {
   }
 
   /** Sends the rows of the group's cells, and writes its part. */
-  private void sweepGroup(Exchange.Outbox outbox, RowTable search, int group, int width) {
+  private void sweepGroup(Exchange.Outbox outbox, WaveSearch search, int group, int width) {
     GroupIndex index = Objects.requireNonNull(ownGroups.get(group));
     List<byte[]> columns = new ArrayList<>();
     for (int first = 0; first < width; first += BLOCK_WIDTH) {
@@ -235,7 +278,7 @@ public final class CoreWaveRunner {
           WaveSweeper.getInstance(layout)
               .sweepGroup(
                   index,
-                  rows -> search.copyRows(group, firstSource, rows.getWidth(), rows.getArray()),
+                  rows -> search.takeRows(group, firstSource, rows.getWidth(), rows.getArray()),
                   listSearches(groupSearches, group, first, Math.min(width, first + BLOCK_WIDTH)),
                   true);
       int cell = groups.firstMembers()[group];
