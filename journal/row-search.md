@@ -33,8 +33,11 @@ twice too large doubles the scans. The share needs no feedback, and gives every 
 
 It has a price where paths have many hops: every worker always has rows to relax, and most of that work is repeated. The core of `raster-22`
 takes 26 to 42 scans and 14 to 22 ns per arc and source, against 6 to 7 ns for one search per source on a copy. So the replicated search
-stays for such cores, as long as they fit a node. `skips-21` with random reverse weights, which has neither locality nor few hops, took over
-1,500 ns per distance in lanes, and 3,500 in the plain search.
+stays for such cores, and one that does not fit a node gets one table per source. One-way `skips-21` and `express-21` took over 1,200 ns per
+distance in lanes, and 180 and 440 in the plain search.
+
+`skips-21` with random reverse weights has neither locality nor few hops. Lanes took 3,900 ns and sent 435 bytes per distance, and the plain
+search 3,500 ns and 11 bytes. The cut does not tell such a graph from `random`, so a search of the whole graph gives up after nine relaxations per arc.
 
 ## Changes
 

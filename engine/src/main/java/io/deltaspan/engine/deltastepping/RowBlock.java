@@ -62,7 +62,6 @@ final class RowBlock {
 
   private long reachedCount;
   private boolean hasSent;
-  private long totalRelaxationCount;
 
   /** The arcs scanned so far, each for any number of lanes. */
   private long scanCount;
@@ -85,10 +84,6 @@ final class RowBlock {
   void addSeed(int row, int lane, long[] distance) {
     seeds.add(new Seed(row, lane, distance));
     store.offerDistance(row, lane, distance, marks);
-  }
-
-  long countRelaxations() {
-    return totalRelaxationCount;
   }
 
   /** Loads a row and its marks into the cache, and returns a value that depends on them. */
@@ -120,7 +115,6 @@ final class RowBlock {
     runPass(outbox, 0, queue.countTiles(), 0);
     // A pending distance of 0 keeps the search going, in its lane type.
     report.addPendingDistance(blockIndex, hasSent ? 0 : queue.findMinimum());
-    totalRelaxationCount += relaxationCount;
     long repeatedCount = relaxationCount - reachedCount;
     report.addVisit(blockIndex, 0, relaxationCount, repeatedCount, reachedCount);
     exchange.recordWork(relaxationCount, repeatedCount);

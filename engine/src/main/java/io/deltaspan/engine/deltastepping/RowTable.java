@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 
@@ -33,6 +34,12 @@ public final class RowTable implements DistanceTable, WaveSearch {
   public static final int MAX_SOURCE_COUNT = MAX_LANE_COUNT << BLOCK_BITS;
 
   private static final double USUAL_RELAXATIONS_PER_ARC = 2.7;
+
+  /** With more relaxations than both of these, a search may give up. */
+  private static final int MAX_RELAXATIONS_PER_ARC = 9;
+
+  private static final long MIN_WASTED_COUNT = 1 << 23;
+
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
   /** The records whose cache misses overlap. */
@@ -55,6 +62,12 @@ public final class RowTable implements DistanceTable, WaveSearch {
   private final int[] laneOfSource;
 
   private final int[] headers = new int[BATCH_LENGTH];
+
+  /** Of all workers: the relaxations so far, and the arcs times the sources. */
+  private long relaxationCount;
+
+  private long laneArcCount;
+  private boolean mayGiveUp;
 
   /** A padded copy of the frame that is being received. */
   private byte[] frame = new byte[0];
@@ -141,13 +154,27 @@ public final class RowTable implements DistanceTable, WaveSearch {
   }
 
   /**
+   * Like {@link #runSearch}, but gives up on a graph whose paths have so many hops that the lanes
+   * are corrected again and again. All workers have the same outcome.
+   */
+  Optional<WorkCounters> runSearchIfEfficient(DoubleConsumer progressListener) {
+    mayGiveUp = true;
+    WorkCounters work = runSearch(progressListener);
+    return hasGivenUp() ? Optional.empty() : Optional.of(work);
+  }
+
+  private boolean hasGivenUp() {
+    return mayGiveUp
+        && relaxationCount > Math.max(MIN_WASTED_COUNT, MAX_RELAXATIONS_PER_ARC * laneArcCount);
+  }
+
+  /**
    * All lanes are reached in half of the time, and corrected in the other half. So this is the
    * share of the usual relaxations, bent to stay below 1 if a search needs more.
    */
   private double estimateProgress() {
-    double usualCount = USUAL_RELAXATIONS_PER_ARC * (double) graph.arcCount * laneOfSource.length;
-    double share = Arrays.stream(blocks).mapToDouble(RowBlock::countRelaxations).sum() / usualCount;
-    return usualCount == 0 ? 1 : share / Math.pow(1 + Math.pow(share, 4), 0.25);
+    double share = relaxationCount / USUAL_RELAXATIONS_PER_ARC / (double) Math.max(1, laneArcCount);
+    return share / Math.pow(1 + Math.pow(share, 4), 0.25);
   }
 
   @Override
@@ -212,11 +239,23 @@ public final class RowTable implements DistanceTable, WaveSearch {
       blocks[index].ensureCapacity(schedules[index].getMinimum());
     }
     for (int index = 0; index < blocks.length; index++) {
-      if (!schedules[index].isFinished()) {
+      if (!schedules[index].isFinished() && !hasGivenUp()) {
         blocks[index].relaxBuckets(exchange, outbox, report);
       }
     }
-    return new long[0];
+    return new long[] {report.getTotalWork(), graph.arcCount * laneOfSource.length};
+  }
+
+  /** Hubs are ordinary rows, so the barrier only adds up the relaxations and the arcs. */
+  @Override
+  public long[] mergeHubUpdates(long[] left, long[] right) {
+    return Exchange.Reducer.SUM.merge(left, right);
+  }
+
+  @Override
+  public void applyHubUpdates(long[] totals) {
+    relaxationCount += totals[0];
+    laneArcCount = totals[1];
   }
 
   static int packHeader(int blockIndex, int row) {
@@ -264,7 +303,4 @@ public final class RowTable implements DistanceTable, WaveSearch {
     }
     return to;
   }
-
-  @Override
-  public void applyHubUpdates(long[] hubUpdates) {}
 }

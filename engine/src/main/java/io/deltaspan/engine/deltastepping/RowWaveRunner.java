@@ -8,7 +8,6 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
 import java.util.List;
@@ -28,17 +27,18 @@ public final class RowWaveRunner {
   private RowWaveRunner() {}
 
   /**
-   * Collective: does what {@link WaveRunner#runWave} does, unless a lane does not fit the memory.
+   * Collective: does what {@link WaveRunner#runWave} does, unless a lane does not fit the memory or
+   * paths have too many hops.
    */
   public static Optional<WaveOutput> runWave(
       Worker worker, AssignedSnapshot snapshot, WaveRequest request) {
     List<SearchGraph> graphs = SearchGraph.loadOwned(worker.getExchange(), snapshot);
     return describeCosts(graphs).fitsMemory(worker)
-        ? Optional.of(runWave(worker, snapshot, request, graphs))
+        ? runWave(worker, snapshot, request, graphs)
         : Optional.empty();
   }
 
-  private static WaveOutput runWave(
+  private static Optional<WaveOutput> runWave(
       Worker worker, AssignedSnapshot snapshot, WaveRequest request, List<SearchGraph> graphs) {
     Exchange exchange = worker.getExchange();
     WeightFormat format = snapshot.layout().weightFormat();
@@ -57,16 +57,27 @@ public final class RowWaveRunner {
             new long[arithmetic.getWordCount()]);
       }
     }
-    WorkCounters work =
-        table.runSearch(share -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * share));
-    WaveWriter writer =
-        new WaveWriter(worker, format, Arrays.copyOf(request.sourceAddresses(), width));
+    long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
+    return table
+        .runSearchIfEfficient(
+            share -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * share))
+        .map(work -> storeWave(worker, format, graphs, table, sourceAddresses).collectOutput(work));
+  }
+
+  private static WaveWriter storeWave(
+      Worker worker,
+      WeightFormat format,
+      List<SearchGraph> graphs,
+      RowTable table,
+      long[] sourceAddresses) {
+    int width = sourceAddresses.length;
+    WaveWriter writer = new WaveWriter(worker, format, sourceAddresses);
     long[][] columns = new long[Math.clamp(width / 4, 1, MAX_COLUMN_COUNT)][countWords(graphs)];
     for (int index = 0; index < graphs.size(); index++) {
       CellLayout cell = graphs.get(index).getLayout();
       for (int source = 0; source < width; source++) {
         if (source % columns.length == 0) {
-          exchange.checkAborted();
+          worker.getExchange().checkAborted();
           int count = Math.min(columns.length, width - source);
           table.copyColumns(cell.cellIndex(), source, Arrays.copyOf(columns, count));
         }
@@ -75,7 +86,7 @@ public final class RowWaveRunner {
       worker.reportProgress(
           "store", 1 - (1 - SEARCH_PROGRESS_SHARE) * (graphs.size() - 1 - index) / graphs.size());
     }
-    return writer.collectOutput(work);
+    return writer;
   }
 
   /** Returns the words of the largest cell's distances. */

@@ -16,6 +16,7 @@ import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,24 @@ class RowTableTest {
     assertThat(counters.superstepCount()).isLessThan(60);
     assertThat(counters.relaxationCount()).isLessThan(4 * counters.reachedArcCount());
     assertThat(counters.busiestWork()).isLessThan(1.5 * counters.meanWork());
+  }
+
+  /** Random cells cut nearly every edge of a lattice, whose paths have a hundred hops. */
+  @Test
+  void givesUpOnGraphOfManyHops() {
+    TestGraph graph = TestJobs.generateGraph(GraphGenerator.create("express", 15, 3));
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, TestSnapshots.NO_HUBS, 1);
+    long[] sourceIds = graph.drawVertexIds(64, new SplittableRandom(1));
+    WaveRequest request = new WaveRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
+    MemoryArtifact wave = new MemoryArtifact();
+    assertThat(
+            TestWorkers.runWorkers(
+                4,
+                0,
+                wave,
+                worker -> RowWaveRunner.runWave(worker, snapshot.assignCells(4), request)))
+        .containsOnly(Optional.empty());
+    assertThat(wave.getPartCount()).isZero();
   }
 
   private static WorkCounters verifyWave(

@@ -50,7 +50,8 @@ class IndexBalanceTest {
                 WORKER_COUNT,
                 0,
                 new MemoryArtifact(),
-                worker -> CoreWaveRunner.runWave(worker, snapshot, index, request).orElseThrow())
+                worker ->
+                    CoreWaveRunner.runWave(worker, snapshot, index, request, true).orElseThrow())
             .getFirst();
     assertThat(output.sources()).hasSize(SOURCE_COUNT);
     return output.counters();

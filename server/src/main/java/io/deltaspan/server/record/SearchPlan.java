@@ -90,7 +90,16 @@ public record SearchPlan(
 
   public static SearchPlan planPlainSearch(
       SnapshotLayout layout, Reason reason, int sourceCount, int workerCount) {
-    SearchMethod method = SearchMethod.choosePlainMethod(layout, sourceCount);
+    return planSearch(
+        layout,
+        SearchMethod.choosePlainMethod(layout, sourceCount),
+        reason,
+        sourceCount,
+        workerCount);
+  }
+
+  public static SearchPlan planSearch(
+      SnapshotLayout layout, SearchMethod method, Reason reason, int sourceCount, int workerCount) {
     return new SearchPlan(
         method,
         reason,

@@ -32,6 +32,7 @@ final class SsspProgram implements StepProgram {
   private final ArtifactReader artifacts;
   private final long indexArtifactId;
   private final boolean indexMissing;
+  private final boolean haveLanesFailed;
   private final WaveRequest request;
 
   SsspProgram(StepContext context) {
@@ -48,6 +49,10 @@ final class SsspProgram implements StepProgram {
         remaining.length == spec.sourceAddresses().length
             ? null
             : StepOutput.decodeDetail(job.steps().getLast(), SsspDetail.class);
+    haveLanesFailed =
+        previous != null
+            && previous.plan() != null
+            && previous.plan().method() == SearchMethod.DELTA_STEPPING;
     // A wave must end between two faults, and soon after the index becomes ready.
     int halvingCount = Math.max(0, job.attemptCount() - 1) + (indexMissing ? 2 : 0);
     request =
@@ -82,24 +87,30 @@ final class SsspProgram implements StepProgram {
           SearchPlan.planPlainSearch(
               snapshot.layout(), SearchPlan.Reason.LOW_MEMORY, sourceCount, workerCount);
     }
-    return describeWave(runPlainWave(worker, plan.method()), 0, plan);
+    AssignedSnapshot assigned =
+        Remedy.collectEnabled(worker.getExchange()).contains(Remedy.INTERLEAVED_CELLS)
+            ? interleavedSnapshot
+            : snapshot;
+    if (plan.method() == SearchMethod.SOURCE_LANES) {
+      Optional<WaveOutput> wave =
+          haveLanesFailed ? Optional.empty() : RowWaveRunner.runWave(worker, assigned, request);
+      if (wave.isPresent()) {
+        return describeWave(wave.get(), 0, plan);
+      }
+      plan =
+          SearchPlan.planSearch(
+              snapshot.layout(),
+              SearchMethod.DELTA_STEPPING,
+              plan.reason(),
+              sourceCount,
+              workerCount);
+    }
+    return describeWave(WaveRunner.runWave(worker, assigned, request), 0, plan);
   }
 
   private Outcome describeWave(WaveOutput wave, long usedIndexId, SearchPlan plan) {
     boolean lastStep = wave.sources().size() == request.sourceAddresses().length;
     return new Outcome(
         new SsspDetail(wave, usedIndexId, indexMissing, plan), wave.counters(), lastStep);
-  }
-
-  private WaveOutput runPlainWave(Worker worker, SearchMethod method) {
-    AssignedSnapshot assigned =
-        Remedy.collectEnabled(worker.getExchange()).contains(Remedy.INTERLEAVED_CELLS)
-            ? interleavedSnapshot
-            : snapshot;
-    Optional<WaveOutput> wave =
-        method == SearchMethod.SOURCE_LANES
-            ? RowWaveRunner.runWave(worker, assigned, request)
-            : Optional.empty();
-    return wave.orElseGet(() -> WaveRunner.runWave(worker, assigned, request));
   }
 }
