@@ -63,6 +63,10 @@ A block starts in 16 bits. A sum saturates, and a saturated lane is not relaxed.
 the next type and relax it once more. So no bound on the distances is needed in advance. Exact sums of two words are two vectors with a
 borrow in the comparison. More words, rounded doubles and fewer than eight sources are scalar in the same table.
 
+The second of two runs, 4 workers, in ns per distance, with 64 lanes and in the plain search: `random-20` with weights times 1,000 takes 270 and 1,450;
+directed and with exact doubles, 440 and 1,400. `kronecker-20` with exact doubles takes 1,260 and 1,350, and lanes send five times the bytes, so
+power-law graphs do not use this table.
+
 ## Progress
 
 The share of the lanes that were reached was 0.92 to 0.98 after half of the time. The relaxations so far, over the usual 2.7 per arc,

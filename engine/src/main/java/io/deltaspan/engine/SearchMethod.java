@@ -43,7 +43,7 @@ public enum SearchMethod {
     if (isPowerLaw(layout)) {
       return layout.weightFormat().toDistanceLayout().isFixedPoint()
           ? LANDMARK_LANES
-          : SOURCE_LANES;
+          : DELTA_STEPPING;
     }
     return layout.cutEdgeCount() > layout.edgeCount() / 2 ? SOURCE_LANES : DELTA_STEPPING;
   }

@@ -1,10 +1,6 @@
 package io.deltaspan.engine;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
+import io.deltaspan.common.ProcessorFlags;
 import jdk.incubator.vector.VectorShape;
 
 /** The vector operations that this processor and compiler turn into instructions. */
@@ -21,15 +17,8 @@ public final class VectorSupport {
 
   /** Whether 16-bit lanes can be compressed and expanded, which the JDK does not tell. */
   public static final boolean HAS_COMPRESSION =
-      SHAPE == VectorShape.S_512_BIT && (FORCED_BITS != 0 || hasProcessorFlag("avx512_vbmi2"));
+      SHAPE == VectorShape.S_512_BIT
+          && (FORCED_BITS != 0 || ProcessorFlags.hasFlag("avx512_vbmi2"));
 
   private VectorSupport() {}
-
-  private static boolean hasProcessorFlag(String flag) {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-      return lines.anyMatch(line -> line.contains(flag));
-    } catch (IOException | UncheckedIOException _) {
-      return false;
-    }
-  }
 }
