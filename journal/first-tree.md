@@ -61,8 +61,9 @@ had not taken to their thresholds. CPU seconds of the first tree, kronecker-21 o
 | 6 forests of 2 cells (chosen) | 0.84 | 0.47 |
 
 The host had a load average above 200, and the rows with lower thresholds also had three to five times the system time,
-so they prove little. The chosen warm-up does three times the work of the one in the previous table; neither its cost
-nor the first tree after it has been timed on an idle host.
+so they prove little. The chosen warm-up does three times the work of the one in the previous table. On the idle host it
+took 3.3 s of the 28 s of transport-26's index, on 8 nodes of 4 threads. The workers of a node add to the same counters of
+the compiler, so nodes of four or more workers keep the four forests of one cell that the previous table timed on them.
 
 ## Less work in a warm tree
 

@@ -2,14 +2,15 @@ package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.runtime.DiscardingWorker;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
 import java.util.Set;
 
 /**
- * Forests of two cells per worker, whose results are discarded. They make the JIT compiler compile
- * the forest's code with the branch profiles of the new snapshot. Without them, the first tree
- * takes three times the CPU time of a later one (journal/first-tree.md).
+ * Forests of one or two cells per worker, whose results are discarded. They make the JIT compiler
+ * compile the forest's code with the branch profiles of the new snapshot. Without them, the first
+ * tree takes three times the CPU time of a later one (journal/first-tree.md).
  */
 public final class WarmUpForest {
   /** The rank of a cell that is not in the sample. */
@@ -26,6 +27,13 @@ public final class WarmUpForest {
    */
   private static final int CELLS_PER_WORKER = 2;
 
+  /**
+   * Nodes with so many workers need only {@link #SHARED_RUN_COUNT} forests of one cell per worker.
+   */
+  private static final int MIN_SHARING_WORKER_COUNT = 4;
+
+  private static final int SHARED_RUN_COUNT = 4;
+
   private WarmUpForest() {}
 
   /** Collective: does nothing on a small snapshot, or on one whose cells are not contracted. */
@@ -33,18 +41,22 @@ public final class WarmUpForest {
     int workerCount = worker.getExchange().getWorkerCount();
     if (snapshot.layout().edgeCount() >= MIN_EDGES_PER_WORKER * workerCount
         && !ForestOptions.createDefault(Set.of()).prefersFilter(snapshot.layout())) {
-      for (int run = 0; run < RUN_COUNT; run++) {
-        var _ = runSample(worker, snapshot);
+      // The workers of a node add to the same counters of the compiler.
+      boolean isShared =
+          Reductions.minValue(worker.getExchange(), worker.countNodeWorkers())
+              >= MIN_SHARING_WORKER_COUNT;
+      for (int run = 0; run < (isShared ? SHARED_RUN_COUNT : RUN_COUNT); run++) {
+        var _ = runSample(worker, snapshot, isShared ? 1 : CELLS_PER_WORKER);
       }
     }
   }
 
   /** Collective. A primary cut edge to a cell outside the sample leads to hub 0 instead. */
-  static ForestOutput runSample(Worker worker, AssignedSnapshot snapshot) {
+  static ForestOutput runSample(Worker worker, AssignedSnapshot snapshot, int cellsPerWorker) {
     int[] rankOfCell = snapshot.rankOfCell().clone();
     int[] cellCounts = new int[worker.getExchange().getWorkerCount()];
     for (int cell = 0; cell < rankOfCell.length; cell++) {
-      if (++cellCounts[rankOfCell[cell]] > CELLS_PER_WORKER) {
+      if (++cellCounts[rankOfCell[cell]] > cellsPerWorker) {
         rankOfCell[cell] = NO_RANK;
       }
     }

@@ -39,7 +39,7 @@ class WarmUpForestTest {
             workerCount,
             seed,
             new MemoryArtifact(),
-            worker -> WarmUpForest.runSample(worker, assigned))
+            worker -> WarmUpForest.runSample(worker, assigned, 2))
         .getFirst();
   }
 }
