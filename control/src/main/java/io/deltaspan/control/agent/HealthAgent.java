@@ -65,7 +65,14 @@ public final class HealthAgent {
   private static final double CONGESTED_BYTES_PER_NANO = 0.1;
 
   private static final int PING_COUNT = 150;
-  private static final int LATE_PING_LIMIT = 2;
+
+  /** This many late round trips with as many retransmissions show loss. */
+  private static final int LATE_PING_LIMIT = 3;
+
+  /**
+   * Two late ones among this many are a fault in any case; rarer ones may be pauses of the peer.
+   */
+  private static final int FREQUENT_PING_COUNT = 20;
 
   /** The small transfer spares a very slow link the large one. */
   private static final int[] TRANSFER_BYTES = {160 << 10, 2 << 20};
@@ -74,6 +81,7 @@ public final class HealthAgent {
   private static final int MIN_RETRANSMISSION_COUNT = 6;
 
   private static final double MAX_LOSS_RATIO = 0.001;
+  private static final double HIGH_LOSS_RATIO = 0.01;
 
   private static final Measurement BUSY = new Measurement(null, true, 0, 0);
 
@@ -204,22 +212,28 @@ public final class HealthAgent {
     long totalNanos = 0;
     int pingCount = 0;
     int lateCount = 0;
+    boolean isFrequent = false;
     TcpCounters startCounters = TcpCounters.readCounters();
     long startBytes = endpoint.countTransferredBytes();
     while (pingCount < PING_COUNT
         && totalNanos < scaleDuration(PING_WINDOW) + lateCount * lateNanos
-        && lateCount < LATE_PING_LIMIT) {
+        && lateCount < LATE_PING_LIMIT
+        && !isFrequent) {
       long nanos = measureEcho(address, 0, 2 * lateNanos);
       minRoundTripNanos = Math.min(minRoundTripNanos, nanos);
       totalNanos += nanos;
       pingCount++;
       lateCount += nanos > lateNanos ? 1 : 0;
+      isFrequent = lateCount >= 2 && pingCount <= FREQUENT_PING_COUNT;
     }
     TcpCounters segments = TcpCounters.readCounters().subtract(startCounters);
     double lossRatio = (double) segments.retransmittedCount() / Math.max(1, segments.sentCount());
     boolean isLossy =
-        segments.retransmittedCount() >= MIN_RETRANSMISSION_COUNT && lossRatio > MAX_LOSS_RATIO;
-    if (lateCount < (isLossy ? 1 : LATE_PING_LIMIT)) {
+        lateCount > 0
+            && lossRatio > MAX_LOSS_RATIO
+            && segments.retransmittedCount()
+                >= (lateCount == LATE_PING_LIMIT ? lateCount : MIN_RETRANSMISSION_COUNT);
+    if (!isLossy && !isFrequent) {
       return measureTransfers(address, minRoundTripNanos, lossRatio);
     }
     long trafficBytes = endpoint.countTransferredBytes() - startBytes;
@@ -228,7 +242,9 @@ public final class HealthAgent {
     }
     // Without retransmissions, late round trips beside other traffic have waited in a queue.
     boolean isLoss =
-        isLossy || (minRoundTripNanos <= lateNanos && trafficBytes < TRANSFER_BYTES[0]);
+        lossRatio > HIGH_LOSS_RATIO
+            || isLossy
+            || (minRoundTripNanos <= lateNanos && trafficBytes < TRANSFER_BYTES[0]);
     String detail =
         "%d of %d round trips to %s took over %d ms, and %d of %d TCP segments were retransmitted"
             .formatted(
@@ -242,7 +258,7 @@ public final class HealthAgent {
         createFault(isLoss ? NodeFault.Kind.PACKET_LOSS : NodeFault.Kind.SLOW_LINK, detail),
         false,
         Long.MAX_VALUE,
-        lateCount < LATE_PING_LIMIT ? lossRatio : 1);
+        isFrequent ? 1 : lossRatio);
   }
 
   private Measurement measureTransfers(String address, long roundTripNanos, double lossRatio) {
