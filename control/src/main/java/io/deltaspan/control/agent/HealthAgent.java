@@ -7,7 +7,6 @@ import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.protocol.HealthProtocol;
 import io.deltaspan.control.protocol.HealthProtocol.Measurement;
 import io.deltaspan.storage.DiskMonitor;
-import io.deltaspan.transport.TcpCounters;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,6 +46,7 @@ public final class HealthAgent {
   private static final Duration TEST_FILE_INTERVAL = Duration.ofMillis(300);
   private static final Duration DISK_WINDOW = Duration.ofMillis(700);
   private static final Duration PING_WINDOW = Duration.ofMillis(500);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration LATE_PING = Duration.ofMillis(80);
   private static final Duration LATE_TRANSFER = Duration.ofMillis(125);
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
@@ -61,7 +61,7 @@ public final class HealthAgent {
   /** A link that carries this much, in both directions together, is busy, not slow. */
   private static final double BUSY_BYTES_PER_NANO = 0.03;
 
-  /** The same for late round trips, which congestion causes only near the speed of a usual link. */
+  /** The same for retransmissions, which congestion causes only near the speed of a usual link. */
   private static final double CONGESTED_BYTES_PER_NANO = 0.1;
 
   private static final int PING_COUNT = 150;
@@ -205,15 +205,17 @@ public final class HealthAgent {
   }
 
   private Measurement measureLink(String address) {
-    // The first calls may have to connect.
-    measureWait(sendEcho(address, 0), scaleDuration(PING_WINDOW));
+    // The first call to a peer may have to connect, which can take seconds in a large network.
+    if (measureEcho(address, 0, scaleDuration(CONNECT_TIMEOUT)) >= scaleDuration(CONNECT_TIMEOUT)) {
+      return BUSY;
+    }
     long lateNanos = Math.max(MIN_LATE_PING.toNanos(), scaleDuration(LATE_PING));
     long minRoundTripNanos = Long.MAX_VALUE;
     long totalNanos = 0;
     int pingCount = 0;
     int lateCount = 0;
     boolean isFrequent = false;
-    TcpCounters startCounters = TcpCounters.readCounters();
+    MachineCounters startCounters = MachineCounters.readCounters();
     long startBytes = endpoint.countTransferredBytes();
     while (pingCount < PING_COUNT
         && totalNanos < scaleDuration(PING_WINDOW) + lateCount * lateNanos
@@ -226,7 +228,7 @@ public final class HealthAgent {
       lateCount += nanos > lateNanos ? 1 : 0;
       isFrequent = lateCount >= 2 && pingCount <= FREQUENT_PING_COUNT;
     }
-    TcpCounters segments = TcpCounters.readCounters().subtract(startCounters);
+    MachineCounters segments = startCounters.readIncrease();
     double lossRatio = (double) segments.retransmittedCount() / Math.max(1, segments.sentCount());
     boolean isLossy =
         lateCount > 0
@@ -237,14 +239,13 @@ public final class HealthAgent {
       return measureTransfers(address, minRoundTripNanos, lossRatio);
     }
     long trafficBytes = endpoint.countTransferredBytes() - startBytes;
-    if (trafficBytes > CONGESTED_BYTES_PER_NANO * totalNanos) {
+    if (trafficBytes > (isLossy ? CONGESTED_BYTES_PER_NANO : BUSY_BYTES_PER_NANO) * totalNanos) {
       return BUSY;
     }
     // Without retransmissions, late round trips beside other traffic have waited in a queue.
     boolean isLoss =
-        lossRatio > HIGH_LOSS_RATIO
-            || isLossy
-            || (minRoundTripNanos <= lateNanos && trafficBytes < TRANSFER_BYTES[0]);
+        minRoundTripNanos <= lateNanos
+            && (isLossy || lossRatio > HIGH_LOSS_RATIO || trafficBytes < TRANSFER_BYTES[0]);
     String detail =
         "%d of %d round trips to %s took over %d ms, and %d of %d TCP segments were retransmitted"
             .formatted(
@@ -267,8 +268,18 @@ public final class HealthAgent {
     long nanos = 0;
     for (int sizeBytes : TRANSFER_BYTES) {
       long startBytes = endpoint.countTransferredBytes() + sizeBytes;
+      MachineCounters startCounters = MachineCounters.readCounters();
       nanos = measureEcho(address, sizeBytes, 3 * lateNanos);
       if (nanos > lateNanos) {
+        // The first transfer may have had to connect, or have run in the interpreter.
+        startBytes = endpoint.countTransferredBytes() + sizeBytes;
+        nanos = measureEcho(address, sizeBytes, 3 * lateNanos);
+      }
+      if (nanos > lateNanos) {
+        // Encrypting the large transfer takes as long when the workers leave no processor free.
+        if (sizeBytes > TRANSFER_BYTES[0] && startCounters.readIncrease().isProcessorBusy()) {
+          return BUSY;
+        }
         String detail =
             "sending %d KiB to %s and back took at least %d ms"
                 .formatted(sizeBytes >> 10, address, nanos / 1_000_000);

@@ -26,6 +26,7 @@ final class HealthMonitor {
 
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private static final int MAX_INCONCLUSIVE_COUNT = 3;
+  private static final int MAX_ROUND_FACTOR = 3;
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(3);
@@ -147,8 +148,11 @@ final class HealthMonitor {
 
   /** Repeats the check until it passes or confirms the fault; returns false if it did neither. */
   private boolean checkSuspect(Suspects.Suspect suspect) {
-    // One check of a disk or of a link's speed consists of several measurements.
-    int remainingCount = suspect.part() == Suspects.Part.CONNECTION ? 2 : 1;
+    // One check of a disk or of a link's speed consists of several measurements. In a large
+    // cluster some link is always stalled for seconds.
+    int remainingCount =
+        (suspect.part() == Suspects.Part.CONNECTION ? 2 : 1)
+            * Math.min(context.endpoint().getTimeoutScale(), MAX_ROUND_FACTOR);
     int inconclusiveCount = 0;
     long deadlineNanos = System.nanoTime() + getConfirmationNanos();
     while (!context.tasks().isClosed() && inconclusiveCount < MAX_INCONCLUSIVE_COUNT) {

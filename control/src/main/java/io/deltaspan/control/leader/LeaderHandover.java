@@ -29,8 +29,8 @@ final class LeaderHandover {
   private static final int MAX_DOUBLING_COUNT = 3;
   private static final int MAX_TESTED_NODE_COUNT = 4;
 
-  /** One silent node may merely lose packets, so it is tested repeatedly. */
-  private static final int SINGLE_NODE_ROUND_COUNT = 3;
+  /** One silent node may merely lose packets, and a large cluster always has stalled links. */
+  private static final int REPEATED_ROUND_COUNT = 3;
 
   private final LeaderContext context;
   private final Membership membership;
@@ -122,7 +122,8 @@ final class LeaderHandover {
           witnesses.isEmpty() ? List.of() : checker.findCutOffAddresses(addresses, witnesses);
       if (cutOff.isEmpty()
           || (System.nanoTime() - deadlineNanos >= 0
-              && (cutOff.size() > 1 || round >= SINGLE_NODE_ROUND_COUNT))) {
+              && ((cutOff.size() > 1 && context.endpoint().getTimeoutScale() == 1)
+                  || round >= REPEATED_ROUND_COUNT))) {
         return cutOff;
       }
       // Nodes of one partition fall silent up to a probe interval apart.

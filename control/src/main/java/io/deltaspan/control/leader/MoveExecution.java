@@ -127,16 +127,20 @@ final class MoveExecution {
   private void makeCopies() {
     List<Transfer.Copy> page = new ArrayList<>();
     long pageBytes = 0;
+    long maxPageBytes = yieldsToJobs() ? MAX_PAGE_BYTES / PAUSE_FACTOR : MAX_PAGE_BYTES;
     Iterator<Transfer.Copy> copies = transfer.streamCopies().iterator();
     while (copies.hasNext()) {
       page.add(copies.next());
       pageBytes += page.getLast().sizeBytes();
-      if (page.size() == MAX_PAGE_COPIES || pageBytes >= MAX_PAGE_BYTES || !copies.hasNext()) {
+      if (page.size() == MAX_PAGE_COPIES || pageBytes >= maxPageBytes || !copies.hasNext()) {
         long startNanos = System.nanoTime();
         if (cancelled || context.tasks().isClosed() || !copyPage(page)) {
           return;
         }
-        yieldToJobs(System.nanoTime() - startNanos);
+        if (yieldsToJobs()) {
+          LockSupport.parkNanos(
+              Math.min(PAUSE_FACTOR * (System.nanoTime() - startNanos), MAX_PAUSE.toNanos()));
+        }
         page.clear();
         pageBytes = 0;
       }
@@ -145,12 +149,10 @@ final class MoveExecution {
   }
 
   /** Returning exceptions to their group adds no redundancy, so it must not slow down jobs. */
-  private void yieldToJobs(long pageNanos) {
-    if (move.copyCount() >= move.holderIds().length
+  private boolean yieldsToJobs() {
+    return move.copyCount() >= move.holderIds().length
         && PlacementTable.hasSameNodes(transfer.getOldHolderIds(), move.holderIds())
-        && !context.catalog().listUnfinishedJobs().isEmpty()) {
-      LockSupport.parkNanos(Math.min(PAUSE_FACTOR * pageNanos, MAX_PAUSE.toNanos()));
-    }
+        && !context.catalog().listUnfinishedJobs().isEmpty();
   }
 
   /** Returns whether every target has answered. */

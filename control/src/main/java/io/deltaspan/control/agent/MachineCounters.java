@@ -1,0 +1,58 @@
+package io.deltaspan.control.agent;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * The kernel's counters for this machine. All are zero where the operating system lacks them.
+ *
+ * @param sentCount TCP segments
+ * @param idleTicks the part of {@code totalTicks} in which a processor had nothing to run
+ */
+record MachineCounters(long sentCount, long retransmittedCount, long idleTicks, long totalTicks) {
+  private static final int IDLE_COLUMN = 3;
+  private static final int IO_WAIT_COLUMN = 4;
+
+  static MachineCounters readCounters() {
+    try {
+      List<List<String>> tcp = readRows("/proc/net/snmp", "Tcp: ");
+      ToLongFunction<String> column =
+          name -> Long.parseLong(tcp.getLast().get(tcp.getFirst().indexOf(name)));
+      long[] ticks =
+          readRows("/proc/stat", "cpu ").getFirst().stream().mapToLong(Long::parseLong).toArray();
+      return new MachineCounters(
+          column.applyAsLong("OutSegs"),
+          column.applyAsLong("RetransSegs"),
+          ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN],
+          LongStream.of(ticks).sum());
+    } catch (IOException | RuntimeException _) {
+      return new MachineCounters(0, 0, 0, 0);
+    }
+  }
+
+  private static List<List<String>> readRows(String fileName, String prefix) throws IOException {
+    return Files.readAllLines(Path.of(fileName)).stream()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> List.of(line.substring(prefix.length()).strip().split(" +", -1)))
+        .toList();
+  }
+
+  /** Returns how much the counters have grown since they had these values. */
+  MachineCounters readIncrease() {
+    MachineCounters now = readCounters();
+    return new MachineCounters(
+        now.sentCount - sentCount,
+        now.retransmittedCount - retransmittedCount,
+        now.idleTicks - idleTicks,
+        now.totalTicks - totalTicks);
+  }
+
+  /** Returns whether the processors were idle for less than a third of the time. */
+  boolean isProcessorBusy() {
+    return 3 * idleTicks < totalTicks;
+  }
+}
