@@ -7,7 +7,6 @@ import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -106,32 +105,45 @@ public record Cell(
     return edges.getPackedLongs();
   }
 
+  /**
+   * The arcs that have their row's weight are in order, so only the others are sorted and merged
+   * in.
+   */
   private Cell expandRows(long[] codes) {
     // An arc is twice its row, plus 1 if it leads from the target to the source.
-    IntArrayList arcs = new IntArrayList(2 * codes.length);
-    LongArrayList arcWeights = new LongArrayList(2 * codes.length);
+    IntArrayList ordered = new IntArrayList(2 * codes.length);
+    IntArrayList heavier = new IntArrayList();
     for (int arc = 0; arc < 2 * codes.length; arc++) {
-      long weight = ArcCodes.decodeWeight(weights[arc / 2], codes[arc / 2], arc % 2 == 1);
+      long weight = getArcWeight(codes, arc);
       if (weight != EdgeBatch.NO_ARC) {
-        arcs.add(arc);
-        arcWeights.add(weight);
+        (weight == weights[arc / 2] ? ordered : heavier).add(arc);
       }
     }
-    long[] arcIds = arcs.intStream().mapToLong(arc -> edgeIds[arc / 2]).toArray();
-    int[] order = RadixSort.sortRows(arcWeights.toLongArray(), arcIds);
-    int[] sources = new int[order.length];
-    int[] targets = new int[order.length];
-    for (int position = 0; position < order.length; position++) {
-      int arc = arcs.getInt(order[position]);
-      sources[position] = (arc % 2 == 0 ? edgeSources : edgeTargets)[arc / 2];
-      targets[position] = (arc % 2 == 0 ? edgeTargets : edgeSources)[arc / 2];
+    long[] heavyWeights = heavier.intStream().mapToLong(arc -> getArcWeight(codes, arc)).toArray();
+    long[] heavyIds = heavier.intStream().mapToLong(arc -> edgeIds[arc / 2]).toArray();
+    int[] order = RadixSort.sortRows(heavyWeights, heavyIds);
+    int count = ordered.size() + order.length;
+    Cell arcs =
+        new Cell(
+            layout, vertexIds, new int[count], new int[count], new long[count], new long[count]);
+    for (int position = 0, next = 0; position < count; position++) {
+      int arc = position - next < ordered.size() ? ordered.getInt(position - next) : -1;
+      if (next < order.length
+          && (arc < 0
+              || heavyWeights[order[next]] < weights[arc / 2]
+              || (heavyWeights[order[next]] == weights[arc / 2]
+                  && heavyIds[order[next]] < edgeIds[arc / 2]))) {
+        arc = heavier.getInt(order[next++]);
+      }
+      arcs.edgeSources[position] = (arc % 2 == 0 ? edgeSources : edgeTargets)[arc / 2];
+      arcs.edgeTargets[position] = (arc % 2 == 0 ? edgeTargets : edgeSources)[arc / 2];
+      arcs.weights[position] = getArcWeight(codes, arc);
+      arcs.edgeIds[position] = edgeIds[arc / 2];
     }
-    return new Cell(
-        layout,
-        vertexIds,
-        sources,
-        targets,
-        RadixSort.permute(arcWeights.elements(), order),
-        RadixSort.permute(arcIds, order));
+    return arcs;
+  }
+
+  private long getArcWeight(long[] codes, int arc) {
+    return ArcCodes.decodeWeight(weights[arc / 2], codes[arc / 2], arc % 2 == 1);
   }
 }

@@ -2,10 +2,12 @@ package io.deltaspan.ingest.partition;
 
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -17,9 +19,16 @@ import java.util.function.Consumer;
  * @param cutWeights the weight from a vertex to all other cells
  */
 record Border(int[] vertices, int[] partnerCells, long[] partnerWeights, long[] cutWeights) {
-  /** Collective. {@code candidates} must contain at least one end of every cut edge. */
-  static Border findBorder(
-      Exchange exchange, DistributedGraph graph, CellAssignment assignment, BitSet candidates) {
+  /**
+   * Collective. {@code candidates} must contain at least one end of every cut edge. Returns nothing
+   * if any worker has {@code maxContactCount} cut arcs or more.
+   */
+  static Optional<Border> findBorder(
+      Exchange exchange,
+      DistributedGraph graph,
+      CellAssignment assignment,
+      BitSet candidates,
+      int maxContactCount) {
     LongArrayList contacts = new LongArrayList();
     IntArrayList weights = new IntArrayList();
     BitSet reached = new BitSet();
@@ -44,7 +53,7 @@ record Border(int[] vertices, int[] partnerCells, long[] partnerWeights, long[] 
                       for (int row = 0; row < count; row++) {
                         int vertex = (int) columns[DistributedGraph.VERTEX][row];
                         long cell = columns[DistributedGraph.LABEL][row];
-                        if (cell != cells[vertex]) {
+                        if (cell != cells[vertex] && contacts.size() < maxContactCount) {
                           contacts.add((long) vertex << 32 | cell);
                           weights.add((int) columns[DistributedGraph.WEIGHT][row]);
                           reached.set(vertex);
@@ -55,12 +64,16 @@ record Border(int[] vertices, int[] partnerCells, long[] partnerWeights, long[] 
     BitSet otherEnds = (BitSet) reached.clone();
     otherEnds.andNot(candidates);
     sendCells.accept(otherEnds);
+    if (Reductions.matchAny(exchange, contacts.size() == maxContactCount)) {
+      return Optional.empty();
+    }
     long[] keys = contacts.toLongArray();
     int[] order = RadixSort.sortRows(keys);
-    return summarizeContacts(
-        DistributedGraph.listVertices(reached),
-        RadixSort.permute(keys, order),
-        RadixSort.permute(weights.elements(), order));
+    return Optional.of(
+        summarizeContacts(
+            DistributedGraph.listVertices(reached),
+            RadixSort.permute(keys, order),
+            RadixSort.permute(weights.elements(), order)));
   }
 
   /** Sums the sorted contacts, each a vertex above a cell, by vertex and cell. */

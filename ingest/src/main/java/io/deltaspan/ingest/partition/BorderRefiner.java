@@ -40,6 +40,8 @@ final class BorderRefiner {
     }
   }
 
+  private record Totals(long vertexCount, long cutWeight) {}
+
   private static final int MAX_BAND_DEPTH = 48;
 
   /** A larger band gets a local search instead of a flow, whose time is not linear. */
@@ -58,7 +60,7 @@ final class BorderRefiner {
   private final long maxCellLoad;
   private final WorkerShares shares;
   private final long vertexCount;
-  private boolean refinable = true;
+  private final int maxContactCount;
 
   BorderRefiner(
       Exchange exchange,
@@ -66,7 +68,9 @@ final class BorderRefiner {
       int[] loads,
       CellAssignment assignment,
       long maxCellLoad,
-      WorkerShares shares) {
+      WorkerShares shares,
+      int maxContactCount) {
+    this.maxContactCount = maxContactCount;
     this.shares = shares;
     this.exchange = exchange;
     this.graph = graph;
@@ -83,15 +87,23 @@ final class BorderRefiner {
   BitSet refineBorders(BitSet candidates, Strategy strategy) {
     BitSet current = candidates;
     double previousSize = Double.POSITIVE_INFINITY;
-    for (int round = 0; round < strategy.maxRoundCount && refinable; round++) {
-      Border border = Border.findBorder(exchange, graph, assignment, current);
+    for (int round = 0; round < strategy.maxRoundCount; round++) {
+      Border border =
+          Border.findBorder(exchange, graph, assignment, current, maxContactCount).orElse(null);
+      if (border == null) {
+        break;
+      }
       current = border.toBitSet();
-      long[] totals = {border.vertices().length, Arrays.stream(border.cutWeights()).sum()};
-      totals = exchange.allReduce(totals, Exchange.Reducer.SUM);
-      long borderCount = totals[0];
-      long size = strategy == Strategy.FINE_FLOW ? borderCount : totals[1];
-      refinable = borderCount > 0 && borderCount <= MAX_BORDER_SHARE * vertexCount;
-      if (!refinable || size > (1 - strategy.minRoundGain) * previousSize) {
+      Totals totals =
+          Reductions.reduceRecord(
+              exchange,
+              new Totals(border.vertices().length, Arrays.stream(border.cutWeights()).sum()),
+              Exchange.Reducer.SUM);
+      long borderCount = totals.vertexCount();
+      long size = strategy == Strategy.FINE_FLOW ? borderCount : totals.cutWeight();
+      if (borderCount == 0
+          || borderCount > MAX_BORDER_SHARE * vertexCount
+          || size > (1 - strategy.minRoundGain) * previousSize) {
         break;
       }
       previousSize = (double) size;

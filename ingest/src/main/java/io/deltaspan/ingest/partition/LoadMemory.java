@@ -59,6 +59,9 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   /** The index build takes about 120 bytes per edge of a cell, beside the cells' cores. */
   private static final int BUDGET_PER_CELL_EDGE = 200;
 
+  /** A cut arc and its part of a band take about 120 bytes, and a third of the budget at most. */
+  private static final int BUDGET_PER_BORDER_ARC = 360;
+
   private static final int MIN_CELLS_PER_WORKER = 3;
 
   private static final int MIN_GATHERED_ARCS = 100_000;
@@ -201,6 +204,12 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   /** Returns into how many cells one of {@code load} is divided if nearly all its edges are cut. */
   int countPiecesOfCutCell(long load) {
     return Math.toIntExact(Math.ceilDiv(BUDGET_PER_CELL_EDGE * load, budgetBytes()));
+  }
+
+  /** Returns this worker's cut arcs from which the borders are not refined. */
+  int getMaxBorderArcs() {
+    return Math.clamp(
+        budgets[rank] / BUDGET_PER_BORDER_ARC, MIN_GATHERED_ARCS, Integer.MAX_VALUE / 2);
   }
 
   /** Returns the arcs up to which a graph is bisected on one worker without further contraction. */

@@ -181,7 +181,14 @@ final class Partitioner {
               size.arcCount());
     }
     BorderRefiner refiner =
-        new BorderRefiner(exchange, graph, loads, level.assignment(), plan.maxCellLoad(), shares);
+        new BorderRefiner(
+            exchange,
+            graph,
+            loads,
+            level.assignment(),
+            plan.maxCellLoad(),
+            shares,
+            memory.getMaxBorderArcs());
     return new Level(level.assignment(), refiner.refineBorders(level.borderCandidates(), strategy));
   }
 
