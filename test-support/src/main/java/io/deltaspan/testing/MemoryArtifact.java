@@ -44,7 +44,8 @@ public final class MemoryArtifact implements PartSource, IndexCache {
   @Override
   public byte[] readRange(int partIndex, int offset, int length) {
     byte[] content = readPart(partIndex);
-    return Arrays.copyOfRange(content, offset, offset + Math.min(length, content.length - offset));
+    int start = Math.min(offset, content.length);
+    return Arrays.copyOfRange(content, start, start + Math.min(length, content.length - start));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.Futures;
 import io.deltaspan.engine.deltastepping.MergedGraph;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
@@ -52,23 +53,28 @@ final class LevelDataflow implements ValueFetcher.Values {
    * Names a value.
    *
    * @param source that of an exit, or the first of a block
-   * @param output {@link #EXIT}, or the index of a block's output: a member, or the last one
+   * @param output {@link #EXIT}; {@link #STRIPE}, for the stripe of the group's index part that the
+   *     block's node reads; or the index of a block's output: a member, or the last one
    */
   private record Key(int level, int group, int source, int output) {
     static final int EXIT = -1;
+    static final int STRIPE = -2;
 
     static Key unpack(long bits) {
       return new Key(
           (int) (bits >> 58),
           (int) (bits >>> 35) & 0x7fffff,
           (int) (bits >>> 23) & 0xfff,
-          ((int) bits & 0x7fffff) - 1);
+          ((int) bits & 0x7fffff) + STRIPE);
     }
 
     long pack() {
-      return (long) level << 58 | (long) group << 35 | (long) source << 23 | (output + 1);
+      return (long) level << 58 | (long) group << 35 | (long) source << 23 | (output - STRIPE);
     }
   }
+
+  /** The cache key of a group that was read in stripes. */
+  private record StripedGroup(int level, int group) implements PartSource.DerivedKey<GroupIndex> {}
 
   private final StageNode node;
   private final PartSource indexParts;
@@ -82,6 +88,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final FutureCache<Integer, MergedGraph> topGraph = new FutureCache<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
+  private final FutureCache<Key, byte[]> stripes = new FutureCache<>();
   private final FutureCache<Key, List<byte[]>> blocks = new FutureCache<>();
 
   LevelDataflow(StageNode node, SnapshotLayout snapshot, PartSource indexParts, WavePlan plan) {
@@ -163,6 +170,12 @@ final class LevelDataflow implements ValueFetcher.Values {
       return getSearch(key.level(), key.source())
           .thenApply(search -> search.writeExit(layout, new ByteWriter()).toByteArray());
     }
+    if (key.output() == Key.STRIPE) {
+      int partIndex = summary.levels.get(key.level()).firstPart() + key.group();
+      int stripe = key.source() / plan.blockWidths()[key.level()];
+      return stripes.getFuture(
+          key, _ -> loadPart(() -> PartStripes.readStripe(indexParts, partIndex, stripe)));
+    }
     return blocks
         .getFuture(new Key(key.level(), key.group(), key.source(), 0), this::computeBlock)
         .thenApply(outputs -> outputs.get(key.output()));
@@ -199,7 +212,23 @@ final class LevelDataflow implements ValueFetcher.Values {
   private CompletableFuture<GroupIndex> loadGroup(int level, int group) {
     IndexLevel stored = summary.levels.get(level);
     return groups.getFuture(
-        stored.firstPart() + group, _ -> loadPart(() -> stored.loadGroup(indexParts, group)));
+        stored.firstPart() + group, _ -> loadPart(() -> readGroup(level, group)));
+  }
+
+  private GroupIndex readGroup(int level, int group) {
+    int blockWidth = plan.blockWidths()[level];
+    if (PartStripes.COUNT * blockWidth > WavePlan.FULL_WIDTH) {
+      return summary.levels.get(level).loadGroup(indexParts, group);
+    }
+    return indexParts.getDerived(
+        new StripedGroup(level, group),
+        () -> {
+          List<byte[]> content =
+              Futures.awaitResult(
+                  fetchBlocks(level, group, Key.STRIPE, 0, PartStripes.COUNT * blockWidth));
+          return GroupIndex.DECODER.function().apply(PartStripes.joinStripes(content));
+        },
+        GroupIndex.DECODER.sizeInBytes());
   }
 
   /** These parts are on other nodes, and waiting for them must not block a worker. */

@@ -20,7 +20,7 @@ import java.util.List;
 public record WavePlan(
     long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes, int repeatedLevelCount) {
   /** The lanes of the widest pass. A narrower wave leaves some idle. */
-  private static final int FULL_WIDTH = 512;
+  static final int FULL_WIDTH = 512;
 
   /** Bounds the totals that each part stores. */
   private static final int MAX_WIDTH = 1024;
