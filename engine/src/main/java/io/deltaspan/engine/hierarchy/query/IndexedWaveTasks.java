@@ -26,7 +26,6 @@ public final class IndexedWaveTasks implements TaskSet {
   /** The decoded program and the rows of a sweep, per word. */
   private static final int SWEEP_BYTES_PER_VERTEX = 150;
 
-  private final StageNode node;
   private final SnapshotLayout snapshot;
   private final PartSource indexParts;
   private final WavePlan plan;
@@ -46,7 +45,6 @@ public final class IndexedWaveTasks implements TaskSet {
 
   public IndexedWaveTasks(
       StageNode node, SnapshotLayout snapshot, PartSource indexParts, WavePlan plan) {
-    this.node = node;
     this.snapshot = snapshot;
     this.indexParts = indexParts;
     this.plan = plan;
@@ -124,21 +122,19 @@ public final class IndexedWaveTasks implements TaskSet {
                 _ -> WavePart.concatenate(columns, SweepTotals.addEncoded(0, totals).encode()));
   }
 
-  /** Holds the program only until the task ends, so an index may be larger than the caches. */
   private CompletableFuture<PartEncoder> prepareCell(int taskIndex) {
     int cell = taskIndex - groupCount;
-    CompletableFuture<SweepProgram> program =
-        node.submitWork(0, () -> CellIndex.loadPart(indexParts, cell).program());
     CompletableFuture<List<byte[]>> rows = fetchInputs(taskIndex);
     CompletableFuture<List<UpwardSearch>> searches =
         dataflow.listSearches(LevelDataflow.CELL_LEVEL, cell, 0, plan.sourceAddresses().length);
-    return CompletableFuture.allOf(program, rows, searches)
-        .thenApply(
-            _ -> context -> sweepCell(program.join(), rows.join(), searches.join(), context));
+    return CompletableFuture.allOf(rows, searches)
+        .thenApply(_ -> context -> sweepCell(cell, rows.join(), searches.join(), context));
   }
 
+  /** Holds the program only while the task runs, so an index may be larger than the caches. */
   private byte[] sweepCell(
-      SweepProgram program, List<byte[]> rows, List<UpwardSearch> searches, TaskContext context) {
+      int cell, List<byte[]> rows, List<UpwardSearch> searches, TaskContext context) {
+    SweepProgram program = CellIndex.loadPart(indexParts, cell).program();
     sweptArcCount.add((long) program.inArcs().getArcCount() * searches.size());
     return WaveSweeper.getInstance(snapshot.weightFormat().toDistanceLayout())
         .sweepCell(program, rows, searches, plan.workerMemoryBytes(), context::checkCancelled);

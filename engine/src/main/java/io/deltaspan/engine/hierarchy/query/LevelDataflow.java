@@ -6,7 +6,6 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.engine.deltastepping.MergedGraph;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
-import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.format.DistanceLayout;
@@ -147,9 +146,6 @@ final class LevelDataflow implements ValueFetcher.Values {
   @Override
   public int[] listOwnerIds(long packedKey) {
     Key key = Key.unpack(packedKey);
-    if (key.output() != Key.EXIT && key.level() < Math.min(topLevel, plan.repeatedLevelCount())) {
-      return new int[] {node.getNodeId()};
-    }
     int firstCell = key.group();
     int endCell = firstCell + 1;
     for (int level = key.level(); level >= 0; level--) {
@@ -210,9 +206,12 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   private CompletableFuture<GroupIndex> loadGroup(int level, int group) {
-    IndexLevel stored = summary.levels.get(level);
-    return groups.getFuture(
-        stored.firstPart() + group, _ -> loadPart(() -> readGroup(level, group)));
+    int partIndex = summary.levels.get(level).firstPart() + group;
+    CompletableFuture<GroupIndex> loaded =
+        groups.getFuture(partIndex, _ -> loadPart(() -> readGroup(level, group)));
+    // Afterwards only its users and the node's cache hold it.
+    var _ = loaded.whenComplete((_, _) -> groups.removeFuture(partIndex));
+    return loaded;
   }
 
   private GroupIndex readGroup(int level, int group) {

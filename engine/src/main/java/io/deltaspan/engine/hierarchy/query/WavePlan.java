@@ -13,12 +13,8 @@ import java.util.List;
  * @param blockWidths the sources that are computed together on each level, and then in the top
  *     graph: powers of two that do not increase
  * @param workerMemoryBytes the smallest memory budget of any worker
- * @param repeatedLevelCount the lowest levels, whose sweeps each node repeats for its own cells
- *     instead of fetching their rows. That sends less and computes more, so it is 0
- *     (journal/depot-dataflow.md)
  */
-public record WavePlan(
-    long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes, int repeatedLevelCount) {
+public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes) {
   /** The lanes of the widest pass. A narrower wave leaves some idle. */
   static final int FULL_WIDTH = 512;
 
@@ -50,7 +46,7 @@ public record WavePlan(
   private static final int MERGE_MEMORY_FACTOR = 3;
 
   /** Encoded rows may take this fraction of the memory; the rest is for sweeps and caches. */
-  private static final int ROW_MEMORY_DIVISOR = 2;
+  private static final int ROW_MEMORY_DIVISOR = 3;
 
   /**
    * Returns whether nodes should search copies of the top graph. If not, a wave needs the {@link
@@ -102,7 +98,7 @@ public record WavePlan(
         levels.getLast().remainingArcCount() < SMALL_TOP_ARC_COUNT
             ? maxTopWidth
             : Math.min(maxTopWidth, Integer.highestOneBit(2 * sourcesPerSearcher - 1));
-    return new WavePlan(Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes, 0);
+    return new WavePlan(Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes);
   }
 
   private static int chooseWidth(
