@@ -93,6 +93,9 @@ path, for 12%, and do nothing for float64. Both remain the next steps for intege
 | No prefetch of the rows | 80 to 95 |
 | Batches of 64 or 256 rows instead of 128; not queueing a candidate that lost within its batch | Within the noise |
 
+With vectors of 128 bits the compiler allocated them: 9 GB for two sources, and 280 ns instead of 130 to 160. Such
+processors use a scalar loop. With 256 and 512 bits nothing is allocated, also without type profiles.
+
 A visit of a cell on fresh memory took 90 to 111 ns, and 61 to 71 ns on a recycled array. That led to the
 [window](source-window.md). With fixed Δ of 500, 2,000 and 5,000, a search took 137, 107 and 101 ns, so visits
 larger than the usual twelfth of a cell gain little.

@@ -50,6 +50,10 @@ The last two columns are not a clean comparison with the first two. They have a 
 vertices, and cells dealt by size instead of round robin; `express` still has 1.13 times the mean arcs on its largest worker.
 The last column also has the tightening below.
 
+With the third column's settings, the tightening and 128 sources, `layers` has 1.21 / 1.05, `flights` 1.17 / 1.10, `terminals`
+1.18 / 1.02, `float` 1.22 / 1.11 and `skips` 1.61 / 1.20, of which 1.16 is its uneven cells. A first Δ of 150,000 on
+`transport` gives 1.16 / 1.12. In one district, a first Δ of 1 or of 1,500,000 gives 1.19 and 1.18 relaxations per arc.
+
 Balance on a thin wavefront costs supersteps: one district with 128 sources has 1.69 at a floor of a quarter of a worker's
 arcs, and 1.53 at a tenth, with twice the supersteps. A graph this small is slower for it between machines, and a large one faster.
 
