@@ -20,7 +20,9 @@ import io.deltaspan.server.query.ScatterGather.Request;
 import io.deltaspan.server.query.ScatterGather.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -49,6 +51,8 @@ public final class DistanceQuery {
   /** Most routes of a source pass the same few hubs, each of which costs a call to every node. */
   private final Cache<HubKey, List<PathArc>> hubArcs;
 
+  private final Cache<String, Boolean> preparedJobs =
+      Caffeine.newBuilder().maximumSize(1000).expireAfterAccess(Duration.ofMinutes(10)).build();
   private final SingleFlight<HubKey, List<PathArc>> hubLoads = new SingleFlight<>();
 
   public DistanceQuery(
@@ -91,6 +95,9 @@ public final class DistanceQuery {
 
   private ShortestPath tracePath(ResultCatalog.Result result, String source, String vertex) {
     RemoteCells cells = new RemoteCells(result, source);
+    if (preparedJobs.asMap().putIfAbsent(result.job().jobId(), true) == null) {
+      Thread.startVirtualThread(cells::prepareHolders);
+    }
     long target = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[cells.sourceIndex];
     WeightFormat format = result.layout().weightFormat();
@@ -177,11 +184,7 @@ public final class DistanceQuery {
     }
 
     private List<PathArc> callAllCells(int[] hubIndexes, long[] distance, long minHubKey) {
-      List<Optional<String>> firstHolders =
-          IntStream.range(0, result.layout().countCells())
-              .mapToObj(cell -> holders.findFirstHolder(result.getBlobId(cell)))
-              .toList();
-      int[] starts = ScatterGather.cutRuns(firstHolders, MAX_RANGE_CELL_COUNT);
+      int[] starts = ScatterGather.cutRuns(listFirstHolders(), MAX_RANGE_CELL_COUNT);
       List<Request<HubLookup>> requests = new ArrayList<>();
       for (int run = 0; run + 1 < starts.length; run++) {
         HubLookup lookup =
@@ -191,6 +194,32 @@ public final class DistanceQuery {
       }
       return holders.gatherResponses(Workload.LOOKUP, columns.hubTracing, requests).stream()
           .flatMap(List::stream)
+          .toList();
+    }
+
+    /**
+     * Traces one vertex on every holder at once, and ignores the outcome. A route meets its nodes
+     * in turn, and would otherwise wait for each to connect, open the result and load the code.
+     */
+    void prepareHolders() {
+      List<Optional<String>> firstHolders = listFirstHolders();
+      Map<Optional<String>, Request<TraceLookup>> requests = new HashMap<>();
+      for (int cell = 0; cell < firstHolders.size(); cell++) {
+        if (result.layout().cellVertexCounts()[cell] > 0) {
+          TraceLookup lookup = new TraceLookup(createColumn(cell), new int[1], 0);
+          requests.putIfAbsent(
+              firstHolders.get(cell), new Request<>(result.getBlobId(cell), lookup));
+        }
+      }
+      var _ =
+          holders
+              .startRead(Workload.BACKGROUND)
+              .scatterRequests(columns.vertexTracing, List.copyOf(requests.values()));
+    }
+
+    private List<Optional<String>> listFirstHolders() {
+      return IntStream.range(0, result.layout().countCells())
+          .mapToObj(cell -> holders.findFirstHolder(result.getBlobId(cell)))
           .toList();
     }
 

@@ -39,6 +39,9 @@ public final class ScatterGather {
     /** Takes up to seconds, and has small responses. Always the same holder. */
     TABLE(Duration.ofMillis(640), Duration.ofMinutes(30)),
 
+    /** Nobody waits for it, so it is hardly ever late. Always the same holder. */
+    BACKGROUND(Duration.ofMinutes(1), Duration.ofMinutes(1)),
+
     /** Has large responses, which are consumed in order. The holder with the fewest calls. */
     BULK(Duration.ofSeconds(1), Duration.ofMinutes(30));
 
