@@ -13,6 +13,8 @@ within 60 ms of taking over. The pushed variant was not built.
 Silence is measured on a clock that advances by at most 250 ms per tick, so a leader that was itself paused sees no
 silence. A new leader treats no node as live until it answers, and waits at most 1 s for that before it schedules.
 
+The rules for links and slow nodes below were replaced by [checks of suspects](half-broken-machines.md).
+
 ## Links
 A step that fails names the peer that it could not reach. The next attempt leaves out a greedy vertex cover of the
 reported links, by machine. One report cannot say which end is at fault, so the accused end goes first, and a reporter

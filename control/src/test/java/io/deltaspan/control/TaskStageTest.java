@@ -109,6 +109,34 @@ class TaskStageTest {
   }
 
   @Test
+  void stopsTheTasksOfANodeThatIsExcludedDuringTheStage() {
+    int faulty = selectFollower();
+    AtomicBoolean hasStarted = new AtomicBoolean();
+    AtomicBoolean hasEnded = new AtomicBoolean();
+    setHook(
+        (_, node, _, context) -> {
+          hasStarted.compareAndSet(false, node == faulty);
+          try {
+            awaitCondition(context, released::get);
+          } finally {
+            hasEnded.compareAndSet(false, node == faulty);
+          }
+        });
+    JobRecord job = submitJob();
+    waitUntil("the node runs a task", hasStarted::get);
+    cluster
+        .getNode(faulty)
+        .store()
+        .getDiskMonitor()
+        .setWriteHook(() -> waitUntil("the disk recovers", released::get));
+
+    waitUntil("its task is cancelled", hasEnded::get);
+
+    released.set(true);
+    assertCompleteInOneStage(job, Set.of());
+  }
+
+  @Test
   void keepsTheFinishedTasksOfALostLeader() {
     JobRecord job = submitHeldJob();
     int leader = cluster.getLeaderIndex();
