@@ -81,6 +81,9 @@ copies per second and 16 threads 1,548 to 2,246, in four alternating runs.
 - *A slow test transfer is a slow link.* With cold code and busy workers, 2 MiB took 173 to 266 ms on healthy machines.
   Three were excluded, two of 60 during tables and one of eight during a load, which restarted. The transfer is now repeated and counts
   only while processors are idle. That change was tested on one host only.
+- *What holds on eight machines holds on 64.* Under concurrent depot runs there, healthy links stalled for up to a second.
+  Dozens of machines were excluded, and five leaders handed over. A link fault must now last 4 or 12 s above 16 machines
+  or beside several steps, so the 2 s target for collective steps holds only for one job on a small cluster.
 - *Two late round trips are packet loss.* With eight nodes on three shared cores and random pauses, 2 of 125 were late
   against both references. They must now be frequent, or come with retransmissions.
 - *5% loss means 5% retransmissions.* The kernel counted 0.15% on the lossy machine and 0.01% on another, and on a busy

@@ -27,6 +27,8 @@ final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private static final int MAX_INCONCLUSIVE_COUNT = 3;
   private static final int MAX_ROUND_FACTOR = 3;
+  private static final int MAX_CALM_MACHINE_COUNT = 16;
+  private static final int SLOW_LINK_TIMEOUT_COUNT = 3;
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(3);
@@ -67,7 +69,9 @@ final class HealthMonitor {
 
   void start() {
     context.tasks().startLoop("health", new Signal(), TICK, this::startChecks);
-    new LeaderHandover(context, membership, checker, this::getConfirmationNanos).start();
+    new LeaderHandover(
+            context, membership, checker, () -> getConfirmationNanos(Suspects.Part.CONNECTION))
+        .start();
   }
 
   /** Records that an attempt failed because a node could not send to or write to another. */
@@ -154,7 +158,7 @@ final class HealthMonitor {
         (suspect.part() == Suspects.Part.CONNECTION ? 2 : 1)
             * Math.min(context.endpoint().getTimeoutScale(), MAX_ROUND_FACTOR);
     int inconclusiveCount = 0;
-    long deadlineNanos = System.nanoTime() + getConfirmationNanos();
+    long deadlineNanos = System.nanoTime() + getConfirmationNanos(suspect.part());
     while (!context.tasks().isClosed() && inconclusiveCount < MAX_INCONCLUSIVE_COUNT) {
       try {
         Optional<NodeFault> fault = runCheck(suspect);
@@ -244,8 +248,29 @@ final class HealthMonitor {
         .filter(member -> membership.isAnswering(member) && !member.isFaulty());
   }
 
+  /**
+   * Returns how long a fault must last. Among many machines or beside several attempts, healthy
+   * links stall for a second at a time, and one slow machine matters less.
+   */
+  private long getConfirmationNanos(Suspects.Part part) {
+    boolean isCongested =
+        Member.countMachines(membership.getMembers().values()) > MAX_CALM_MACHINE_COUNT
+            || attemptStartNanos.size() > 1;
+    boolean isBuilding =
+        context.catalog().listUnfinishedJobs().stream()
+            .anyMatch(entry -> entry.job().request().kind().isBuild());
+    int timeoutCount =
+        switch (part) {
+          case DISK -> 0;
+          case CONNECTION -> isCongested ? 1 : 0;
+          case LINK -> isCongested || isBuilding ? SLOW_LINK_TIMEOUT_COUNT : 0;
+        };
+    return Math.max(
+        timeoutCount * context.timings().probeTimeout().toNanos(), getRestartDelayNanos());
+  }
+
   /** Returns how long a fault must last before it may restart the running attempts. */
-  private long getConfirmationNanos() {
+  private long getRestartDelayNanos() {
     long nowNanos = System.nanoTime();
     long ageNanos =
         attemptStartNanos.values().stream().mapToLong(start -> nowNanos - start).max().orElse(0);
