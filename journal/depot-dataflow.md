@@ -47,7 +47,7 @@ is the first version with tasks; the changes to the [compiler's options](sweep-w
 | `express` | | 5.23, 4.62, 4.49, 4.22 |
 
 A warm run is 1.7 times as fast, against a target of 2. Its first cell starts after 0.3 s, and the cells take 0.6 s of the rest. `transport` sends
-100 instead of 400 MB, and `express` 0.63 instead of 2.9 GB.
+100 instead of 400 MB, and `express` 0.63 GB instead of the last collective version's 2.9.
 
 ## 63 machines
 

@@ -61,7 +61,7 @@ public final class MergedGraph {
   }
 
   /** The unrounded distances of one source by merged index, and the work of their search. */
-  public record Search(long[] distances, long scannedArcCount, long reachedArcCount) {}
+  public record Search(long[] distances, long scannedArcCount) {}
 
   /** Returns the merged index of a cell's first vertex; for the cell count, the vertex count. */
   public int getCellStart(int cellIndex) {
@@ -76,7 +76,7 @@ public final class MergedGraph {
     }
     CellSearch search = new CellSearch(format, graph.getSlotCount());
     search.visitCell(graph, state, WeightFormat.UNREACHABLE, Long.MAX_VALUE);
-    return new Search(state.distances, search.scannedArcCount, search.reachedArcCount);
+    return new Search(state.distances, search.scannedArcCount);
   }
 
   /** Returns the merged index of an owned vertex of a cell, or of the hub that a mirror copies. */

@@ -112,7 +112,7 @@ public record IndexedJobs(
             orderSeed,
             wave,
             node -> new IndexedWaveTasks(node, snapshot.layout(), index, plan));
-    return SweepTotals.decodeWave(graph.weightFormat(), plan, List.of(totals));
+    return SweepTotals.decodeWave(snapshot.layout(), plan, List.of(totals));
   }
 
   private WaveOutput runCoreWave(

@@ -97,7 +97,7 @@ final class IndexedWaveProgram implements TaskStageProgram {
 
   @Override
   public StepProgram.Outcome describeResult(List<byte[]> totals, WorkCounters counters) {
-    WaveOutput sweeps = SweepTotals.decodeWave(layout.weightFormat(), parameters.wave(), totals);
+    WaveOutput sweeps = SweepTotals.decodeWave(layout, parameters.wave(), totals);
     WaveOutput wave = new WaveOutput(sweeps.sources(), sweeps.counters().add(counters));
     return new StepProgram.Outcome(
         new SsspDetail(wave, parameters.indexArtifactId(), false, parameters.plan()),

@@ -39,10 +39,6 @@ public final class CellSweeper {
             : null;
   }
 
-  DistanceLayout getLayout() {
-    return layout;
-  }
-
   private static List<LaneSweep> createLaneSweeps(DistanceLayout layout) {
     if (!layout.isFixedPoint()) {
       return PairLaneSweep.isApplicable(layout) ? List.of(new PairLaneSweep(layout)) : List.of();

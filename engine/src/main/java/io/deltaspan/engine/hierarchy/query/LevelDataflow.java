@@ -323,7 +323,7 @@ final class LevelDataflow implements ValueFetcher.Values {
           graph.searchFromCell(
               format, findGroup(topLevel - 1, firstSource + index), exits.get(index));
       rows.setColumn(index, search.distances());
-      totals.addSearch(search.scannedArcCount(), search.reachedArcCount());
+      totals.addSearch(search.scannedArcCount());
       sweptArcCount.add(search.scannedArcCount());
     }
     RowCodec codec = new RowCodec();

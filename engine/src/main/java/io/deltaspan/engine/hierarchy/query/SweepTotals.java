@@ -5,7 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.deltastepping.SourceTotals;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveTotals;
-import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.WorkCounters;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -22,8 +22,6 @@ public final class SweepTotals {
   /** Of the searches of the top graph. */
   private long scannedArcCount;
 
-  private long reachedArcCount;
-
   SweepTotals(int sourceCount) {
     reachedCounts = new long[sourceCount];
     maxDistances = new long[sourceCount];
@@ -37,9 +35,8 @@ public final class SweepTotals {
     sums[source] = sums[source].add(sum);
   }
 
-  void addSearch(long scannedCount, long reachedCount) {
+  void addSearch(long scannedCount) {
     scannedArcCount += scannedCount;
-    reachedArcCount += reachedCount;
   }
 
   /** Each of {@code operands} is the encoded totals of at most {@code sourceCount} sources. */
@@ -47,7 +44,7 @@ public final class SweepTotals {
     SweepTotals totals = new SweepTotals(sourceCount);
     for (byte[] operand : operands) {
       ByteReader input = new ByteReader(operand);
-      totals.addSearch(input.getVarLong(), input.getVarLong());
+      totals.addSearch(input.getVarLong());
       for (int source = 0; input.hasRemaining(); source++) {
         totals.addSummary(
             source,
@@ -60,7 +57,7 @@ public final class SweepTotals {
   }
 
   byte[] encode() {
-    ByteWriter output = new ByteWriter().putVarLong(scannedArcCount).putVarLong(reachedArcCount);
+    ByteWriter output = new ByteWriter().putVarLong(scannedArcCount);
     for (int source = 0; source < sums.length; source++) {
       // A sum of doubles ends in about 1,000 zero bits.
       int shift = Math.max(0, sums[source].getLowestSetBit());
@@ -81,10 +78,11 @@ public final class SweepTotals {
    *
    * @throws io.deltaspan.common.DeltaspanException with {@code DISTANCE_OVERFLOW}
    */
-  public static WaveOutput decodeWave(WeightFormat format, WavePlan plan, List<byte[]> operands) {
+  public static WaveOutput decodeWave(SnapshotLayout layout, WavePlan plan, List<byte[]> operands) {
     SweepTotals totals = addEncoded(plan.sourceAddresses().length, operands);
     WaveTotals.checkOverflow(totals.maxDistances);
-    BigDecimal unit = format.toExactDecimal(1);
+    BigDecimal unit = layout.weightFormat().toExactDecimal(1);
+    long arcCount = (layout.directed() ? 1 : 2) * layout.edgeCount();
     return new WaveOutput(
         IntStream.range(0, totals.sums.length)
             .mapToObj(
@@ -94,6 +92,6 @@ public final class SweepTotals {
                         totals.maxDistances[source],
                         new BigDecimal(totals.sums[source]).multiply(unit).stripTrailingZeros()))
             .toList(),
-        WorkCounters.ZERO.withRelaxations(totals.scannedArcCount, totals.reachedArcCount));
+        WorkCounters.ZERO.withRelaxations(totals.scannedArcCount, arcCount * totals.sums.length));
   }
 }
