@@ -82,5 +82,9 @@ cluster, one of them checked by certificate. Commits b24ba11 and 2cd6c2ed ran al
 | `transport-24` | 33.2, 20.5, 19.0 | 15.5, 14.1, 13.5 |
 | `float-23` as float64 | 13.7, 12.7, 11.7 | 10.3, 9.5, 9.6 |
 
-That is 1.4 and 1.3 times, where 2 was the target. The window then took up to 512 MiB per worker, so nearly every source had
-fresh memory, and it was reduced afterwards.
+That is 1.4 and 1.3 times, where 2 was the target. At this size nearly every source has fresh memory, so a smaller window was
+expected to be faster (757892a0). It was not, on a busy host with a fresh heap: 32 sources on `transport-23` and 4 workers
+took 151 and 144 ns per distance with a window of about 3, and 132 and 140 with about 21. The small window also had more
+repeated arcs (1.08 against 1.04) and imbalance (1.11 against 1.04), so the size was restored.
+
+Nothing here was timed between separate machines.

@@ -17,16 +17,16 @@ import java.util.stream.IntStream;
 /** Computes and stores one wave of sources by Δ-stepping on the whole snapshot. */
 public final class WaveRunner {
   /** A source keeps about this many workers busy, which sets the smallest efficient window. */
-  private static final int WORKERS_PER_SOURCE = 2;
+  private static final int WORKERS_PER_SOURCE = 4;
 
   /** A worker's window takes this much memory, unless the workers need more sources. */
-  private static final long PREFERRED_WINDOW_BYTES = 128 << 20;
+  private static final long PREFERRED_WINDOW_BYTES = 512 << 20;
 
   /** The window's largest share of the memory that the graphs leave. */
   private static final double MAX_WINDOW_SHARE = 0.9;
 
   /** A wave passes this many windows of sources, so that most start while others are running. */
-  private static final int MIN_WINDOWS_PER_WAVE = 3;
+  private static final int MIN_WINDOWS_PER_WAVE = 2;
 
   private static final int WARM_UP_WIDTH = 16;
   private static final double ESTIMATED_NANOS_PER_SLOT = 70;

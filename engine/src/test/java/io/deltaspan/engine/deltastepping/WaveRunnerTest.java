@@ -178,7 +178,7 @@ class WaveRunnerTest {
     long[] addresses = TestJobs.findAddresses(snapshot, new long[64]);
     WaveOutput previous =
         new WaveOutput(List.of(new SourceTotals(1, 0, BigDecimal.ZERO)), WorkCounters.ZERO);
-    int[] expectedWidths = {64, 64, 32, 22};
+    int[] expectedWidths = {64, 64, 32, 16};
     for (int halvingCount = 0; halvingCount < expectedWidths.length; halvingCount++) {
       WaveRequest request = new WaveRequest(addresses, 0, previous, 60_000, halvingCount);
       assertThat(runWave(snapshot, request, 1L << 30).sources())
