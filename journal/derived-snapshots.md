@@ -42,3 +42,17 @@ is the pruning itself, on the shapes that have any.
 
 A cell's digest leaves out the addresses of its ghosts, which the contraction does not read. Otherwise one pruned cut edge
 would renumber a boundary, and so contract all neighbors of its cell again.
+
+## Measurements
+
+`bin/benchmark derive --scale 26 --nodes 8 --seed 7` on an idle host with 32 hardware threads (AMD EPYC), one run. The run
+preceded the [fast first passes](index-contraction.md#fast-first-passes) and the shorter warm-up, which were not timed on
+an idle host.
+
+| Step | Snapshot, s | With the index, s | New bytes |
+|---|---|---|---|
+| Load, at 68553c8 | 65.0 | 98.7 | |
+| A new weight for every edge | 18.0 | 40.8 | 89.8% |
+| 1,000 edges in five districts | 1.1 | 4.1 | 2.2% |
+
+The second row missed its target, a third of the first. The contraction of the cells took about 20 s of it.
