@@ -57,6 +57,20 @@ Failed attempts:
 - **Ranges of 256 to 4,096 rows**, which fit the second-level cache, gained nothing with 6 workers. The wrong guess was that the first loop
   waited for memory; its inner loop over the vectors was the cost. Ranges of 4,096 stay, because 32 workers moved an estimated 80 GB/s without them.
 
+## The whole job, before the last four changes
+
+`bin/benchmark --model SHAPE --nodes 8 --seed 811 --repeats 2 --jobs depots` on an otherwise idle machine of the same type, with one depot of each run
+checked by certificate. These are the seconds of one worker's phases in the second run, added over its waves; the first run of `flights` was disturbed.
+
+| Workload | Setup | Search | Groups and cells, or storing | Sent | Stored |
+|---|---|---|---|---|---|
+| `flights-25`, 500 sources | 0.4 | 12.9 | 6.2 | 18 GB | 1.6 GB |
+| `terminals-25`, 500 sources | 1.0 | 22.3 | 11.7 | 7.4 GB | 3.4 GB |
+| `random-24`, 64 sources | 0.7 | 19.5 | 1.0 | 58 GB | 1.5 GB |
+
+On the busy host, GAPBS with one search per core took 370 to 570 ns per distance on a uniform random graph of scale 22. The final code took 170 ns on
+`random-22` for 64 sources and about 400 ns for 16, without network and disk.
+
 ## Lane types
 
 A block starts in 16 bits. A sum saturates, and a saturated lane is not relaxed. When only such lanes remain, all workers copy the block to

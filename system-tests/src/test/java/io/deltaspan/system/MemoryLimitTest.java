@@ -6,6 +6,7 @@ import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.client.ProgressListener;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,32 @@ class MemoryLimitTest {
       cluster.startNodes("--memory-per-node=160m");
       cluster.run("generate", "transport", "--scale=22", "--name=g").requireSuccess();
       assertThat(launcher.createClient().getSnapshot("g").vertexCount()).isEqualTo(1 << 22);
+    }
+  }
+
+  /** Each worker has 25 MiB, and a random graph hardly contracts. */
+  @Test
+  void completesJobWherePlainSearchFits() {
+    try (TestCluster cluster =
+        new TestCluster(
+            "many-threads",
+            "--nodes=1",
+            "--fault-tolerance=0",
+            "--memory-per-node=384m",
+            "--threads-per-node=12")) {
+      SplittableRandom random = new SplittableRandom(1);
+      Path edges =
+          cluster.writeFile(
+              IntStream.range(0, 114_000)
+                  .mapToObj(
+                      edge ->
+                          "%d,%d,%d\n"
+                              .formatted(edge / 4, random.nextInt(28_500), 1 + random.nextInt(999)))
+                  .collect(Collectors.joining()));
+      String name = cluster.loadFile(edges, "--directed", "--wait-for-index");
+      assertThat(cluster.runJob("sssp", name, "--source=0").summary())
+          .isNotNull()
+          .isEqualTo(cluster.runJob("sssp", name, "--source=0", "--no-index").summary());
     }
   }
 

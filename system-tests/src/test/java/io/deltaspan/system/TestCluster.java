@@ -47,10 +47,12 @@ final class TestCluster implements AutoCloseable {
     this(Path.of("target", "clusters", name).toAbsolutePath());
     TemporaryCluster.deleteRecursively(directory);
     getImportDirectory().toFile().mkdirs();
-    List<Object> defaults =
-        new ArrayList<>(List.of("--threads-per-node=2", "--import-dir", getImportDirectory()));
-    if (Stream.of(options).noneMatch(option -> option.toString().startsWith("--memory-per-node"))) {
-      defaults.add("--memory-per-node=768m");
+    List<Object> defaults = new ArrayList<>(List.of("--import-dir", getImportDirectory()));
+    for (String setting : List.of("--threads-per-node=2", "--memory-per-node=768m")) {
+      String optionName = setting.substring(0, setting.indexOf('='));
+      if (Stream.of(options).noneMatch(option -> option.toString().startsWith(optionName))) {
+        defaults.add(setting);
+      }
     }
     startNodes(concatenate(defaults, options));
   }
