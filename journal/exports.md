@@ -92,3 +92,17 @@ The CLI's whole run, start-up included, alternately, at a load average of about 
 Ids must come back unchanged, and must not run in a spreadsheet. Quoting does not stop a formula. The usual apostrophe
 before every `=`, `+`, `-` and `@` would change real ids such as `-12#0`. Only ids that can hold an expression are escaped,
 and `--verbatim-ids` turns it off.
+
+## Transfers since release 0.1.0
+
+`THREADS=1 UPLOAD_COUNT=16 SOURCES=32 bin/compare-transfers`, alternately, at a load average of about 40, in seconds. The versions differ in the HTTP server,
+the Parquet encoding and the [executor](scatter-gather.md), which were not timed apart.
+
+| | 68553c8 | 9e5f1b9a |
+|---|---|---|
+| CSV through the command line | 4.52, 2.29, 2.44, 2.32 | 2.28, 2.39, 2.27, 2.15 |
+| Parquet through the command line | 2.23, 2.05, 2.04, 1.90 | 3.34, 2.56, 2.25, 2.93 |
+| One HTTP stream | 2.97, 2.88, 2.89, 2.84 | 2.54, 2.31, 2.25, 2.30 |
+| 256 MiB of uploads | 0.26, 0.30, 0.34, 0.31 | 0.49, 0.50, 0.47, 0.48 |
+
+Parquet is a third slower, probably by its [dictionary and zstd](export-encodings.md), and uploads are 1.6 times slower. Neither was profiled.

@@ -26,6 +26,18 @@ unread. The search is one call per node, and its result is cached per source and
 
 The search of a region of equal distance keeps 12 bytes and one bit per vertex. Its arcs are a cache that is dropped when full, and the few on the route are fetched again.
 
+## Gain
+
+`transport-23` on three nodes of two threads and a busy host, first 68553c8 and then 9e5f1b9a on the same stored result. The CSV tables had the same bytes, and the routes the same sums of edge ids.
+
+| Node CPU seconds, in the order of the runs | 68553c8 | 9e5f1b9a |
+|---|---|---|
+| 1,000 skewed reads from ten clients, a fifth of them routes | 53, 35, 27 | 58, 20, 14, 9 |
+| A table of 500 by 1,250 | 16.1, 6.4, 4.6 | 13.1, 4.0, 2.7 |
+| The nearest depots | 12.5, 10.1 | 10.4, 4.0 |
+
+The first runs are mostly compilation. A route across a zero-weight grid of a million vertices takes 13 s.
+
 ## What remains
 
 On `transport-24` and a busy host, a warm route of 160 edges takes 20 ms, and 60% of its samples are in `LazySweep`. The top of each hierarchy is dense, and every source evaluates it again.

@@ -1,12 +1,10 @@
 package io.deltaspan.common;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
@@ -18,16 +16,6 @@ public final class OrderedWindow {
   }
 
   private OrderedWindow() {}
-
-  /** Like {@link #runTasks}, with a fixed window and a sink that does no I/O. */
-  public static <T, R> void runCalls(
-      Iterator<T> items, int windowSize, Function<T, Future<R>> starter, Consumer<R> sink) {
-    try {
-      runTasks(items, () -> windowSize, starter, sink::accept);
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
-    }
-  }
 
   /**
    * Starts a task per item while fewer than {@code windowSize} results are unconsumed. The first
