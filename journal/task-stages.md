@@ -38,6 +38,18 @@ A wrong guess: a timeout that fired much too late was taken as a pause of the ca
 shrank once a node had finished its first task, so real timeouts looked late, and the takeover came after 1.4 s. Silence is now measured on a clock that stops
 while the process is paused, and a late answer returns the tasks that have not started, which makes a false suspicion cheap.
 
+With these changes, on eight nodes of four threads on one 32-core AMD EPYC host, the depot run on `transport-25` took 1.1 to 1.6 s. Each fault came after 20 to 70% of
+that time, the client was connected to another node, and every summary was equal. Three clusters gave:
+
+| Fault | s more |
+|---|---|
+| A worker is killed | 0.29, 0.10, 0.13 |
+| A worker is paused | 0.47, 0.94, 0.92, 1.00, 0.22, 0.98 |
+| The leader is killed | 0.22, 0.18, 0.27 |
+| The leader is paused | 1.47, 1.55, 0.96 |
+
+A client that is connected to the paused node waits up to 3 s for its own probe. Confirming and committing took 21 to 32 ms together.
+
 ## The executor
 Queues share the threads by stride scheduling on measured time, because a cell's contraction takes a thousand times as long as a read.
 That alone would make a read or a high-priority run wait 1.5 s for a thread. Running the short task inside the long one's thread would
