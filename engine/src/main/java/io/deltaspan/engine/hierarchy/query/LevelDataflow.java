@@ -18,9 +18,13 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.ValueFetcher;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -85,6 +89,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final ValueFetcher fetcher;
   private final LongAdder sweptArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
+  private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
   private final FutureCache<Integer, MergedGraph> topGraph = new FutureCache<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
   private final FutureCache<Key, byte[]> stripes = new FutureCache<>();
@@ -207,11 +212,21 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private CompletableFuture<GroupIndex> loadGroup(int level, int group) {
     int partIndex = summary.levels.get(level).firstPart() + group;
-    CompletableFuture<GroupIndex> loaded =
+    Reference<GroupIndex> reference = loadedGroups.get(partIndex);
+    GroupIndex loaded = reference == null ? null : reference.get();
+    if (loaded != null) {
+      return CompletableFuture.completedFuture(loaded);
+    }
+    CompletableFuture<GroupIndex> loading =
         groups.getFuture(partIndex, _ -> loadPart(() -> readGroup(level, group)));
     // Afterwards only its users and the node's cache hold it.
-    var _ = loaded.whenComplete((_, _) -> groups.removeFuture(partIndex));
-    return loaded;
+    var _ =
+        loading.thenAccept(
+            index -> {
+              loadedGroups.put(partIndex, new WeakReference<>(index));
+              groups.removeFuture(partIndex);
+            });
+    return loading;
   }
 
   private GroupIndex readGroup(int level, int group) {
