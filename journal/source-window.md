@@ -87,4 +87,16 @@ expected to be faster (757892a0). It was not, on a busy host with a fresh heap: 
 took 151 and 144 ns per distance with a window of about 3, and 132 and 140 with about 21. The small window also had more
 repeated arcs (1.08 against 1.04) and imbalance (1.11 against 1.04), so the size was restored.
 
-Nothing here was timed between separate machines.
+## Real nodes
+
+64 machines of 2 cores, `transport-28`, 128 sources, with the small window of 757892a0, one run: 158 s including one restart,
+3 waves, 1,488 supersteps, an imbalance of 1.41, 1.17 relaxations per arc and 528 bytes per frame. That is 590 ns of a core
+per distance, where 500 sources of `transport-31` in 10 minutes on 400 machines allow 447. It was not profiled.
+
+On 400 machines, half of a node's memory holds a window of about 35 sources, where an imbalance of 1.5 needs about 100.
+That is computed, not measured.
+
+8 nodes of 8 workers on one host, seed 91, 500 sources: `raster-20` has 1.35 / 1.13, and `transport-20` 1.83 / 1.06. A graph of
+that size has about one cell per worker, so the assignment probably sets the second figure. A budget of only 1.1 times the
+largest worker's share did not lower it (1.87, in 739 supersteps instead of 493), and was not kept. With that budget,
+`transport-22` and 128 sources had 1.17 / 1.10.
