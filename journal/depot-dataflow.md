@@ -83,3 +83,18 @@ Their index was built on larger nodes, and its groups are sized for those.
 Rows between levels are differences in 2, 4 or 8 bytes, so that one instruction converts a vector. The expectation was that rows within a node need no encoding. As longs
 they would take 68 MB per group, so they are encoded too, and one mechanism serves both. Codec and stored columns are now about 8% of a warm job's samples.
 Loading the next 32 rows early, and transposing 16 columns at once, together saved about a tenth of the groups' time, which is within the noise; only the second was kept.
+
+## CPU time against the release
+
+One node of four threads on a busy host, restarted, with nine runs of each version in turn. The ratios are of the medians of the whole process's CPU time in the last five; all totals agreed.
+
+| | `transport-23` | Weights times 1,000 | France, 0.01 minutes | France, milliseconds |
+|---|---|---|---|---|
+| 68553c8, s | 4.78 | 4.93 | 0.62 | 0.60 |
+| Tasks, s | 2.90 | 4.34 | 0.58 | 0.61 |
+| Ratio | 1.65 | 1.14 | 1.07 | 0.98 |
+
+The targets of 2 and 1.4 are missed. With weights times 1,000, the 32-bit kernel has over half of the samples, and it has not changed. [Entry arcs](entry-arcs.md) are the one known way to shorten it.
+France is too small to show a gain: its upward searches cost as much as its cells.
+
+An earlier series gave 1.35 and 0.92. That version started a thread to look up the group of each upward search, which had 6% of the samples; the rest of the difference may be noise.
