@@ -52,7 +52,7 @@ final class RequestMemory {
       List<byte[]> blocks = new ArrayList<>();
       blocks.add(input.readNBytes(UNCOUNTED_BYTES));
       while (blocks.getLast().length == UNCOUNTED_BYTES) {
-        received.resize((long) blocks.size() * UNCOUNTED_BYTES, Duration.ZERO);
+        growOrRelease(received, (long) blocks.size() * UNCOUNTED_BYTES);
         blocks.add(input.readNBytes(UNCOUNTED_BYTES));
       }
       if (blocks.size() > 1) {
@@ -61,6 +61,16 @@ final class RequestMemory {
         blocks.add(new byte[] {'{', '}'});
       }
       return JsonBodies.parseObject(joinBlocks(blocks), type);
+    }
+  }
+
+  /** A refused body frees its memory before the next one asks, so the last one is never refused. */
+  private synchronized void growOrRelease(MemoryPool.Reservation received, long sizeBytes) {
+    try {
+      received.resize(sizeBytes, Duration.ZERO);
+    } catch (DeltaspanException refusal) {
+      received.close();
+      throw refusal;
     }
   }
 
