@@ -30,10 +30,6 @@ public final class CsvRowWriter implements RowWriter {
   private int position;
   private boolean rowStarted;
 
-  public CsvRowWriter(OutputStream output, WeightFormat weightFormat) {
-    this(output, weightFormat, ',');
-  }
-
   public CsvRowWriter(OutputStream output, WeightFormat weightFormat, char separator) {
     this(output, weightFormat, separator, false);
   }

@@ -18,7 +18,7 @@ class CsvRowWriterTest {
         decimalCount < 0 ? WeightFormat.FLOAT64 : new WeightFormat(false, decimalCount);
     SplittableRandom random = new SplittableRandom(decimalCount);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    CsvRowWriter writer = new CsvRowWriter(output, format);
+    CsvRowWriter writer = new CsvRowWriter(output, format, ',');
     writer.writeHeader("id,empty,weight");
     StringBuilder expected = new StringBuilder("id,empty,weight\n");
     for (int row = 0; row < 20_000; row++) {
@@ -40,7 +40,7 @@ class CsvRowWriterTest {
   @Test
   void buffersHeaderWithRows() {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    CsvRowWriter writer = new CsvRowWriter(output, WeightFormat.INTEGER);
+    CsvRowWriter writer = new CsvRowWriter(output, WeightFormat.INTEGER, ',');
     writer.writeHeader("source,vertex");
     assertThat(output.size()).isZero();
     writer.flush();

@@ -73,11 +73,6 @@ public final class ClusterOptions {
     return this;
   }
 
-  public ClusterOptions setZoneCount(int value) {
-    zoneCount = value;
-    return this;
-  }
-
   public ClusterOptions setHeapBytes(long value) {
     heapBytes = value;
     return this;
@@ -90,16 +85,6 @@ public final class ClusterOptions {
 
   public ClusterOptions setFaultTolerance(int value) {
     faultTolerance = value;
-    return this;
-  }
-
-  public ClusterOptions setTls(boolean value) {
-    tls = value;
-    return this;
-  }
-
-  public ClusterOptions setImportDirectories(List<Path> value) {
-    importDirectories = value;
     return this;
   }
 }

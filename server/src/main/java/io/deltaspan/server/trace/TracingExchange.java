@@ -31,10 +31,6 @@ public final class TracingExchange implements Exchange {
   private long totalBusyMicros;
   private long reducedBatchCount;
 
-  public TracingExchange(Exchange delegate, int stepIndex) {
-    this(delegate, stepIndex, _ -> {});
-  }
-
   /**
    * Later steps of a job keep fewer rows, so that a job of many waves stays small.
    *

@@ -20,7 +20,7 @@ class TracingExchangeTest {
         workerCount,
         1,
         delegate -> {
-          TracingExchange exchange = new TracingExchange(delegate, stepIndex);
+          TracingExchange exchange = new TracingExchange(delegate, stepIndex, _ -> {});
           for (int superstep = 0; superstep < superstepCount; superstep++) {
             int hotRank = superstep % workerCount;
             exchange.exchangeRecords(
