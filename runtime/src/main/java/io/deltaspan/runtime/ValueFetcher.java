@@ -62,7 +62,7 @@ public final class ValueFetcher {
   private final Values values;
   private final Set<Integer> lateNodeIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> lastAnswerMillis = new ConcurrentHashMap<>();
-  private final AtomicLong usualDelayMillis = new AtomicLong(INITIAL_DELAY_MILLIS);
+  private final AtomicLong typicalDelayMillis = new AtomicLong(INITIAL_DELAY_MILLIS);
   private volatile boolean closed;
 
   public ValueFetcher(StageNode node, Values values) {
@@ -73,7 +73,7 @@ public final class ValueFetcher {
   /** The caller must not change the value. */
   public CompletableFuture<byte[]> fetchValue(long key) {
     Fetch fetch = new Fetch(key);
-    fetch.askNextOwner();
+    fetch.requestFromNextOwner();
     return fetch.result;
   }
 
@@ -115,13 +115,13 @@ public final class ValueFetcher {
     lastAnswerMillis.put(ownerId, nowMillis);
     // A late node's answers would hide that it is late.
     if (!lateNodeIds.remove(ownerId)) {
-      usualDelayMillis.updateAndGet(
+      typicalDelayMillis.updateAndGet(
           mean -> mean + Math.floorDiv(delayMillis - mean, AVERAGED_ANSWER_COUNT));
     }
   }
 
   private boolean isLate(int ownerId, long startMillis) {
-    long nowMillis = getMillis() - DELAY_FACTOR * usualDelayMillis.get();
+    long nowMillis = getMillis() - DELAY_FACTOR * typicalDelayMillis.get();
     long silenceStart = Math.max(startMillis, lastAnswerMillis.getOrDefault(ownerId, startMillis));
     return nowMillis - silenceStart > SILENCE_MILLIS || nowMillis - startMillis > SLOW_CALL_MILLIS;
   }
@@ -134,7 +134,7 @@ public final class ValueFetcher {
     private final int[] ownerIds;
 
     private final int preferredId;
-    private int askedCount;
+    private int requestedCount;
     private int failedCount;
 
     Fetch(long key) {
@@ -150,7 +150,7 @@ public final class ValueFetcher {
               .toArray();
     }
 
-    void askNextOwner() {
+    void requestFromNextOwner() {
       int index = takeOwnerIndex();
       if (index >= ownerIds.length) {
         return;
@@ -163,7 +163,7 @@ public final class ValueFetcher {
     }
 
     private synchronized int takeOwnerIndex() {
-      return askedCount++;
+      return requestedCount++;
     }
 
     synchronized boolean recordFailure() {
@@ -196,7 +196,7 @@ public final class ValueFetcher {
     Transfer(Fetch fetch, int ownerId) {
       this.fetch = fetch;
       this.ownerId = ownerId;
-      var _ = hedge.thenRun(fetch::askNextOwner);
+      var _ = hedge.thenRun(fetch::requestFromNextOwner);
     }
 
     void requestChunk() {

@@ -46,10 +46,10 @@ record LeaderContext(
   JsonNode commitCommand(Command command) {
     checkLeading();
     byte[] entry = Catalog.encodeCommand(term, System.currentTimeMillis(), command);
-    CompletableFuture<Boolean> lateness = new CompletableFuture<>();
+    CompletableFuture<Boolean> commitTimedOut = new CompletableFuture<>();
     // The log's writes are not timed, so a late commit has the leader's own disk checked.
     var _ =
-        lateness
+        commitTimedOut
             .completeOnTimeout(
                 true, LATE_COMMIT_MILLIS * endpoint.getTimeoutScale(), TimeUnit.MILLISECONDS)
             .thenAccept(
@@ -61,7 +61,7 @@ record LeaderContext(
     try {
       return Catalog.decodeResponse(awaitLog(log.submitCommand(entry)));
     } finally {
-      lateness.complete(false);
+      commitTimedOut.complete(false);
     }
   }
 

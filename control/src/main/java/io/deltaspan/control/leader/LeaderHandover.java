@@ -63,7 +63,7 @@ final class LeaderHandover {
   private void checkLeader() {
     List<Member> silentNodes = membership.listSilent();
     if (membership.findMember(ownAddress).filter(Member::isFaulty).isPresent()) {
-      handOver("its machine is excluded");
+      transferLeadership("its machine is excluded");
       return;
     }
     List<String> addresses = selectTestedAddresses(silentNodes);
@@ -74,7 +74,7 @@ final class LeaderHandover {
           cutOff.size() > 1
               ? NodeFault.createBrokenLink(ownAddress, cutOff.getFirst(), detail)
               : NodeFault.createBrokenLink(cutOff.getFirst(), ownAddress, detail));
-      handOver("other voters reach " + String.join(", ", cutOff));
+      transferLeadership("other voters reach " + String.join(", ", cutOff));
     }
   }
 
@@ -150,7 +150,7 @@ final class LeaderHandover {
     return successors;
   }
 
-  private void handOver(String reason) {
+  private void transferLeadership(String reason) {
     List<String> successors = listSuccessors();
     if (successors.isEmpty()) {
       return;

@@ -29,7 +29,7 @@ final class RetryPolicy {
   private int dataLossCount;
   private boolean exclusive;
   private long retryAtNanos;
-  private @Nullable String blockage;
+  private @Nullable String blockedReason;
   private long blockedSinceNanos;
 
   RetryPolicy(ControlTimings timings) {
@@ -58,21 +58,21 @@ final class RetryPolicy {
   }
 
   void recordUnblocked() {
-    blockage = null;
+    blockedReason = null;
   }
 
   /** Returns why no attempt can start, if none can. */
-  Optional<String> findBlockage() {
-    return Optional.ofNullable(blockage);
+  Optional<String> findBlockedReason() {
+    return Optional.ofNullable(blockedReason);
   }
 
   /** Records that no attempt can start; returns the job's failure if it has waited long enough. */
   Optional<JobRecord.Failure> recordBlocked(DeltaspanException reason, boolean isPermanent) {
     long nowNanos = timings.getNanos();
-    if (blockage == null) {
+    if (blockedReason == null) {
       blockedSinceNanos = nowNanos;
     }
-    blockage = reason.getMessage();
+    blockedReason = reason.getMessage();
     Duration timeout = isPermanent ? timings.replacementDelay() : timings.blockedTimeout();
     return nowNanos - blockedSinceNanos <= timeout.toNanos()
         ? Optional.empty()

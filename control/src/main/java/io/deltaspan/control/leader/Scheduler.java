@@ -97,7 +97,7 @@ final class Scheduler {
 
   private synchronized Optional<JobRecord.Progress> describeBlockage(String jobId) {
     return Optional.ofNullable(tasks.get(jobId))
-        .flatMap(task -> task.retryPolicy.findBlockage())
+        .flatMap(task -> task.retryPolicy.findBlockedReason())
         .map(reason -> new JobRecord.Progress(JobRecord.Progress.WAITING_PREFIX + reason, 0));
   }
 

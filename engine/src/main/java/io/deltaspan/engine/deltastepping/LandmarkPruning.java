@@ -175,12 +175,13 @@ final class LandmarkPruning {
         requiredBytes <= worker.getMemoryBudgetBytes()
             && rowCount <= LaneGraph.MAX_ROW_COUNT
             && keptCount <= LaneGraph.MAX_ARC_COUNT;
-    record Counts(long misfits, long kept, long nonlocal) {}
+    record Counts(long overBudgetWorkers, long kept, long nonlocal) {}
     Counts total =
         Reductions.reduceRecord(
             worker.getExchange(),
             new Counts(fits ? 0 : 1, keptCount, nonlocalCount),
             Exchange.Reducer.SUM);
-    return total.misfits() == 0 && total.nonlocal() >= MIN_NONLOCAL_SHARE * (double) total.kept();
+    return total.overBudgetWorkers() == 0
+        && total.nonlocal() >= MIN_NONLOCAL_SHARE * (double) total.kept();
   }
 }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * excluded. Late peers are reported to the leader, which checks them. Thread-safe.
  */
 public final class PeerHealth {
-  private record Lateness(long timeNanos, long durationNanos) {
+  private record LateCall(long timeNanos, long durationNanos) {
     boolean isWithin(int durationCount, long nowNanos) {
       return nowNanos - timeNanos < durationCount * durationNanos;
     }
@@ -23,20 +23,20 @@ public final class PeerHealth {
   private static final long FIRST_DURATION_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_DURATION_NANOS = Duration.ofSeconds(32).toNanos();
 
-  private final Map<String, Lateness> latePeers = new ConcurrentHashMap<>();
+  private final Map<String, LateCall> latePeers = new ConcurrentHashMap<>();
   private final Set<String> unreportedAddresses = new HashSet<>();
   private volatile Set<String> excludedAddresses = Set.of();
 
   /** Avoids {@code address} for 1 s, and twice as long whenever it is late again soon after. */
   public synchronized void recordLate(String address) {
     long nowNanos = System.nanoTime();
-    Lateness previous = latePeers.get(address);
+    LateCall previous = latePeers.get(address);
     if (previous == null || !previous.isWithin(1, nowNanos)) {
       long durationNanos =
           previous != null && previous.isWithin(4, nowNanos)
               ? Math.min(2 * previous.durationNanos(), MAX_DURATION_NANOS)
               : FIRST_DURATION_NANOS;
-      latePeers.put(address, new Lateness(nowNanos, durationNanos));
+      latePeers.put(address, new LateCall(nowNanos, durationNanos));
     }
     recordSuspect(address);
   }
@@ -62,9 +62,9 @@ public final class PeerHealth {
   }
 
   public boolean isAvoided(String address) {
-    Lateness lateness = latePeers.get(address);
+    LateCall lateCall = latePeers.get(address);
     return excludedAddresses.contains(address)
-        || (lateness != null && lateness.isWithin(1, System.nanoTime()));
+        || (lateCall != null && lateCall.isWithin(1, System.nanoTime()));
   }
 
   /** Returns {@code addresses} with the avoided ones last, and otherwise in the given order. */
