@@ -2,6 +2,7 @@ package io.deltaspan.common;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.zip.CRC32C;
 
 /** Deterministic hashing. Stored formats depend on these values. */
 public final class Hashing {
@@ -26,5 +27,11 @@ public final class Hashing {
   /** Maps {@code value} uniformly to {@code [0, bucketCount)}. */
   public static int selectBucket(long value, int bucketCount) {
     return (int) (((mixBits(value) >>> 32) * bucketCount) >>> 32);
+  }
+
+  public static int computeCrc32c(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
   }
 }

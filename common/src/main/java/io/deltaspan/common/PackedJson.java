@@ -38,6 +38,11 @@ public final class PackedJson {
     return deflate(Json.encode(value));
   }
 
+  /** Wraps the result of {@link #getDeflated} without copying it. */
+  public static PackedJson wrapDeflated(byte[] deflated) {
+    return new PackedJson(deflated);
+  }
+
   /** Ignores unknown fields. */
   public <T> T unpack(Class<T> type) {
     return Json.decode(inflate(), type);
@@ -62,8 +67,9 @@ public final class PackedJson {
     return Arrays.hashCode(deflated);
   }
 
+  /** Returns the internal array, which must not be modified. */
   @JsonValue
-  byte[] getDeflated() {
+  public byte[] getDeflated() {
     return deflated;
   }
 

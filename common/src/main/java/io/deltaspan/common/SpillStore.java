@@ -17,7 +17,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,7 +185,7 @@ public final class SpillStore implements AutoCloseable {
           throw new EOFException("slot " + page.slot + " is truncated");
         }
       }
-      if (computeChecksum(target, offset, page.length) != page.checksum) {
+      if (Hashing.computeCrc32c(target, offset, page.length) != page.checksum) {
         throw new IOException("slot " + page.slot + " has a wrong checksum");
       }
       return page.length;
@@ -215,7 +214,7 @@ public final class SpillStore implements AutoCloseable {
 
   private void writePage(Page page, byte[] source, int offset) {
     page.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.remove();
-    page.checksum = computeChecksum(source, offset, page.length);
+    page.checksum = Hashing.computeCrc32c(source, offset, page.length);
     try {
       ByteBuffer buffer = ByteBuffer.wrap(source, offset, page.length).slice();
       while (buffer.hasRemaining()) {
@@ -238,12 +237,6 @@ public final class SpillStore implements AutoCloseable {
               StandardOpenOption.DELETE_ON_CLOSE);
     }
     return file;
-  }
-
-  private static int computeChecksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
   }
 
   private DeltaspanException createFileError(IOException failure) {

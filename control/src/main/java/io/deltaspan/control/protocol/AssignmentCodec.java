@@ -1,6 +1,6 @@
 package io.deltaspan.control.protocol;
 
-import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
@@ -10,12 +10,6 @@ import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcEndpoint;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +17,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,8 +73,9 @@ public final class AssignmentCodec {
         new Encoded(
             assignment.artifactId(),
             content.publishContent(
-                compressJson(new Stage(assignment.job(), assignment.plan())), addresses.size()),
-            content.publishContent(compressJson(inputs), addresses.size()));
+                PackedJson.pack(new Stage(assignment.job(), assignment.plan())).getDeflated(),
+                addresses.size()),
+            content.publishContent(PackedJson.pack(inputs).getDeflated(), addresses.size()));
     return IntStream.range(0, addresses.size())
         .mapToObj(
             index ->
@@ -102,7 +94,8 @@ public final class AssignmentCodec {
     }
     Inputs inputs = decoded.inputs();
     Stage stage =
-        decompressJson(content.getContent(encoded.job(), request.sourceAddresses()), Stage.class);
+        PackedJson.wrapDeflated(content.getContent(encoded.job(), request.sourceAddresses()))
+            .unpack(Stage.class);
     return new StepAssignment(
         encoded.artifactId(),
         stage.job(),
@@ -118,7 +111,9 @@ public final class AssignmentCodec {
 
   private DecodedInputs decodeInputs(
       SharedContent.Reference reference, List<String> sourceAddresses) {
-    Inputs inputs = decompressJson(content.getContent(reference, sourceAddresses), Inputs.class);
+    Inputs inputs =
+        PackedJson.wrapDeflated(content.getContent(reference, sourceAddresses))
+            .unpack(Inputs.class);
     Map<Long, PlacementTable> tables =
         inputs.tables().stream().collect(Collectors.toMap(PlacementTable::id, table -> table));
     return new DecodedInputs(
@@ -127,24 +122,5 @@ public final class AssignmentCodec {
         inputs.artifacts().stream()
             .map(each -> each.replaceTable(Objects.requireNonNull(tables.get(each.table().id()))))
             .toList());
-  }
-
-  private static byte[] compressJson(Object value) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-        OutputStream output = new DeflaterOutputStream(bytes, deflater)) {
-      output.write(Json.encode(value));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    return bytes.toByteArray();
-  }
-
-  private static <T> T decompressJson(byte[] compressed, Class<T> type) {
-    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-      return Json.decode(input.readAllBytes(), type);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 }

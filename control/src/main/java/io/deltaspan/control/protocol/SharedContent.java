@@ -3,11 +3,10 @@ package io.deltaspan.control.protocol;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.common.Hashing;
 import io.deltaspan.transport.rpc.HedgedCaller;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -131,10 +130,6 @@ public final class SharedContent {
   }
 
   private static String computeDigest(byte[] content) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
-    } catch (NoSuchAlgorithmException failure) {
-      throw DeltaspanException.from(failure);
-    }
+    return HexFormat.of().formatHex(Hashing.computeSha256(content));
   }
 }

@@ -12,17 +12,12 @@ final class HubAddresses {
   static long getAddress(SnapshotLayout layout, int hubIndex) {
     int cellIndex = hubIndex % layout.countCells();
     return VertexAddress.pack(
-        cellIndex, getFirstHub(layout, cellIndex) + hubIndex / layout.countCells());
+        cellIndex, layout.findFirstHub(cellIndex) + hubIndex / layout.countCells());
   }
 
   static int findHubIndex(SnapshotLayout layout, long address) {
     int cellIndex = VertexAddress.getCellIndex(address);
-    int rank = VertexAddress.getLocalIndex(address) - getFirstHub(layout, cellIndex);
+    int rank = VertexAddress.getLocalIndex(address) - layout.findFirstHub(cellIndex);
     return rank < 0 ? NOT_A_HUB : rank * layout.countCells() + cellIndex;
-  }
-
-  private static int getFirstHub(SnapshotLayout layout, int cellIndex) {
-    return layout.cellVertexCounts()[cellIndex]
-        - Math.ceilDiv(layout.hubCount() - cellIndex, layout.countCells());
   }
 }

@@ -60,4 +60,9 @@ public record SnapshotLayout(
   public int getDirectoryPart(long vertexId) {
     return countCells() + Hashing.selectBucket(vertexId, directoryShardCount);
   }
+
+  /** Returns the local index of the first hub that the cell owns; hubs are its last vertices. */
+  public int findFirstHub(int cellIndex) {
+    return cellVertexCounts[cellIndex] - Math.ceilDiv(hubCount - cellIndex, countCells());
+  }
 }

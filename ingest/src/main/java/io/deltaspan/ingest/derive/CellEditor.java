@@ -59,7 +59,7 @@ final class CellEditor {
   CellEditor(BaseSnapshot base, int cellIndex) {
     this.base = base;
     this.cellIndex = cellIndex;
-    firstHub = base.findFirstHub(cellIndex);
+    firstHub = base.layout().findFirstHub(cellIndex);
     indexOfVertex.defaultReturnValue(Endpoint.NONE);
   }
 

@@ -107,7 +107,7 @@ final class EdgeRouter {
       return new Endpoint(vertexId, name, Endpoint.NONE, Endpoint.NONE);
     }
     int cell = VertexAddress.getCellIndex(address);
-    int ownedHub = VertexAddress.getLocalIndex(address) - base.findFirstHub(cell);
+    int ownedHub = VertexAddress.getLocalIndex(address) - base.layout().findFirstHub(cell);
     return new Endpoint(
         vertexId,
         name,

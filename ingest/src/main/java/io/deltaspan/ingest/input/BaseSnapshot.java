@@ -26,10 +26,4 @@ public record BaseSnapshot(
   public int[] listCells(int rank) {
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();
   }
-
-  /** Returns the local index of the first hub that the cell owns. */
-  public int findFirstHub(int cell) {
-    return layout.cellVertexCounts()[cell]
-        - Math.max(0, Math.ceilDiv(layout.hubCount() - cell, layout.countCells()));
-  }
 }

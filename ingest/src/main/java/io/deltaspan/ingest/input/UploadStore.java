@@ -3,6 +3,7 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
 import io.deltaspan.common.SpillStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +26,6 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -235,9 +235,7 @@ public final class UploadStore {
 
   /** The chunk id and the offset are included, so that a block of another position is detected. */
   private static int computeChecksum(String chunkId, int offset, byte[] block, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(block, 0, length);
-    return (int) checksum.getValue() ^ chunkId.hashCode() ^ offset;
+    return Hashing.computeCrc32c(block, 0, length) ^ chunkId.hashCode() ^ offset;
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {

@@ -7,6 +7,7 @@ import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
@@ -245,12 +246,7 @@ public final class Authenticator {
   }
 
   private static String hashToken(String token) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(encodeText(token)));
-    } catch (GeneralSecurityException failure) {
-      throw DeltaspanException.from(failure);
-    }
+    return HexFormat.of().formatHex(Hashing.computeSha256(encodeText(token)));
   }
 
   /** Compares in constant time. */
