@@ -23,6 +23,10 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Reading the values of a row](row-values.md)
 - [Refusing truncated and stale input](incomplete-input.md)
 - [Checking the input rules from outside](input-trial.md)
+- [A load without a request per edge](load-records.md)
+- [One gzip file on all workers](parallel-gzip.md)
+- [Resumable loads and index builds](resumable-loads.md)
+- [Derived snapshots](derived-snapshots.md)
 
 ## Shortest paths
 
@@ -34,6 +38,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Pruning small-world graphs](landmark-pruning.md)
 - [Sources as lanes on power-law graphs](source-lanes.md)
 - [Frames and supersteps of a plain run](plain-frames.md)
+- [A sliding window of sources](source-window.md)
 
 ## The index
 
@@ -52,11 +57,16 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Uniform regions: `raster`](uniform-regions.md)
 - [Pruning edges before the contraction](exact-pruning.md)
 - [Partitioning graphs with many long edges](long-arcs.md)
+- [Searching a large core with sources as lanes](row-search.md)
+- [The depot run as tasks over a dataflow](depot-dataflow.md)
+- [Entry arcs](entry-arcs.md)
+- [Warming up the sweeps](sweep-warm-up.md)
 
 ## Spanning trees and verification
 
 - [Borůvka: where the edges are decided](boruvka.md)
 - [The first tree on a cluster](first-tree.md)
+- [The tree of a graph without locality](filter-boruvka.md)
 - [Certificate checks](certificate-checks.md)
 
 ## Cluster
@@ -64,7 +74,10 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Transport: barrier, flow control and failure detection](transport.md)
 - [The catalog: fencing, tombstones and placements](catalog.md)
 - [Scheduling steps](scheduling.md)
+- [Task stages](task-stages.md)
+- [Priorities, memory shares and the disk estimate](priorities-and-memory.md)
 - [Failure detection and routing around faults](failure-detection.md)
+- [Half-broken machines](half-broken-machines.md)
 - [Inventories and repair](repair.md)
 - [Voters that restart with old or empty disks](voter-rejoin.md)
 - [A node's start and its first job](node-warm-up.md)
@@ -97,6 +110,9 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Routes: recovering a path from stored distances](routes.md)
 - [Exports and subset queries](exports.md)
 - [Tables: sweeping only what the targets depend on](restricted-sweep.md)
+- [Tables and exports on one scatter-gather executor](scatter-gather.md)
+- [Distances and routes without sweeping whole cells](point-reads.md)
+- [The nearest source of every vertex](nearest-sources.md)
 - [Resolving vertex ids](vertex-resolution.md)
 - [Named tokens](tokens.md)
 - [Job traces](job-traces.md)
