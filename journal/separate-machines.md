@@ -36,3 +36,27 @@ plain search evicts its decoded cells or leaves garbage to collect. It was wrong
 
 On `transport-22` with seed 31, alternately, a first run of 500 depots took 31.4, 25.4 and 25.0 s at `baseline` and 2.26, 2.02
 and 1.94 s at 1d659ac, the first version with the finished index.
+
+## Task stages on 64 and 400 machines
+
+Release 0.1.0 took 201 and 90 s for the load and the index of `transport-31`, 23.4, 11.1 and 11.4 s for the depot run, and 34.5 s with two
+machines destroyed. From 8 to 64 machines its weak-scaling efficiency was 68% by medians. It was not rerun beside the task stages, and
+the machines of two clusters differ.
+
+**The rehearsal on 64 machines excluded healthy ones.** Eight concurrent depot runs saturated processors and links, so single checks
+failed, and the leadership moved five times in a minute. The runs took 45 and 58 s in all. With exclusions that need
+[4 to 12 s of failed checks](half-broken-machines.md), there was none, and they took 35 and 28 s.
+
+**Bytes are the bottleneck there.** During concurrent runs, a machine spent about 90% of a core in user mode and 65% in
+the kernel, probably for the overlay network, and its host took 25%. A run sends 2.7 GB for 0.64 GB of stored rows, and 3.3 to
+4.5 GB beside others; hedges and steals are the suspected cause. The four concurrent stages also end together, so the cluster is
+nearly idle for 2 to 3 of every 13 s. Staggering them was not tried.
+
+**On 400 machines** a warm run takes 3.8 to 6.8 s, and the runs during the destruction of two machines took 6.6 and 5.9 s. Three things are open:
+
+- The first run took 21.8 s and sent 61 GB in 2.1 million frames, against 19 GB in 0.15 million. The logs have over 800 takeovers of silent
+  nodes in its first three seconds. Whether those, or the first reads of the upper levels' parts, cause the bytes was not determined.
+- Forty runs took 184 s, or 4.6 s each, so running four at a time gains almost nothing. Meanwhile the leader once marked 53 healthy nodes
+  as down, and once 10. No stage was restarted.
+- The plain search had a work imbalance of 2.72 in its first batch. Its memory holds too few sources for 800 workers. At that rate 500
+  depots take about 24 minutes.
