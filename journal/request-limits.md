@@ -27,6 +27,28 @@ stalled body.
 Netty closes a plain connection to a TLS port without an alert, which both clients use to report a wrong configuration. The
 listener sends it.
 
+## The cost of uploads
+
+One run of `bin/compare-transfers` on a busy host showed uploads 1.6 times slower than with the JDK's server. That did not
+recur. With five nodes and 512 MiB per trial, the medians of four trials were 0.50 s for release 68553c8 and 0.49 s for Netty.
+Parquet exports took 0.98 s and 1.15 s in that run, with overlapping ranges, and were not profiled.
+
+The node does use more CPU time. The table has medians of seven alternating trials on one warm node of 4 threads, with chunks of
+16 MiB and without TLS. The host had 32 cores and a load average of 80 to 90, so differences under 10% are uncertain.
+
+| Variant | CPU s/GiB, 16 connections | Wall s/GiB, 16 connections | CPU s/GiB, 1 connection |
+|---|---|---|---|
+| Release 68553c8 | 1.84 | 0.73 | 1.96 |
+| Netty, reading the free disk space for each block of 64 KiB | 2.27 | 0.76 | 2.06 |
+| Reading it once per chunk (chosen) | 2.14 | 0.71 | 1.90 |
+| Also resuming reads at a quarter of the queue, with 16 reads per event | 2.07 | 0.72 | 1.80 |
+| Also a queue of 1 MiB instead of 256 KiB | 1.92 | 0.71 | 1.64 |
+
+The lower resume threshold gains less than the noise. The larger queue would exceed the 512 KiB that a request is allowed, and
+barely changed the wall time of 16 connections. About 70% of the CPU time is in the kernel, where JFR's samples are mostly file
+writes and socket reads. With TLS, two warm trials took 3.5 CPU s/GiB and 1.9 to 2.0 s for the release, and 4.1 CPU s/GiB and 1.7
+to 1.8 s for Netty before the change.
+
 ## Memory
 
 The size of a body says little about its parsed form: `1,` is 2 bytes, and about 46 as a `String` in a list. Three changes

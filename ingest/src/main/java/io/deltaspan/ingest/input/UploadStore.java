@@ -105,9 +105,11 @@ public final class UploadStore {
     Path temporary = directory.resolve(chunkId + ".tmp");
     long chargedBytes = 0;
     int sizeBytes = 0;
+    // Once per chunk: this takes a system call, and storing blocks leaves the capacity unchanged.
+    long capacityBytes = capacity.applyAsLong(usedBytes.get());
     try {
       try (OutputStream output = Files.newOutputStream(temporary)) {
-        chargedBytes += reserveBytes(FILE_OVERHEAD_BYTES);
+        chargedBytes += reserveBytes(FILE_OVERHEAD_BYTES, capacityBytes);
         byte[] block = new byte[BLOCK_BYTES + Integer.BYTES];
         for (int length; (length = content.readNBytes(block, 0, BLOCK_BYTES)) > 0; ) {
           if (sizeBytes + length > UploadedChunk.MAX_SIZE_BYTES) {
@@ -115,7 +117,7 @@ public final class UploadStore {
                 ErrorCode.TOO_LARGE,
                 "an uploaded chunk may have at most " + UploadedChunk.MAX_SIZE_BYTES + " bytes");
           }
-          chargedBytes += reserveBytes(length + Integer.BYTES);
+          chargedBytes += reserveBytes(length + Integer.BYTES, capacityBytes);
           ByteBuffer.wrap(block).putInt(length, computeChecksum(chunkId, sizeBytes, block, length));
           output.write(block, 0, length + Integer.BYTES);
           sizeBytes += length;
@@ -207,8 +209,7 @@ public final class UploadStore {
             + "; upload the file again");
   }
 
-  private long reserveBytes(long byteCount) {
-    long capacityBytes = capacity.applyAsLong(usedBytes.get());
+  private long reserveBytes(long byteCount, long capacityBytes) {
     if (usedBytes.addAndGet(byteCount) > capacityBytes) {
       usedBytes.addAndGet(-byteCount);
       throw new DeltaspanException(

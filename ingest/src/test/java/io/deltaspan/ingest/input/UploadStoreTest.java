@@ -75,6 +75,20 @@ class UploadStoreTest {
   }
 
   @Test
+  void readsTheFreeDiskSpaceOncePerChunk() {
+    AtomicLong readCount = new AtomicLong();
+    UploadStore store =
+        new UploadStore(
+            directory,
+            () -> {
+              readCount.incrementAndGet();
+              return 1L << 30;
+            });
+    assertThat(storeZeros(store, 1 << 20).sizeBytes()).isEqualTo(1 << 20);
+    assertThat(readCount).hasValue(1);
+  }
+
+  @Test
   void refusesAnOversizedChunkAndKeepsNothing() {
     assertFailsWith(
         ErrorCode.TOO_LARGE,
