@@ -33,7 +33,7 @@ class ScaleFailureTest {
   private static final long SMALL_DELTA = SkewedWorkload.MEAN_WEIGHT / 1000;
 
   /** Scaled down with the graphs, so that the work budget binds as it does at full size. */
-  private static final long MIN_ARC_BUDGET = 1000;
+  private static final long MIN_ARC_BUDGET = 500;
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*GIANT_COMPONENT")
