@@ -9,6 +9,7 @@ import static io.deltaspan.control.TestRequests.createLoad;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobKind;
@@ -90,6 +91,53 @@ class FaultToleranceTest {
       assertThat(jobs.getLast().attemptCount()).isGreaterThan(1);
       cluster.waitUntilDisksMatch(listArtifactIds(snapshot, jobs.toArray(JobRecord[]::new)));
     }
+  }
+
+  @Test
+  void repeatsALoadWithLostInputIfANodeHasReturned() {
+    startCluster(4, 1, TIMINGS);
+    int worker =
+        IntStream.range(0, 4)
+            .filter(index -> !getVoterIndexes().contains(index))
+            .findFirst()
+            .orElseThrow();
+    cluster.killNode(worker);
+    waitUntil("the worker is down", () -> countUpNodes() == 3);
+    StepGate gate = new StepGate(_ -> true);
+    cluster.setHook(
+        (assignment, rank, isAborted) -> {
+          if (assignment.participants().size() == 3) {
+            gate.interceptStep(assignment, rank, isAborted);
+            throw new DeltaspanException(ErrorCode.INPUT_LOST, "the chunk is on the worker");
+          }
+        });
+    JobRecord load = cluster.getControlPlane().submitJob(createLoad("rail", null));
+    gate.waitUntilHeld(3);
+    cluster.startNode(worker);
+    waitUntil("the worker is up", () -> countUpNodes() == 4);
+    gate.openGate();
+    assertThat(cluster.awaitJob(load).state()).isEqualTo(JobState.COMPLETE);
+
+    cluster.killNode(worker);
+    waitUntil("the worker is down", () -> countUpNodes() == 3);
+    JobRecord failed = cluster.runJob(createLoad("sea", null));
+    assertThat(failed.failure().code()).isEqualTo(ErrorCode.INPUT_LOST);
+    assertThat(failed.attemptCount()).isEqualTo(1);
+  }
+
+  @Test
+  void limitsTheRepetitionsOfALoadWhileAllHoldersOfItsInputMayBeDown() {
+    startCluster(5, 1, TIMINGS);
+    List<Integer> voters = getVoterIndexes();
+    IntStream.range(0, 5).filter(index -> !voters.contains(index)).forEach(cluster::killNode);
+    waitUntil("both workers are down", () -> countUpNodes() == 3);
+    cluster.setHook(
+        (_, _, _) -> {
+          throw new DeltaspanException(ErrorCode.INPUT_LOST, "the chunk is on both workers");
+        });
+    JobRecord failed = cluster.runJob(createLoad("sea", null));
+    assertThat(failed.failure().code()).isEqualTo(ErrorCode.INPUT_LOST);
+    assertThat(failed.attemptCount()).isEqualTo(20);
   }
 
   @Test
@@ -292,6 +340,12 @@ class FaultToleranceTest {
   private void startCluster(int nodeCount, int faultTolerance, ControlTimings timings) {
     cluster = TestCluster.start(directory, nodeCount, faultTolerance, timings);
     snapshot = cluster.loadSnapshot("roads");
+  }
+
+  private long countUpNodes() {
+    return cluster.getControlPlane().getClusterView().nodes().stream()
+        .filter(node -> node.state() == NodeRecord.State.UP)
+        .count();
   }
 
   private List<Integer> getVoterIndexes() {

@@ -18,6 +18,7 @@ final class RetryPolicy {
 
   private static final int MAX_STALLS = 3;
   private static final int MAX_DATA_LOSSES = 3;
+  private static final int MAX_INPUT_LOSSES = 20;
   private static final int IMMEDIATE_RETRIES = 3;
   private static final Duration FIRST_DELAY = Duration.ofMillis(50);
 
@@ -27,6 +28,7 @@ final class RetryPolicy {
   private int failureCount;
   private int stallCount;
   private int dataLossCount;
+  private int inputLossCount;
   private boolean exclusive;
   private long retryAtNanos;
   private @Nullable String blockedReason;
@@ -84,7 +86,7 @@ final class RetryPolicy {
 
   /** Records a failed attempt; returns the job's failure if there is to be no other attempt. */
   Optional<JobRecord.Failure> recordFailure(
-      JobRecord.Failure failure, StepAttempt attempt, boolean sharedMemory) {
+      JobRecord.Failure failure, StepAttempt attempt, boolean sharedMemory, boolean missedInput) {
     lastFailure = failure;
     int delayedCount = ++failureCount - IMMEDIATE_RETRIES;
     if (delayedCount > 0 || failure.code() == ErrorCode.DATA_LOST) {
@@ -96,6 +98,7 @@ final class RetryPolicy {
           case UNAVAILABLE -> !attempt.hasStalled() || ++stallCount < MAX_STALLS;
           case DATA_LOST ->
               attempt.getPlan().hasAbsentHolders() || ++dataLossCount < MAX_DATA_LOSSES;
+          case INPUT_LOST -> missedInput && ++inputLossCount < MAX_INPUT_LOSSES;
           case INSUFFICIENT_CAPACITY -> sharedMemory;
           default -> false;
         };

@@ -354,8 +354,13 @@ final class Scheduler {
       LOG.info(
           "an attempt of {} ended with {}: {}", job.jobId(), failure.code(), failure.message());
       task.restartCause = abbreviateFailure(failure).message();
+      boolean missedInput =
+          failure.code() == ErrorCode.INPUT_LOST
+              && services.planner().mayHaveMissedInput(job, attempt.getPlan());
       task.failure =
-          task.retryPolicy.recordFailure(failure, attempt, task.memoryShare < 1).orElse(null);
+          task.retryPolicy
+              .recordFailure(failure, attempt, task.memoryShare < 1, missedInput)
+              .orElse(null);
     }
   }
 
