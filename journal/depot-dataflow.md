@@ -75,8 +75,8 @@ them. That was tested on one host only.
 ## Memory
 
 The first version decoded a cell when its task was prepared, and kept every group's program until the end. Seven nodes of 128 MiB then failed on `transport-23`,
-whose decoded index has 600 MB. A program is now held only while it is swept; with 192 MiB the run takes one attempt. The nodes of 128 MiB were not tried again.
-Their index was built on larger nodes, and its groups are sized for those.
+whose decoded index has 600 MB. A program is now held only while it is swept; with 192 MiB the run takes one attempt.
+Their index was built on larger nodes; priorities-and-memory.md has the reservations for that case.
 
 ## The row codec
 

@@ -23,9 +23,6 @@ import java.util.concurrent.atomic.LongAdder;
  * distances are stored; a read repeats the sweeps that it needs.
  */
 public final class IndexedWaveTasks implements TaskSet {
-  /** The decoded program and the rows of a sweep, per word. */
-  private static final int SWEEP_BYTES_PER_VERTEX = 150;
-
   private final SnapshotLayout snapshot;
   private final PartSource indexParts;
   private final WavePlan plan;
@@ -74,14 +71,9 @@ public final class IndexedWaveTasks implements TaskSet {
 
   @Override
   public long estimateMemoryBytes(int taskIndex) {
-    long wordCount = snapshot.weightFormat().toDistanceLayout().getWordCount();
     return taskIndex < groupCount
         ? 0
-        : Math.min(
-            plan.workerMemoryBytes() / 2,
-            SWEEP_BYTES_PER_VERTEX
-                * wordCount
-                * snapshot.cellVertexCounts()[taskIndex - groupCount]);
+        : plan.computeCellReservation(snapshot, taskIndex - groupCount);
   }
 
   /** Pulls all inputs at once: a value that is requested later would wait behind a cell. */

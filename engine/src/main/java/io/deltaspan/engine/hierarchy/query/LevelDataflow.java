@@ -80,6 +80,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private record StripedGroup(int level, int group) implements PartSource.DerivedKey<GroupIndex> {}
 
   private final StageNode node;
+  private final SnapshotLayout snapshot;
   private final PartSource indexParts;
   private final WeightFormat format;
   private final DistanceLayout layout;
@@ -97,6 +98,7 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   LevelDataflow(StageNode node, SnapshotLayout snapshot, PartSource indexParts, WavePlan plan) {
     this.node = node;
+    this.snapshot = snapshot;
     this.indexParts = indexParts;
     this.plan = plan;
     format = snapshot.weightFormat();
@@ -260,7 +262,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     if (key.level() == CELL_LEVEL) {
       int localIndex = VertexAddress.getLocalIndex(plan.sourceAddresses()[key.source()]);
       return node.submitWork(
-          0,
+          plan.computeCellReservation(snapshot, key.group()),
           () ->
               UpwardSearch.runSearch(
                   layout, CellIndex.loadPart(indexParts, key.group()).program(), localIndex));
@@ -291,7 +293,7 @@ final class LevelDataflow implements ValueFetcher.Values {
         .thenCompose(
             _ ->
                 node.submitWork(
-                    limitReservation(WaveSweeper.estimateGroupBytes(group.join().program())),
+                    plan.computeReservation(WaveSweeper.estimateGroupBytes(group.join().program())),
                     () -> sweepGroup(level, group.join(), inputs.join(), seeds.join())));
   }
 

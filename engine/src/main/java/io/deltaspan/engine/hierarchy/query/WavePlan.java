@@ -45,6 +45,9 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
   /** Merging the top graph briefly takes this many times its size, once per node. */
   private static final int MERGE_MEMORY_FACTOR = 3;
 
+  /** The decoded program and the rows of a sweep, per word. */
+  private static final int SWEEP_BYTES_PER_VERTEX = 150;
+
   /** Encoded rows may take this fraction of the memory; the rest is for sweeps and caches. */
   private static final int ROW_MEMORY_DIVISOR = 3;
 
@@ -99,6 +102,21 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
             ? maxTopWidth
             : Math.min(maxTopWidth, Integer.highestOneBit(2 * sourcesPerSearcher - 1));
     return new WavePlan(Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes);
+  }
+
+  /**
+   * Returns the reservation for work that allocates {@code bytes}. Sweeps may take half of a node's
+   * memory, since the rows are not reserved. Work that exceeds half of a worker's memory therefore
+   * reserves twice its size, and fewer threads run at once.
+   */
+  long computeReservation(long bytes) {
+    return bytes <= workerMemoryBytes / 2 ? bytes : 2 * bytes;
+  }
+
+  /** Returns the reservation for decoding the program of {@code cell} and searching it. */
+  long computeCellReservation(SnapshotLayout layout, int cell) {
+    long wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    return computeReservation(SWEEP_BYTES_PER_VERTEX * wordCount * layout.cellVertexCounts()[cell]);
   }
 
   private static int chooseWidth(
