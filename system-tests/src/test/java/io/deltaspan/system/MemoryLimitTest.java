@@ -20,6 +20,43 @@ import org.junit.jupiter.api.Timeout;
 class MemoryLimitTest {
   private static final int LEAF_COUNT = 2_000_000;
 
+  /** The cells were sized for 2 GiB, and the heap cannot hold one for each of the four threads. */
+  @Test
+  void completesDepotRunAfterRestartWithSmallerHeap() {
+    try (TestCluster cluster =
+        new TestCluster(
+            "smaller-heap",
+            "--nodes=1",
+            "--fault-tolerance=0",
+            "--threads-per-node=4",
+            "--memory-per-node=2g")) {
+      Path depots = cluster.writeFile("");
+      cluster
+          .run(
+              "generate",
+              "transport",
+              "--scale=21",
+              "--name=g",
+              "--wait-for-index",
+              "--sources-output=" + depots)
+          .requireSuccess();
+      Job expected = cluster.runJob("sssp", "g", "--sources-file=" + depots);
+      Job expectedForest = cluster.runJob("mst", "g");
+
+      cluster.getLauncher().kill();
+      cluster.startNodes("--memory-per-node=96m");
+      assertThat(cluster.runJob("sssp", "g", "--sources-file=" + depots).summary())
+          .isNotNull()
+          .isEqualTo(expected.summary());
+      cluster.run("mst", "g").requireFailure(1, "the job needs about");
+
+      // The budget is 16 bytes per edge, as little as a load needs.
+      cluster.getLauncher().kill();
+      cluster.startNodes("--memory-per-node=160m");
+      assertThat(cluster.runJob("mst", "g").summary()).isEqualTo(expectedForest.summary());
+    }
+  }
+
   /** The heap is 32 bytes for each of the 4.1 million edges. */
   @Test
   void loadsAndIndexesInSmallHeap() {

@@ -3,15 +3,27 @@ package io.deltaspan.server.job;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.partition.LoadMemory;
 
-/** A job's estimated minimum memory over all nodes, and the size of one replica of its output. */
+/**
+ * A job's estimated minimum memory over all nodes, and the size of one replica of its output. The
+ * memory constants are fitted to the smallest heaps in which jobs complete
+ * (journal/priorities-and-memory.md).
+ */
 record Footprint(long memoryBytes, long diskBytes) {
 
   /** With 63-bit or text ids, and a margin for the spill files. */
   private static final long SNAPSHOT_BYTES_PER_EDGE = 18;
 
-  private static final long INDEX_MEMORY_PER_EDGE = 22;
+  private static final long INDEX_MEMORY_PER_EDGE = 15;
   private static final long INDEX_BYTES_PER_EDGE = 10;
-  private static final long JOB_MEMORY_PER_EDGE = 22;
+  private static final long FOREST_MEMORY_PER_EDGE = 15;
+  private static final long FOREST_MEMORY_PER_CUT_EDGE = 36;
+  private static final long FOREST_CHECK_MEMORY_PER_CUT_EDGE = 70;
+  private static final long DISTANCE_CHECK_MEMORY_PER_EDGE = 21;
+  private static final long SEARCH_MEMORY_PER_EDGE = 22;
+  private static final long SEARCH_MEMORY_PER_CUT_EDGE = 34;
+
+  /** Added for each word of an exact sum after the first. */
+  private static final long SEARCH_MEMORY_PER_EDGE_WORD = 28;
 
   /** The run streams the index, and narrows its waves until their rows fit. */
   private static final long INDEXED_RUN_MEMORY_PER_EDGE = 3;
@@ -43,18 +55,33 @@ record Footprint(long memoryBytes, long diskBytes) {
         indexed
             ? Math.min(boundaryCount, layout.vertexCount() / VERTICES_PER_PRUNED_BOUNDARY)
             : boundaryCount;
-    // Every word of an exact sum takes about as much again in arcs.
     int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
     return new Footprint(
-        wordCount
-            * (indexed
-                ? INDEXED_RUN_MEMORY_PER_EDGE * layout.edgeCount()
-                : estimateJob(layout, 0).memoryBytes),
+        indexed
+            ? wordCount * INDEXED_RUN_MEMORY_PER_EDGE * layout.edgeCount()
+            : sumEdgeBytes(
+                layout,
+                SEARCH_MEMORY_PER_EDGE + (wordCount - 1) * SEARCH_MEMORY_PER_EDGE_WORD,
+                wordCount * SEARCH_MEMORY_PER_CUT_EDGE),
         storedCount * sourceCount / STORED_DISTANCES_PER_BYTE);
   }
 
-  static Footprint estimateJob(SnapshotLayout layout, long diskBytes) {
+  static Footprint estimateForest(SnapshotLayout layout) {
     return new Footprint(
-        JOB_MEMORY_PER_EDGE * (layout.edgeCount() + layout.cutEdgeCount()), diskBytes);
+        sumEdgeBytes(layout, FOREST_MEMORY_PER_EDGE, FOREST_MEMORY_PER_CUT_EDGE),
+        layout.edgeCount() / Byte.SIZE);
+  }
+
+  static Footprint estimateVerify(SnapshotLayout layout, boolean isForest) {
+    return new Footprint(
+        isForest
+            ? sumEdgeBytes(layout, FOREST_MEMORY_PER_EDGE, FOREST_CHECK_MEMORY_PER_CUT_EDGE)
+            : sumEdgeBytes(layout, DISTANCE_CHECK_MEMORY_PER_EDGE, SEARCH_MEMORY_PER_CUT_EDGE),
+        0);
+  }
+
+  /** An edge between two cells takes {@code bytesPerCutEdge} in addition. */
+  private static long sumEdgeBytes(SnapshotLayout layout, long bytesPerEdge, long bytesPerCutEdge) {
+    return bytesPerEdge * layout.edgeCount() + bytesPerCutEdge * layout.cutEdgeCount();
   }
 }

@@ -354,7 +354,7 @@ public record JobSubmitter(
   private JobRequest prepareMst(Submission submission, MstRequest request) {
     SnapshotRecord snapshot = control.getSnapshot(requireField("snapshot", request.snapshot()));
     SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
-    Footprint footprint = Footprint.estimateJob(layout, layout.edgeCount() / Byte.SIZE);
+    Footprint footprint = Footprint.estimateForest(layout);
     return submission.createRequest(
         snapshot, null, false, footprint, new MstSpec(layout.weightFormat()));
   }
@@ -365,7 +365,7 @@ public record JobSubmitter(
     VerifySpec spec =
         new VerifySpec(
             distances == null ? new int[0] : distances.findSourceIndexes(request.sources()));
-    Footprint footprint = Footprint.estimateJob(result.layout(), 0);
+    Footprint footprint = Footprint.estimateVerify(result.layout(), distances == null);
     return submission.createRequest(result.snapshot(), request.jobId(), false, footprint, spec);
   }
 
