@@ -62,3 +62,4 @@ With one thread per node, a depot run on `transport-22` completed in heaps of 72
 ran out of heap while decoding a cell: an upward search reserved nothing, and a sweep at most half of a worker's memory, so every thread held a cell of any size.
 Both now reserve the cell's estimate, and twice that if it exceeds half of a worker's memory. Two concurrent runs then committed all stages that we waited for, three each, without a failed attempt.
 With one thread, 64 sources on `float-20` in five cells complete in the smallest heap, 64 MiB, so no submission is refused for its cell size.
+Such a run is slow: 500 depots on `transport-21` took 57 s with four threads in 96 MiB, and 0.6 s in 2 GiB.

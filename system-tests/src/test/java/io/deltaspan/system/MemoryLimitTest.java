@@ -30,16 +30,15 @@ class MemoryLimitTest {
             "--fault-tolerance=0",
             "--threads-per-node=4",
             "--memory-per-node=2g")) {
-      Path depots = cluster.writeFile("");
       cluster
-          .run(
-              "generate",
-              "transport",
-              "--scale=21",
-              "--name=g",
-              "--wait-for-index",
-              "--sources-output=" + depots)
+          .run("generate", "transport", "--scale=21", "--name=g", "--wait-for-index")
           .requireSuccess();
+      Path depots =
+          cluster.writeFile(
+              new SplittableRandom(1)
+                  .ints(32, 0, 1 << 21)
+                  .mapToObj(vertex -> vertex + "\n")
+                  .collect(Collectors.joining()));
       Job expected = cluster.runJob("sssp", "g", "--sources-file=" + depots);
       Job expectedForest = cluster.runJob("mst", "g");
 
@@ -48,7 +47,7 @@ class MemoryLimitTest {
       assertThat(cluster.runJob("sssp", "g", "--sources-file=" + depots).summary())
           .isNotNull()
           .isEqualTo(expected.summary());
-      cluster.run("mst", "g").requireFailure(1, "the job needs about");
+      cluster.run("mst", "g").requireFailure(3, "the job needs about");
 
       // The budget is 16 bytes per edge, as little as a load needs.
       cluster.getLauncher().kill();
