@@ -60,6 +60,6 @@ So a plain search does need more than a load. Power-law graphs and larger worker
 ## An index that was built on larger nodes
 With one thread per node, a depot run on `transport-22` completed in heaps of 72 MiB, and one on `transport-23` in 96 MiB. With four threads in 128 MiB it
 ran out of heap while decoding a cell: an upward search reserved nothing, and a sweep at most half of a worker's memory, so every thread held a cell of any size.
-Both now reserve the cell's estimate, and twice that if it exceeds half of a worker's memory. Two concurrent runs then committed all stages that we waited for, three each, without a failed attempt.
+Both now reserve the cell's estimate, and twice that if it exceeds half of a worker's memory. Two concurrent runs in 128 MiB then had no failed attempt until they were stopped, one of them at source 384 of 500.
 With one thread, 64 sources on `float-20` in five cells complete in the smallest heap, 64 MiB, so no submission is refused for its cell size.
 Such a run is slow: 500 depots on `transport-21` took 57 s with four threads in 96 MiB, and 0.6 s in 2 GiB.
