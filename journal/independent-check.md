@@ -349,3 +349,68 @@ other than deleted ones, the retry of a failed index build, `install-node` and s
 |---|---|
 | `ClusterLifecycleTest` deletes all jobs before it expects the blobs to be gone | Weaker: it would pass if the details of a load kept the snapshot's parts. Since `9e0930b` at most two new blobs may remain before that deletion, which holds |
 | `WrongResultTest` skips artifacts of one part | As strict: no assertion changed, and replacing the wrong blob would fail the test |
+
+# Check of task stages, load checkpoints, derived snapshots and the rewritten searches
+
+By a model that wrote none of these changes, with a client, oracles and checker that are not in the repository. It found **no wrong
+answer, no lost snapshot or job, and one fault of availability**, which `00aaf71e` fixes. The checker wrote that fix.
+
+## Method
+
+The promises of the first check apply. A derived snapshot must also give the values and edge ids of its changed edge list, and
+survive the deletion of its base followed by the loss of two machines. Up to ten clients used HTTP and sometimes the CLI, with
+random priorities. The oracle is Dijkstra's with 128-bit sums, and Kruskal's. A route must consist of the graph's edges, add up to the
+oracle's distance, and be the same in all jobs.
+
+The ten graphs had 4,000 to a million vertices: `transport` (two sizes), `float` with exact sums, `flights`, `terminals`, `random`,
+`express`, and directed variants of `layers` (decimal weights), `kronecker` and `flights`. Six had derivations with updated, removed and added edges,
+four of them in chains of two. **The checker can fail:** it reported ten of ten planted changes in the record.
+
+## Results
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Commit | `767b457f` | `ab7c3f14` | `ab7c3f14`, then `00aaf71e` |
+| Nodes | 8 processes on an overloaded host | The same, new | 8 machines of 2 cores, TLS |
+| Jobs acknowledged over HTTP (complete runs of 500 sources) | 1,188 (555) | 297 (171) | 439 (280) |
+| Complete plain runs / trees / derivations | 122 / 133 / 73 | 24 / 27 / 8 | 36 / 36 / 9 |
+| Exports (repeated ones); million rows; routes | 3,931 (923); 785; 2,006 | 1,105 (338); 273; 556 | 1,293 (292); 372; 508 |
+| Kills or power losses of one or two nodes; of all | 22; 1 | 12; 3 | 7; 4 |
+| Pauses; wipes of one or two nodes | 17; 7 | 14; 6 | 3; 2 |
+| Partitions; slow disks or links | | | 8; 3 |
+| Logged takeovers of a node's tasks | 353 | 755 | 619 |
+| Reread after the leader and another node were wiped: jobs; derived snapshots | 180; 39 | 56; 2 | 81; 4 |
+| Loads and derivations over HTTP that failed with `INPUT_LOST` | 1 | 1 | 4 |
+| **Wrong answers, lost snapshots, lost jobs** | **0** | **0** | **0** |
+
+The checker's other reports were a CLI export that exited with 4 while no node ran, and two errors of the client: it repeated a key
+as another user, and read a snapshot that it had deleted.
+
+## Findings
+
+1. **A load failed with `INPUT_LOST` although its uploads were intact**, twice: two holders of a chunk were restarting and the third
+   was wiped, and a partition of 6 s cut off all three. Since `00aaf71e` the load is repeated if a node has returned, or up to 20
+   times while more than f nodes are absent. With all three holders cut off on purpose, a load then completed at its 13th attempt. Waiting
+   for any absent holder was rejected, because it would delay the CLI's new upload after each lost node. With at most f nodes absent, a chunk whose
+   other copies are gone still fails the load at once. The other four failures are documented: three followed a power loss of all machines, and in one all holders were wiped.
+2. **Not fixed: a job does not pass its priority to the index build that it waits for.** Each attempt of a low stage may first pause
+   for 15 s. With a fault every 9 s, a small low build took 27 attempts, and a normal query waited 285 s for it.
+3. **Unexplained:** the scrubber of one voter logged two Ratis errors about its files in round 3. No client saw an effect.
+
+Not covered: commits after `00aaf71e`, more than eight nodes, graphs above 4 million edges, Parquet, text ids, `float64` rounding, full disks,
+damaged or rolled-back disks, refusals, the 3-minute bounds, and the order or speed that priorities promise.
+
+## Review of the tests that were changed since `b24ba11`
+
+The diffs of the tests below and of the balance tests were read, and of the others only the removed assertions.
+
+| Change | Opinion |
+|---|---|
+| `ScaleFailureTest` doubled its work budget | No cause was stated, and all 18 cases pass with the old value, which is restored |
+| `SchedulingTest`: a build's estimate of 1,000 instead of 2,000 | As strict: a stage now gets twice its estimate, and the boundary at 1,001 is still asserted |
+| `MemoryLimitTest`: a larger star; `WrongResultTest` deletes the blob first; `FaultToleranceTest` passes a clock | As strict: no assertion changed |
+| `CoarseningTest` counts parallel edges once | As strict: an exact comparison for the new rule |
+| `LinkFailuresTest` and `SlownessRuleTest` are deleted with their classes | Weaker. `ExclusionsTest` covers the durations and the minimum of machines, and cluster tests cover a broken link and a slow node. No test was found for the thresholds of `slow_node`, or for all nodes answering slowly |
+| `ReadLimiterTest` is deleted with its class | Weaker: no test requires `BUSY` when the memory for exports is used up |
+| `IndexedWaveTest` no longer expects a refusal for a tiny budget | Slightly weaker: only `TaskExecutorTest` covers that refusal, without a wave |
+| `WaveSearchTest` runs one search per seed instead of two | Slightly weaker: each search gets half of the seeds |
