@@ -39,6 +39,7 @@
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <jackson.version>2.22.3</jackson.version>
+    <junit.version>6.1.3</junit.version>
     <netty.version>4.2.21.Final</netty.version>
     <slf4j.version>2.0.19</slf4j.version>
   </properties>
@@ -97,7 +98,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
