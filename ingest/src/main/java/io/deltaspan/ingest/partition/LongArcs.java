@@ -44,7 +44,7 @@ final class LongArcs {
     HandleCodec codec = graph.handles().codec();
     int margin = chooseMargin(exchange.allReduce(countMargins(graph), Exchange.Reducer.SUM));
     BitSet longArcs = new BitSet(graph.getArcCount());
-    BitSet noise = new BitSet();
+    BitSet longAtTarget = new BitSet(graph.getArcCount());
     new RecordFormat(graph.handles().getIndexField(), graph.handles().getHandleField())
         .shuffleRecords(
             exchange,
@@ -73,15 +73,16 @@ final class LongArcs {
                     int arc =
                         arcs.findArc(
                             offsets[vertex], offsets[vertex + 1], columns[1][rowOfCall[0]++]);
-                    longArcs.set(arc);
-                    if (dropsNoise
-                        && arcs.getWeight(arcs.getArc(arc)) == 1
-                        && arcs.getLength(arcs.getArc(arc))
-                            >= findLimit(arcs, offsets[vertex], offsets[vertex + 1], margin)) {
-                      noise.set(arc);
-                    }
+                    longAtTarget.set(arc);
                   });
             });
+    BitSet noise = new BitSet();
+    if (dropsNoise) {
+      longArcs.stream()
+          .filter(arc -> longAtTarget.get(arc) && arcs.getWeight(arcs.getArc(arc)) == 1)
+          .forEach(noise::set);
+    }
+    longArcs.or(longAtTarget);
     return new DistributedGraph(
         graph.handles(),
         offsets,

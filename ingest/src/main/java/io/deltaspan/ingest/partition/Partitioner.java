@@ -40,6 +40,12 @@ final class Partitioner {
 
   private static final int MAX_CLUSTER_DEGREE = 48;
 
+  /**
+   * A level that keeps a larger share of the vertices is the last, since clusters that only {@link
+   * LongArcs} connect never merge.
+   */
+  private static final double MAX_KEPT_VERTEX_SHARE = 0.8;
+
   /** A large coarse graph with a smaller share of adjacent clusters loses its single long arcs. */
   private static final double MIN_ADJACENT_SHARE = 0.85;
 
@@ -109,7 +115,8 @@ final class Partitioner {
             memory.getMaxCellEdges());
     int[] loads = plan.convertToLoads(degrees);
     Partitioner partitioner = new Partitioner(exchange, plan, memory, input.shares());
-    Level level = partitioner.partitionLevel(graph, loads, BorderRefiner.Strategy.FINE_FLOW);
+    Level level =
+        partitioner.partitionLevel(graph, loads, Long.MAX_VALUE, BorderRefiner.Strategy.FINE_FLOW);
     return CellSplitter.enforceLimit(exchange, graph, loads, level.assignment(), partitioner.plan);
   }
 
@@ -144,7 +151,7 @@ final class Partitioner {
   }
 
   private Level partitionLevel(
-      DistributedGraph graph, int[] loads, BorderRefiner.Strategy strategy) {
+      DistributedGraph graph, int[] loads, long fineVertexCount, BorderRefiner.Strategy strategy) {
     Size size =
         Reductions.reduceRecord(
             exchange,
@@ -155,13 +162,17 @@ final class Partitioner {
                 graph.sumConnectedLoads(loads)),
             Exchange.Reducer.SUM);
     long cellCount = plan.cellCount();
+    boolean isLastLevel = size.vertexCount() > MAX_KEPT_VERTEX_SHARE * fineVertexCount;
     boolean gatherable =
         size.arcCount() <= maxArcCount
-            && size.vertexCount() <= GATHERED_VERTICES_PER_CELL * cellCount;
+            && (isLastLevel || size.vertexCount() <= GATHERED_VERTICES_PER_CELL * cellCount);
     double meanLoad = (double) size.load() / Math.max(1, size.vertexCount());
     boolean contractible = meanLoad * MIN_CONTRACTED_VERTICES_PER_CELL <= plan.maxCellLoad();
     if (cellCount == 1 || !(gatherable || contractible)) {
       return packVertices(loads, cellCount == 1 ? new BitSet() : selectAll(loads.length));
+    }
+    if (isLastLevel && !gatherable) {
+      return packWithoutLocality(loads);
     }
     Level level;
     if (gatherable) {
@@ -178,7 +189,7 @@ final class Partitioner {
       level =
           partitionClusters(
               Coarsening.contractGraph(exchange, graph, loads, loadPerSeed, shares, memory.store()),
-              size.arcCount());
+              size);
     }
     BorderRefiner refiner =
         new BorderRefiner(
@@ -193,7 +204,7 @@ final class Partitioner {
   }
 
   /** Partitions the graph of the clusters, unless it shows that the fine graph has no locality. */
-  private Level partitionCoarseGraph(ClusterEdges edges, int[] loads, long fineArcCount) {
+  private Level partitionCoarseGraph(ClusterEdges edges, int[] loads, Size fine) {
     Size size =
         Reductions.reduceRecord(
             exchange,
@@ -205,23 +216,22 @@ final class Partitioner {
             Exchange.Reducer.SUM);
     boolean isLarge = size.arcCount() > maxArcCount;
     if (isLarge
-        && (size.adjacentArcCount() > MAX_KEPT_ARC_SHARE * fineArcCount
+        && (size.adjacentArcCount() > MAX_KEPT_ARC_SHARE * fine.arcCount()
             || size.adjacentArcCount() > MAX_CLUSTER_DEGREE * size.vertexCount())) {
       edges.edges().clear();
-      plan = plan.divideCells(memory.countPiecesOfCutCell(plan.maxCellLoad()));
-      return packVertices(loads, new BitSet());
+      return packWithoutLocality(loads);
     }
     DistributedGraph graph = edges.buildGraph(exchange);
     if (isLarge && size.adjacentArcCount() < MIN_ADJACENT_SHARE * size.arcCount()) {
       // No contraction merges links between random clusters, and they hide the borders.
       graph = LongArcs.markLongArcs(exchange, graph, true);
     }
-    return partitionLevel(graph, loads, BorderRefiner.Strategy.COARSE_SEARCH);
+    return partitionLevel(graph, loads, fine.vertexCount(), BorderRefiner.Strategy.COARSE_SEARCH);
   }
 
   /** Partitions the clusters and projects the result onto the fine graph. */
-  private Level partitionClusters(Coarsening coarsening, long fineArcCount) {
-    Level coarse = partitionCoarseGraph(coarsening.edges(), coarsening.loads(), fineArcCount);
+  private Level partitionClusters(Coarsening coarsening, Size fine) {
+    Level coarse = partitionCoarseGraph(coarsening.edges(), coarsening.loads(), fine);
     HandleCodec codec = HandleCodec.forOwnerCount(exchange.getWorkerCount());
     long[] clusters = coarsening.clusterOfVertex();
     int[] cells = new int[clusters.length];
@@ -262,6 +272,11 @@ final class Partitioner {
           }
         });
     return new Level(new CellAssignment(plan.cellCount(), cells), candidates);
+  }
+
+  private Level packWithoutLocality(int[] loads) {
+    plan = plan.divideCells(memory.countPiecesOfCutCell(plan.maxCellLoad()));
+    return packVertices(loads, new BitSet());
   }
 
   private Level packVertices(int[] loads, BitSet borderCandidates) {
