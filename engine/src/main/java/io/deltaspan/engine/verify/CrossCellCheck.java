@@ -91,8 +91,8 @@ final class CrossCellCheck {
   private void contractGroups(LightestEdges lightest) {
     long[] mergedNames = new long[groups.getSize()];
     for (int group = 0; group < mergedNames.length; group++) {
-      long root = lightest.getNeighbor(group);
-      mergedNames[group] = root == LightestEdges.NO_NEIGHBOR ? groups.getName(group) : root;
+      mergedNames[group] =
+          lightest.hasEdge(group) ? lightest.getNeighbor(group) : groups.getName(group);
     }
     groups = new GroupTable(mergedNames.length);
     int[] newIndexes = new int[mergedNames.length];

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 
 /** For each group of a {@link GroupTable}, the lightest claimed edge that leaves it. */
 final class LightestEdges {
-  /** The neighbor of a group that no claimed edge leaves. Its edge is heavier than all others. */
-  static final long NO_NEIGHBOR = -1;
+  /** The edge id of a group that no claimed edge leaves; every long is a valid vertex id. */
+  private static final long NO_EDGE = -1;
 
   private static final int NEIGHBOR = 0;
   private static final int WEIGHT = 1;
@@ -66,7 +66,11 @@ final class LightestEdges {
 
   boolean isLighterThan(int group, long weight, long edgeId) {
     long ownWeight = rows[group * ROW_LENGTH + WEIGHT];
-    return ownWeight != weight ? ownWeight < weight : getEdgeId(group) < edgeId;
+    return hasEdge(group) && (ownWeight != weight ? ownWeight < weight : getEdgeId(group) < edgeId);
+  }
+
+  boolean hasEdge(int group) {
+    return getEdgeId(group) != NO_EDGE;
   }
 
   long getNeighbor(int group) {
@@ -109,10 +113,7 @@ final class LightestEdges {
    * edge, whose root is the lower name.
    */
   private void jumpToRoots(Exchange exchange, GroupTable ownedGroups) {
-    int[] pending =
-        IntStream.range(0, ownedGroups.getSize())
-            .filter(group -> getNeighbor(group) != NO_NEIGHBOR)
-            .toArray();
+    int[] pending = IntStream.range(0, ownedGroups.getSize()).filter(this::hasEdge).toArray();
     int[] queries = new int[pending.length];
     for (int pendingCount = pending.length; Reductions.sumValue(exchange, pendingCount) > 0; ) {
       GroupTable parents = new GroupTable(pendingCount / 2);
@@ -167,23 +168,22 @@ final class LightestEdges {
       int rowCount = Math.max(groupCount, 2 * (oldLength / ROW_LENGTH));
       rows = Arrays.copyOf(rows, Math.multiplyExact(rowCount, ROW_LENGTH));
       for (int offset = oldLength; offset < rows.length; offset += ROW_LENGTH) {
-        rows[offset + NEIGHBOR] = NO_NEIGHBOR;
-        rows[offset + WEIGHT] = Long.MAX_VALUE;
+        rows[offset + EDGE_ID] = NO_EDGE;
       }
     }
   }
 
   private void writeEdge(ByteWriter record, int group) {
-    record.putLong(getNeighbor(group));
-    if (getNeighbor(group) != NO_NEIGHBOR) {
-      record.putLong(rows[group * ROW_LENGTH + WEIGHT]).putLong(getEdgeId(group));
+    record.putLong(getEdgeId(group));
+    if (hasEdge(group)) {
+      record.putLong(getNeighbor(group)).putLong(rows[group * ROW_LENGTH + WEIGHT]);
     }
   }
 
   private void readEdge(ByteReader records, int group) {
-    long neighbor = records.getLong();
-    if (neighbor != NO_NEIGHBOR) {
-      offerEdge(group, neighbor, records.getLong(), records.getLong());
+    long edgeId = records.getLong();
+    if (edgeId != NO_EDGE) {
+      offerEdge(group, records.getLong(), records.getLong(), edgeId);
     }
   }
 }

@@ -93,6 +93,21 @@ class ForestVerifierTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-1, Long.MIN_VALUE, Long.MAX_VALUE})
+  void acceptsOnlyKruskalsForestWhateverTheVertexIds(long id) {
+    TestGraph square = TestGraph.fromTriples(false, 0, id, 1, id, 2, 2, 2, 3, 3, 3, 0, 3, 0, 2, 9);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(square, 4, Integer.MAX_VALUE, 0);
+    long[] expectedIds = SequentialKruskal.computeForest(square).edgeIds();
+    for (long subset = 0; subset < 32; subset++) {
+      long[] edgeIds = BitSet.valueOf(new long[] {subset}).stream().asLongStream().toArray();
+      Verdict verdict = verifyParts(snapshot, markEdges(snapshot, edgeIds), 2, 0, 1).verdict();
+      assertThat(verdict.violationCount() == 0)
+          .as("subset %d", subset)
+          .isEqualTo(Arrays.equals(edgeIds, expectedIds));
+    }
+  }
+
   @Test
   void namesTheEdgeThatShouldHaveWonATie() {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(SQUARE, 4, Integer.MAX_VALUE, 0);
