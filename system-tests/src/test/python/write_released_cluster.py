@@ -1,8 +1,8 @@
-"""Writes the data directories of ReleasedClusterTest with a built checkout of commit 68553c8.
+"""Writes the data directories of ReleasedClusterChecks with a built checkout of a release.
 
-Usage: JAVA_HOME=JDK_25 python3 write_released_cluster.py CHECKOUT OUTPUT.tar.xz
+Usage: JAVA_HOME=JDK_25 python3 write_released_cluster.py COMMIT CHECKOUT OUTPUT.tar.xz
 
-docs/testing.md describes the content. The committed archive is never written again: a later
+docs/testing.md describes the content. A committed archive is never written again: a later
 release adds an archive of its own.
 """
 
@@ -18,19 +18,21 @@ import time
 import urllib.request
 from pathlib import Path
 
-CHECKOUT, OUTPUT = (Path(argument).resolve() for argument in sys.argv[1:])
+COMMIT = sys.argv[1]
+IS_FIRST_RELEASE = COMMIT == "68553c8"
+CHECKOUT, OUTPUT = (Path(argument).resolve() for argument in sys.argv[2:])
 JDK = Path(os.environ["JAVA_HOME"], "bin")
 JAR = CHECKOUT / "lib/deltaspan.jar"
 DIRECTORY = Path("/tmp/deltaspan-released-cluster")
 PLANNERS = DIRECTORY / "planners"
-BASE_PORT = 9400
+BASE_PORT = {"68553c8": 9400, "fe5e171": 5780}[COMMIT]
 RANDOM = random.Random(68553)
 
 # The release plans cells of at least 16,384 vertices. These limits give graphs of a few thousand
 # vertices many cells and index levels. They are not part of any format.
 PLANNER_CONSTANTS = {
-    "partition/CellPlan.java": {"VERTICES = 1 << 18": "VERTICES = 512", "1 << 14": "256"},
-    "index/LevelPlanner.java": {"ARCS = 600_000": "ARCS = 1_000"},
+    "CellPlan.java": {"VERTICES = 1 << 18": "VERTICES = 512", "1 << 14": "256"},
+    "LevelPlanner.java": {"ARCS = 600_000": "ARCS = 1_000"},
 }
 
 
@@ -48,7 +50,7 @@ def send_request(method, path, body=None, key=None):
     headers = {"Authorization": "Bearer " + config["token"]}
     if key:
         headers["Idempotency-Key"] = key
-    content = None if body is None else json.dumps(body).encode()
+    content = json.dumps(body).encode() if isinstance(body, dict) else body
     url = f"http://{config['addresses'][0]}/v1/{path}"
     with urllib.request.urlopen(
         urllib.request.Request(url, content, headers, method=method)
@@ -59,11 +61,11 @@ def send_request(method, path, body=None, key=None):
 def compile_planners():
     PLANNERS.mkdir()
     for name, replacements in PLANNER_CONSTANTS.items():
-        source = (CHECKOUT / "engine/src/main/java/io/deltaspan/engine" / name).read_text()
+        source = next(CHECKOUT.glob(f"*/src/main/**/{name}")).read_text()
         for old, new in replacements.items():
             assert source.count(old) == 1, old
             source = source.replace(old, new)
-        (PLANNERS / Path(name).name).write_text(source)
+        (PLANNERS / name).write_text(source)
     sources = PLANNERS.glob("*.java")
     subprocess.run([JDK / "javac", "-cp", JAR, "-d", PLANNERS, *sources], check=True)
 
@@ -165,6 +167,72 @@ def load_small_cell_snapshots():
     }
 
 
+def derive_snapshot(base, name, **contents):
+    """Takes each change's file content by its option's name, and returns the command."""
+    command = ["snapshot", "derive", base, "--name", name, "--if-absent", "--wait-for-index"]
+    for change, content in contents.items():
+        path = f"inputs/{name}-{change}.csv"
+        (DIRECTORY / path).write_text(content)
+        command += ["--" + change.replace("_", "-"), path]
+    run_command(*command)
+    return command
+
+
+def derive_before_raft_snapshot(vertices):
+    """Starts a chain on roads, and derives with text ids and reverse weights."""
+    derive_snapshot("roads", "chain-1", update_weights="edge_id,weight\n5,900\n4000,0\n")
+    derive_snapshot(
+        "chain-1",
+        "chain-2",
+        remove_edges="edge_id\n10\n7000\n",
+        add_edges="source,target,weight\n0,900000,3\n900000,8000,4\n",
+    )
+    derive_snapshot("ports", "ferries", add_edges="source,target,weight\n=A1,Kiel,0.125\n")
+    rows = [
+        f"{source},{target},{RANDOM.randrange(50)},{RANDOM.randrange(-10, 50)}\n"
+        for source, target in create_grid(20, False)
+    ]
+    path = DIRECTORY / "inputs/lanes.csv"
+    path.write_text("source,target,cost,reverse_cost\n" + "".join(rows))
+    run_command("load", path, "--name=lanes", "--directed", "--wait-for-index")
+    vertices["lanes"] = [str(vertex) for vertex in RANDOM.sample(range(400), 20)]
+    vertices["chain-2"] = [*vertices["roads"][:20], "900000"]
+    vertices["ferries"] = [*vertices["ports"][:20], "Kiel"]
+    run_command("token", "create", "monitor", "--role=monitor", "--output=monitor.json")
+    run_command("token", "create", "early", "--max-priority=high", "--output=early.json")
+    run_command("mst", "lanes", "--priority=high", config="early.json")
+    run_command("token", "revoke", "early")
+
+
+def derive_after_raft_snapshot(vertices):
+    """Extends the chain, deletes its first link, and returns the commands that can be repeated."""
+    commands = [
+        derive_snapshot("chain-2", "chain-3", update_weights="edge_id,weight\n6,0.25\n"),
+        derive_snapshot("doubles", "doubles-2", update_weights="edge_id,weight\n6,1e-30\n"),
+        derive_snapshot("lanes", "lanes-2", update_weights="edge_id,reverse_cost\n6,-1\n7,2\n"),
+        ["load", "inputs/ports.csv", "--name", "ports", "--directed", "--if-absent"],
+    ]
+    run_command("snapshot", "delete", "chain-1")
+    run_command("token", "create", "early", "--inherit", "--role=reader", "--output=heir.json")
+    for name, base in (("chain-3", "chain-2"), ("doubles-2", "doubles"), ("lanes-2", "lanes")):
+        vertices[name] = vertices[base]
+    return commands
+
+
+def upload_file(name, content, **fields):
+    return {"name": name, "chunks": [send_request("POST", "uploads", content)], **fields}
+
+
+def upload_unfinished_input():
+    """Returns the kinds and requests of two jobs whose snapshots will equal one-way."""
+    edges = upload_file("one-way.csv", (DIRECTORY / "inputs/one-way.csv").read_bytes())
+    self_loop = upload_file("loop.csv", b"edge_id,weight\n0,77\n", change="update_weights")
+    return [
+        ("load", {"name": "uploaded", "directed": True, "files": [edges]}),
+        ("derive", {"name": "uploaded-change", "base": "one-way", "files": [self_loop]}),
+    ]
+
+
 def submit_job(kind, request, key=None):
     """Submits as the user ada, and returns what the test needs to repeat the submission."""
     job = send_request("POST", "jobs/" + kind, request, key)
@@ -236,7 +304,8 @@ def record_reads(submission, vertices):
 
 
 def interrupt_jobs(sources):
-    """Kills all nodes after the first wave of a job, and before a tree and a load have ended."""
+    """Kills all nodes after the first wave of a job, and before a tree and loads have ended."""
+    uploads = [] if IS_FIRST_RELEASE else upload_unfinished_input()
     nodes = [node for node in send_request("GET", "cluster")["nodes"] if node["state"] == "up"]
     paused = next(n for n in reversed(nodes) if not n["leader"])
     search = submit_job("sssp", {"snapshot": "roads", "sources": sources, "no_index": True})
@@ -247,6 +316,7 @@ def interrupt_jobs(sources):
         search,
         submit_job("mst", {"snapshot": "one-way"}),
         submit_job("generate", create_generate_request("unfinished", 12)),
+        *(submit_job(kind, request) for kind, request in uploads),
     ]
     states = [send_request("GET", "jobs/" + job["job_id"])["state"] for job in submissions]
     for node in nodes:
@@ -267,7 +337,13 @@ def write_cluster():
     vertices["single-cell"] = load_graph(
         "single-cell", False, create_grid(20, False), lambda: RANDOM.randrange(9)
     )
-    results = [job for name in list(vertices)[::2] for job in run_queries(name, vertices[name])]
+    if not IS_FIRST_RELEASE:
+        derive_before_raft_snapshot(vertices)
+    early_names = list(vertices)[::2]
+    results = [job for name in early_names for job in run_queries(name, vertices[name])]
+    if not IS_FIRST_RELEASE:
+        # The earlier results pin the index that this replaces.
+        run_command("snapshot", "reindex", "wide")
     deleted = [wait_for_job(submit_job("mst", {"snapshot": "wide"}, "deleted-before-snapshot"))]
     send_request("DELETE", "jobs/" + deleted[-1]["job_id"])
     stop_cluster()
@@ -275,7 +351,11 @@ def write_cluster():
     # A restart writes a Raft snapshot, so the changes below exist only as log entries.
     shutil.rmtree(DIRECTORY / "node-5")
     start_cluster(6, JAR)
-    results += [job for name in list(vertices)[1::2] for job in run_queries(name, vertices[name])]
+    repeatable_commands = [] if IS_FIRST_RELEASE else derive_after_raft_snapshot(vertices)
+    late_names = [name for name in vertices if name not in early_names]
+    results += [job for name in late_names for job in run_queries(name, vertices[name])]
+    if not IS_FIRST_RELEASE:
+        run_command("snapshot", "reindex", "one-way")
     deleted.append(wait_for_job(submit_job("mst", {"snapshot": "wide"}, "deleted-after-snapshot")))
     send_request("DELETE", "jobs/" + deleted[-1]["job_id"])
     run_command("token", "create", "former", "--output", "former.json")
@@ -302,6 +382,7 @@ def write_cluster():
         "deleted_jobs": deleted,
         "nightly_command": nightly_command,
         "nightly_job_id": nightly_job["job_id"],
+        "repeatable_commands": repeatable_commands,
         "unfinished_jobs": interrupt_jobs(vertices["roads"]),
     }
     (DIRECTORY / "expected.json").write_text(json.dumps(expected, indent=1))
@@ -312,6 +393,8 @@ def write_archive():
         path.name for pattern in ("*.json", "inputs", "node-*") for path in DIRECTORY.glob(pattern)
     ]
     command = ["tar", "--create", "--sort=name", "--numeric-owner", "--use-compress-program=xz -9e"]
+    # A voter writes its reserve of random bytes again.
+    command.append("--exclude=reserve")
     subprocess.run([*command, "--file", OUTPUT, *sorted(names)], cwd=DIRECTORY, check=True)
 
 

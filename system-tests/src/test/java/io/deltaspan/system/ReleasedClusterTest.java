@@ -3,104 +3,33 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
-import io.deltaspan.cli.launcher.TemporaryCluster;
-import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.client.SnapshotLoad;
-import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
 import io.deltaspan.common.Role;
-import io.deltaspan.faults.GraphOracle;
-import io.deltaspan.testing.TestGraph;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Timeout;
 
-/**
- * Upgrades the data directories that commit 68553c8 wrote, and compares every reply with the one
- * that this release gave. docs/testing.md describes the archive; it must never be written again.
- */
-@Timeout(400)
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class ReleasedClusterTest {
-  private static final Path ARCHIVE = Path.of("src/test/resources/released-cluster-68553c8.tar.xz");
-  private static final Path DIRECTORY = Path.of("target/clusters/released").toAbsolutePath();
-
-  /** The content of {@code expected.json}. */
-  record Expected(
-      long writtenAtMillis,
-      List<JsonNode> snapshots,
-      List<JsonNode> jobs,
-      JsonNode tokens,
-      List<Submission> results,
-      List<Submission> deletedJobs,
-      List<String> nightlyCommand,
-      String nightlyJobId,
-      List<Submission> unfinishedJobs) {}
-
-  /** A request of the user ada. The first of {@code reads} is the whole export. */
-  record Submission(String jobId, String kind, JsonNode request, String key, List<Read> reads) {}
-
-  /** A command line, and what it wrote to standard output. */
-  record Read(List<String> arguments, long lineCount, String sha256) {}
-
-  private FileChannel portLock;
-  private TestCluster cluster;
-  private Expected expected;
-  private DeltaspanClient ada;
-
-  @BeforeAll
-  void startCluster() throws IOException, InterruptedException {
-    // The voters' logs contain their ports, so the checkouts of one host take turns.
-    Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "deltaspan-port-9400.lock");
-    portLock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    portLock.lock();
-    TemporaryCluster.deleteRecursively(DIRECTORY);
-    Files.createDirectories(DIRECTORY);
-    Process tar =
-        new ProcessBuilder("tar", "-xJpof", ARCHIVE.toString(), "-C", DIRECTORY.toString())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(tar.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(tar.waitFor()).as(output).isZero();
-    expected = Json.decode(Files.readAllBytes(DIRECTORY.resolve("expected.json")), Expected.class);
-    cluster = new TestCluster(DIRECTORY);
-    assertRefusalWhileReleaseRuns();
-    cluster.startNodes();
-    ada = createClient("ada");
+/** The upgrade from commit 68553c8, which wrote version 1 of every format. */
+class ReleasedClusterTest extends ReleasedClusterChecks {
+  ReleasedClusterTest() {
+    super("68553c8", 9400, 27);
   }
 
-  private void assertRefusalWhileReleaseRuns() throws IOException {
+  /** A node must refuse to start while the release runs. */
+  @Override
+  void checkBeforeUpgrade() throws IOException {
     LocalCluster launcher = cluster.getLauncher();
     LocalNode node = launcher.getNodes().getFirst();
     Map<Path, Object> files = readAttributes(node.getDataDirectory(), "unix:mode,ctime");
@@ -113,138 +42,11 @@ class ReleasedClusterTest {
     assertThat(readAttributes(node.getDataDirectory(), "unix:mode,ctime")).isEqualTo(files);
   }
 
-  private static Map<Path, Object> readAttributes(Path directory, String names) throws IOException {
-    Map<Path, Object> attributes = new TreeMap<>();
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.toList()) {
-        attributes.put(file, Files.readAttributes(file, names));
-      }
-    }
-    return attributes;
-  }
-
-  @AfterAll
-  void stopCluster() throws IOException {
-    if (cluster != null) {
-      cluster.close();
-    }
-    portLock.close();
-  }
-
-  private static DeltaspanClient createClient(String user) {
-    return new DeltaspanClient(ClientConfig.read(DIRECTORY.resolve(user + ".json")));
-  }
-
-  /** Reads a snapshot's input, which has integer ids and weights, and row indexes as edge ids. */
-  private TestGraph readGraph(String name) throws IOException {
-    return TestGraph.fromTriples(
-        ada.getSnapshot(name).directed(),
-        Files.readAllLines(DIRECTORY.resolve("inputs/" + name + ".csv")).stream()
-            .skip(1)
-            .flatMap(line -> Stream.of(line.split(",")).skip(1))
-            .mapToLong(Long::parseLong)
-            .toArray());
-  }
-
-  private Job awaitCompletion(String jobId) {
-    return ada.awaitCompletion(ada.getJob(jobId), ProgressListener.NONE);
-  }
-
-  /** Fields may have been added since the release. */
-  private static void assertFields(JsonNode actual, JsonNode released, String path) {
-    if (released.isObject()) {
-      released.forEachEntry(
-          (name, value) -> assertFields(actual.path(name), value, path + "." + name));
-    } else if (released.isArray()) {
-      assertThat(actual.size()).as(path).isEqualTo(released.size());
-      for (int index = 0; index < released.size(); index++) {
-        assertFields(actual.path(index), released.get(index), path + "[" + index + "]");
-      }
-    } else {
-      assertThat(actual).as(path).isEqualTo(released);
-    }
-  }
-
-  private JsonNode runJson(Object... arguments) {
-    return cluster
-        .run(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray())
-        .decodeJson(JsonNode.class);
-  }
-
-  /** Runs {@code read} on the job {@code jobId}, and expects the release's output. */
-  private void assertRead(Read read, String jobId) throws Exception {
-    Object[] arguments =
-        read.arguments().stream()
-            .map(
-                argument -> argument.startsWith("inputs/") ? DIRECTORY.resolve(argument) : argument)
-            .toArray();
-    arguments[1] = jobId;
-    String output = cluster.run(arguments).requireSuccess().output();
-    byte[] digest =
-        MessageDigest.getInstance("SHA-256").digest(output.getBytes(StandardCharsets.UTF_8));
-    assertThat(new Read(read.arguments(), output.lines().count(), HexFormat.of().formatHex(digest)))
-        .as("%s wrote %.300s", Arrays.toString(arguments), output)
-        .isEqualTo(read);
-  }
-
-  private void assertStoredData() throws Exception {
-    for (JsonNode job : expected.jobs()) {
-      String jobId = job.get("job_id").asText();
-      assertFields(runJson("job", "show", jobId), job, jobId);
-    }
-    for (JsonNode snapshot : expected.snapshots()) {
-      String name = snapshot.get("snapshot").asText();
-      JsonNode released = snapshot.deepCopy();
-      if (name.equals("no-index")) {
-        // Its cancelled index may be built again.
-        released.withObject("").remove(List.of("index_state", "index_job_id", "index_size_bytes"));
-      }
-      assertFields(runJson("snapshot", "show", name), released, name);
-    }
-    assertThat(ada.hasSnapshot("deleted")).isFalse();
-    for (Submission result : expected.results()) {
-      for (Read read : result.reads()) {
-        assertRead(read, result.jobId());
-      }
-    }
-  }
-
-  private void assertTokensAndKeys() {
-    assertFields(runJson("token", "list"), expected.tokens(), "tokens");
-    assertThat(createClient("operator").listTokens()).hasSize(2);
-    assertErrorCode(ErrorCode.FORBIDDEN, ada::listTokens);
-    assertErrorCode(ErrorCode.UNAUTHORIZED, createClient("former")::getIdentity);
-    for (Submission result : expected.results()) {
-      assertThat(ada.submitJob(result.kind(), result.request(), result.key()).jobId())
-          .isEqualTo(result.jobId());
-    }
-    Object[] nightlyCommand =
-        Stream.concat(
-                expected.nightlyCommand().stream(),
-                Stream.of("--json", "--config=" + DIRECTORY.resolve("ada.json")))
-            .toArray();
-    assertThat(CommandResult.runCommand(nightlyCommand).decodeJson(Job.class).jobId())
-        .isEqualTo(expected.nightlyJobId());
-  }
-
-  private static void assertErrorCode(ErrorCode code, Runnable request) {
-    assertThatThrownBy(request::run)
-        .isInstanceOfSatisfying(
-            DeltaspanException.class, failure -> assertThat(failure.getCode()).isEqualTo(code));
-  }
-
-  @Test
-  @Order(1)
-  void readsWhatTheReleaseStored() throws Exception {
-    assertThat(expected.results()).hasSize(27);
-    assertStoredData();
-  }
-
   @Test
   @Order(1)
   void acceptsSnapshotWithoutFingerprintOnlyOnRequest() {
     LoadOptions options = new LoadOptions("roads", ada.getSnapshot("roads").directed());
-    List<Path> files = List.of(DIRECTORY.resolve("inputs/roads.csv"));
+    List<Path> files = List.of(directory.resolve("inputs/roads.csv"));
     try (SnapshotLoad load =
         new DeltaspanClient(cluster.getClientConfig(), Duration.ofMinutes(1), "root")
             .prepareLoad(files, false, options, ProgressListener.NONE)) {
@@ -252,81 +54,6 @@ class ReleasedClusterTest {
           .hasMessageContaining("--allow-missing-fingerprint");
       assertThat(load.createIfAbsent(true)).isFalse();
     }
-  }
-
-  @Test
-  @Order(2)
-  void keepsTokensAndIdempotencyKeys() {
-    assertTokensAndKeys();
-    // The key of a deleted job is refused for seven days, and is free after them.
-    Duration age = Duration.ofMillis(System.currentTimeMillis() - expected.writtenAtMillis());
-    for (Submission deleted : expected.deletedJobs()) {
-      assertErrorCode(ErrorCode.NOT_FOUND, () -> ada.getJob(deleted.jobId()));
-      if (age.toHours() < 7 * 24 - 1) {
-        assertErrorCode(
-            ErrorCode.CONFLICT,
-            () -> ada.submitJob(deleted.kind(), deleted.request(), deleted.key()));
-      } else if (age.toHours() > 7 * 24) {
-        assertThat(ada.submitJob(deleted.kind(), deleted.request(), deleted.key()).jobId())
-            .isNotEqualTo(deleted.jobId());
-      }
-    }
-  }
-
-  @Test
-  @Order(3)
-  void finishesUnfinishedJobs() throws IOException {
-    Submission search = expected.unfinishedJobs().get(0);
-    List<String> sources = List.of(Json.fromTree(search.request().get("sources"), String[].class));
-    GraphOracle oracle = new GraphOracle(readGraph("roads"));
-    Job job = awaitCompletion(search.jobId());
-    assertThat(job.summary()).isEqualTo(oracle.computeSummary(sources));
-    // The release wrote the first wave, and this build the last.
-    List<String> lines = oracle.listExportLines(List.of(sources.getFirst(), sources.getLast()));
-    OracleAssertions.assertRows(
-        cluster.exportLines(job, "--source", sources.getFirst(), "--source", sources.getLast()),
-        lines.getFirst(),
-        lines.subList(1, lines.size()));
-
-    OracleAssertions.assertForest(
-        cluster, awaitCompletion(expected.unfinishedJobs().get(1).jobId()), readGraph("one-way"));
-    awaitCompletion(expected.unfinishedJobs().get(2).jobId());
-    // Both snapshots were generated with the same seed.
-    assertThat(cluster.runJob("mst", "unfinished").summary())
-        .isEqualTo(cluster.runJob("mst", "no-index").summary());
-  }
-
-  @Test
-  @Order(4)
-  void runsNewJobsOnOldSnapshots() throws Exception {
-    for (Submission result : expected.results()) {
-      Job job = ada.submitJob(result.kind(), result.request(), "again-" + result.key());
-      assertRead(result.reads().getFirst(), awaitCompletion(job.jobId()).jobId());
-    }
-    assertThat(cluster.runJob("verify", expected.nightlyJobId()).summary().valid()).isTrue();
-    runDepots("one-way", 70);
-    runDepots("social", 70);
-    OracleAssertions.assertForest(cluster, cluster.runJob("mst", "roads"), readGraph("roads"));
-  }
-
-  @Test
-  @Order(8)
-  void derivesFromAnOldSnapshot() throws IOException {
-    DerivedSnapshotTest.ChangedGraph changed =
-        new DerivedSnapshotTest.ChangedGraph(readGraph("roads"), 1);
-    changed.assertResults(cluster, changed.deriveSnapshot(cluster, "roads", 2));
-  }
-
-  private void runDepots(String name, int depotCount) throws IOException {
-    TestGraph graph = readGraph(name);
-    List<String> depots =
-        Arrays.stream(graph.drawVertexIds(depotCount, new SplittableRandom(depotCount)))
-            .distinct()
-            .mapToObj(Long::toString)
-            .toList();
-    Path depotsFile = cluster.writeFile(String.join("\n", depots));
-    OracleAssertions.assertDistances(
-        cluster, cluster.runJob("sssp", name, "--sources-file", depotsFile), graph, depots);
   }
 
   /** The release kept only the hash of a revoked token. This test changes the list of jobs. */
@@ -340,45 +67,9 @@ class ReleasedClusterTest {
             .findFirst()
             .orElseThrow();
     cluster
-        .run("token", "create", "former", "--output", DIRECTORY.resolve("successor.json"))
+        .run("token", "create", "former", "--output", directory.resolve("successor.json"))
         .requireSuccess();
     assertErrorCode(ErrorCode.FORBIDDEN, () -> createClient("successor").deleteJob(job.jobId()));
     assertThat(ada.getJob(job.jobId()).user()).isEqualTo("former~revoked");
-  }
-
-  /** After the repair, every part must survive the loss of two more of its released holders. */
-  @Test
-  @Order(5)
-  void repairsLostMachineAndRestarts() throws Exception {
-    List<LocalNode> nodes = cluster.getLauncher().getNodes();
-    nodes.getFirst().kill();
-    TemporaryCluster.deleteRecursively(nodes.getFirst().getDataDirectory());
-    cluster.run("cluster", "wait", "--timeout=3m", "--machine=machine-1").requireSuccess();
-    cluster
-        .run("cluster", "wait", "--timeout=1s", "--machine=machine-0")
-        .requireFailure(1, "'machine-0' is down");
-    assertThat(cluster.getStatus().nodes())
-        .filteredOn(node -> node.state().equals("up"))
-        .extracting(ClusterStatus.Node::machine)
-        .hasSize(5);
-
-    cluster.getLauncher().stop();
-    for (LocalNode node : nodes.subList(1, nodes.size())) {
-      assertThat(readAttributes(node.getDataDirectory(), "posix:permissions"))
-          .allSatisfy(
-              (file, mode) ->
-                  assertThat(mode).as("%s", file).asString().doesNotContain("GROUP", "OTHERS"));
-      assertThat(node.getDataDirectory().resolve("node.json"))
-          .content()
-          .as("68553c8 stops at a later version")
-          .doesNotContain("\"version\":1,");
-    }
-    nodes
-        .subList(1, 3)
-        .forEach(node -> TemporaryCluster.deleteRecursively(node.getDataDirectory()));
-    cluster.startNodes();
-    assertStoredData();
-    assertTokensAndKeys();
-    runDepots("roads", 20);
   }
 }
