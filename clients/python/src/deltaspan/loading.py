@@ -136,13 +136,13 @@ class Load:
         self.client.wait_for_job(self.session.submit_job("load", {**self.body, "files": files}))
 
     def _upload_and_run(self) -> None:
-        """Copies slow a load down, so chunks are replicated only after some were lost."""
+        """Input whose copies are all lost is uploaded again."""
         files = self._files
         for attempt in range(1, _MAX_LOAD_ATTEMPTS + 1):
             nodes = self.client.get_cluster_status().nodes
             addresses = [node.http_address for node in nodes if node.state == "up"]
             try:
-                self._run_job(upload_files(self.session, files, addresses, attempt > 1))
+                self._run_job(upload_files(self.session, files, addresses))
                 return
             except InputLostError as error:
                 if attempt == _MAX_LOAD_ATTEMPTS:

@@ -17,9 +17,9 @@ _WINDOW_SIZE = 1024
 
 
 def upload_files(
-    session: Session, files: Sequence[InputFile], addresses: Sequence[str], replicated: bool
+    session: Session, files: Sequence[InputFile], addresses: Sequence[str]
 ) -> list[dict[str, Any]]:
-    """Return the ``files`` of a load request. Unless ``replicated``, a chunk has one copy."""
+    """Return the ``files`` of a load request."""
     # Otherwise earlier failures could divert every chunk to a node that the load leaves out.
     session.transport.forget_failures()
     total_bytes = sum(file.status.st_size for file in files)
@@ -35,7 +35,7 @@ def upload_files(
         file_index, start = ranges[chunk_index]
         request = Request(
             "POST",
-            "/v1/uploads" if replicated else "/v1/uploads?copies=1",
+            "/v1/uploads",
             files[file_index].read_range(start, chunk_bytes),
             {"Content-Type": "application/octet-stream"},
         )

@@ -11,6 +11,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.control.protocol.UploadProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +65,9 @@ public interface ControlPlane {
 
   /** Returns the artifacts in the order of {@code artifactIds}. */
   List<ArtifactRecord> getArtifacts(List<Long> artifactIds);
+
+  /** Returns the addresses of the live nodes that have listed {@code chunk}; not linearizable. */
+  List<String> locateUpload(UploadProtocol.Chunk chunk);
 
   ClusterView getClusterView();
 

@@ -1,9 +1,12 @@
 package io.deltaspan.control;
 
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
+import io.deltaspan.control.protocol.UploadProtocol;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives jobs their meaning: it plans their stages, and runs this node's share of each. */
@@ -54,6 +57,11 @@ public interface StepDriver {
   /** Returns the expected size of one copy of what the unfinished {@code job} has yet to write. */
   default long estimateRemainingBytes(JobRecord job) {
     return job.request().diskBytes();
+  }
+
+  /** Returns the uploaded chunks that {@code request} reads, which the leader keeps replicated. */
+  default List<UploadProtocol.Chunk> listUploads(JobRequest request) {
+    return List.of();
   }
 
   /** Returns the few bytes that a list of jobs needs of {@code job}'s details. */

@@ -117,12 +117,6 @@ class FaultToleranceTest {
     waitUntil("the worker is up", () -> countUpNodes() == 4);
     gate.openGate();
     assertThat(cluster.awaitJob(load).state()).isEqualTo(JobState.COMPLETE);
-
-    cluster.killNode(worker);
-    waitUntil("the worker is down", () -> countUpNodes() == 3);
-    JobRecord failed = cluster.runJob(createLoad("sea", null));
-    assertThat(failed.failure().code()).isEqualTo(ErrorCode.INPUT_LOST);
-    assertThat(failed.attemptCount()).isEqualTo(1);
   }
 
   @Test

@@ -32,7 +32,6 @@ import io.deltaspan.server.query.SnapshotExporter;
 import io.deltaspan.server.query.VertexResolver;
 import io.deltaspan.server.step.LoadInputs;
 import io.deltaspan.server.step.NodeStepDriver;
-import io.deltaspan.server.upload.UploadCleaner;
 import io.deltaspan.server.upload.UploadService;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobStore;
@@ -67,7 +66,6 @@ public final class NodeServer implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
-  private final CompletableFuture<NodeStepDriver> stepDriver = new CompletableFuture<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("timer").daemon().factory());
@@ -111,14 +109,15 @@ public final class NodeServer implements AutoCloseable {
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
     LoadInputs inputs =
         new LoadInputs(
-            new UploadService(new UploadStore(directory.resolve("uploads")), endpoint),
-            new ImportDirectories(config.importDirectories()),
-            new UploadCleaner(stepDriver, controlPlane)::scheduleDeletion);
+            new UploadService(
+                new UploadStore(directory.resolve("uploads")),
+                endpoint,
+                chunk -> controlPlane.join().locateUpload(chunk)),
+            new ImportDirectories(config.importDirectories()));
     resources.push(timer::shutdownNow);
     CredentialsScrubber credentialsScrubber =
         new CredentialsScrubber(config.credentialsFile(), credentials);
     var _ = timer.scheduleWithFixedDelay(credentialsScrubber::scrubFile, 2, 2, TimeUnit.SECONDS);
-    scheduleHourly(inputs.uploads().getStore()::deleteExpiredChunks);
     ControlNode.Settings settings =
         new ControlNode.Settings(
             directory,
@@ -130,8 +129,8 @@ public final class NodeServer implements AutoCloseable {
             config.processorCount(),
             config.memoryBytes(),
             config.faultTolerance());
-    stepDriver.complete(
-        new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs, executor));
+    NodeStepDriver stepDriver =
+        new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs, executor);
     ControlNode node =
         closeOnShutdown(
             ControlNode.start(
@@ -139,7 +138,7 @@ public final class NodeServer implements AutoCloseable {
                 endpoint,
                 store,
                 blobs,
-                stepDriver.join(),
+                stepDriver,
                 executor,
                 dataDirectory::provideSpace));
     controlPlane.complete(node.getControlPlane());

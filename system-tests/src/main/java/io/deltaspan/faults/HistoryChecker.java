@@ -307,10 +307,7 @@ final class HistoryChecker {
             Promise.P2,
             "no submission returned job " + job.jobId(),
             event);
-        boolean failed =
-            job.error() != null
-                && job.state().equals("failed")
-                && job.error().code() != ErrorCode.INPUT_LOST;
+        boolean failed = job.error() != null && job.state().equals("failed");
         checkPromise(
             isQuery || !failed,
             Promise.P2,

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.StringJoiner;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -28,12 +27,8 @@ final class ChunkUploader {
     this.transport = transport;
   }
 
-  /** Uploads {@code inputs}; unless {@code replicated}, the nodes keep one copy of each chunk. */
   List<LoadRequest.InputFile> uploadFiles(
-      List<InputSource> inputs,
-      List<String> nodeAddresses,
-      boolean replicated,
-      ProgressListener listener) {
+      List<InputSource> inputs, List<String> nodeAddresses, ProgressListener listener) {
     // Otherwise earlier failures could divert every chunk to a node that the load leaves out.
     transport.forgetFailures(nodeAddresses);
     long totalBytes = inputs.stream().mapToLong(InputSource::getSizeBytes).sum();
@@ -55,9 +50,7 @@ final class ChunkUploader {
               executor.submit(
                   () ->
                       transport.send(
-                          createUploadCall(input, first, end, replicated),
-                          nodeAddresses,
-                          rotation)));
+                          createUploadCall(input, first, end), nodeAddresses, rotation)));
           start = end;
         }
         uploadsByFile.add(uploads);
@@ -81,8 +74,8 @@ final class ChunkUploader {
     }
   }
 
-  private static HttpCall<UploadedChunk> createUploadCall(
-      InputSource input, long start, long end, boolean replicated) throws IOException {
+  private static HttpCall<UploadedChunk> createUploadCall(InputSource input, long start, long end)
+      throws IOException {
     // The sample spares most other files a second reading.
     byte[] packed =
         packRange(input, start, Math.min(end, start + SAMPLE_BYTES)).isEmpty()
@@ -96,16 +89,9 @@ final class ChunkUploader {
             packed == null
                 ? output -> input.copyRange(start, end, output)
                 : output -> output.write(packed));
-    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
-    if (!replicated) {
-      query.add("copies=1");
-    }
-    if (packed != null) {
-      query.add("unpacked_bytes=" + (end - start));
-    }
     return new HttpCall<>(
         "POST",
-        "/v1/uploads" + query,
+        packed == null ? "/v1/uploads" : "/v1/uploads?unpacked_bytes=" + (end - start),
         body,
         null,
         HttpCall.DATA_TIMEOUT,

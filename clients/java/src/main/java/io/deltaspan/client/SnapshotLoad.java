@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One load of local or imported files. It keeps the copies of pipes until it is closed. */
 public final class SnapshotLoad implements AutoCloseable {
-  /**
-   * A queued load loses its input whenever a holder fails, so it gets as many attempts as a step.
-   */
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   /** The files of a load, or those of one change of a derivation. */
@@ -51,10 +48,7 @@ public final class SnapshotLoad implements AutoCloseable {
     this.listener = listener;
   }
 
-  /**
-   * Returns the complete load job. Input that is lost with a node is uploaded again, and only then
-   * replicated, since copies slow a load down.
-   */
+  /** Returns the complete load job. Input whose copies are all lost is uploaded again. */
   public Job createSnapshot() {
     if (isServerSide) {
       return runJob(listImports());
@@ -71,7 +65,7 @@ public final class SnapshotLoad implements AutoCloseable {
       try {
         List<LoadRequest.InputFile> files =
             new ChunkUploader(transport)
-                .uploadFiles(openInputs(), listServingAddresses(), attempt > 1, listener);
+                .uploadFiles(openInputs(), listServingAddresses(), listener);
         return runJob(
             IntStream.range(0, files.size())
                 .mapToObj(index -> files.get(index).withChange(changes.get(index)))

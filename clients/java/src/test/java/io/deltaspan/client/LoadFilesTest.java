@@ -147,7 +147,7 @@ class LoadFilesTest {
     LoadRequest.InputFile file =
         loadFiles(Files.writeString(directory.resolve("edges.csv"), createRows())).getFirst();
     assertThat(submissions).hasSize(13);
-    assertThat(uploadQueries).startsWith("copies=1").endsWith("");
+    assertThat(uploadQueries).containsOnly("");
     assertThat(file.chunks())
         .doesNotContainAnyElementsOf(submissions.getFirst().files().getFirst().chunks());
     assertThat(joinChunks(file)).isEqualTo(createRows());

@@ -20,6 +20,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
@@ -143,6 +144,11 @@ public final class RemoteControlPlane implements ControlPlane {
   public List<ArtifactRecord> getArtifacts(List<Long> artifactIds) {
     return List.of(
         leader.callLeader(LeaderProtocol.GET_ARTIFACTS, artifactIds.toArray(Long[]::new)));
+  }
+
+  @Override
+  public List<String> locateUpload(UploadProtocol.Chunk chunk) {
+    return List.of(leader.callLeader(LeaderProtocol.LOCATE_UPLOAD, chunk));
   }
 
   @Override

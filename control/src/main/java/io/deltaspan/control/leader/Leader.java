@@ -15,9 +15,11 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.UploadProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class Leader implements AutoCloseable {
   private final List<NodeFault> inheritedFaults;
   private final InventoryCollector inventories;
   private final Reconciler reconciler;
+  private final UploadReconciler uploads;
   private final StepPlanner planner;
   private final Scheduler scheduler;
   private final JobReader jobReader;
@@ -53,6 +56,7 @@ final class Leader implements AutoCloseable {
     reconciler = new Reconciler(context, membership, inventories, fences);
     ArtifactPublisher publisher =
         new ArtifactPublisher(context, node.blobs(), inventories, reconciler);
+    uploads = new UploadReconciler(context, membership, node.driver());
     planner = new StepPlanner(catalog, membership, inventories);
     scheduler =
         new Scheduler(
@@ -60,6 +64,7 @@ final class Leader implements AutoCloseable {
                 context,
                 membership,
                 reconciler,
+                uploads,
                 publisher,
                 fences,
                 health,
@@ -84,7 +89,9 @@ final class Leader implements AutoCloseable {
               ready = true;
               context.changes().notifyChange();
               new VoterManager(context, membership).start();
-              reconciler.start(scheduler::isParticipant);
+              uploads.start();
+              reconciler.start(
+                  nodeId -> scheduler.isParticipant(nodeId) || uploads.needsNode(nodeId));
               if (awaitResumption()) {
                 scheduler.start();
                 detailMover.start();
@@ -129,9 +136,28 @@ final class Leader implements AutoCloseable {
     if (answer != null) {
       return answer;
     }
-    return new LeaderProtocol.Submission(
-        Json.fromTree(context.commitCommand(new Command.SubmitJob(request)), JobStatus.class),
-        null);
+    try {
+      return new LeaderProtocol.Submission(
+          uploads.commitWithCopies(
+              request,
+              () ->
+                  Json.fromTree(
+                      context.commitCommand(new Command.SubmitJob(request)), JobStatus.class)),
+          null);
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() != ErrorCode.INPUT_LOST) {
+        throw failure;
+      }
+      // The job of an earlier try may have ended meanwhile, and released its uploads.
+      context.confirmLeadership();
+      return Objects.requireNonNullElseGet(
+          answerWithoutCommit(request),
+          () -> new LeaderProtocol.Submission(null, JobRecord.Failure.fromThrowable(failure)));
+    }
+  }
+
+  String[] locateUpload(UploadProtocol.Chunk chunk) {
+    return uploads.locateChunk(chunk).toArray(String[]::new);
   }
 
   JsonNode commitCommand(Command command) {
@@ -176,7 +202,7 @@ final class Leader implements AutoCloseable {
                 voterAddresses,
                 context.endpoint().getAddress(),
                 settings.countReplicas(),
-                reconciler.countParts(members),
+                reconciler.countParts(members).add(uploads.countChunks(members)),
                 Admission.findWriteRefusal(settings, members.values()).orElse(null)));
   }
 

@@ -88,14 +88,15 @@ final class Reconciler {
     this.fences = fences;
   }
 
-  void start(IntPredicate isParticipant) {
+  /** A draining node stays so while {@code isInUse} holds for its id. */
+  void start(IntPredicate isInUse) {
     context
         .tasks()
         .startLoop(
             "reconciler",
             finishes,
             context.timings().probeInterval(),
-            () -> reconcileGroups(isParticipant));
+            () -> reconcileGroups(isInUse));
   }
 
   /** Returns the new holders of those groups of a table that are moving. */
@@ -137,7 +138,7 @@ final class Reconciler {
         });
   }
 
-  private void reconcileGroups(IntPredicate isParticipant) {
+  private void reconcileGroups(IntPredicate isInUse) {
     if (!inDoubt.isEmpty()) {
       // Once a later entry is applied, the one in doubt has been applied or never will be.
       commitMoves(List.of());
@@ -155,7 +156,7 @@ final class Reconciler {
     }
     if (queue.isEmpty()) {
       deleteSurplus();
-      finishDrains(isParticipant);
+      finishDrains(isInUse);
     }
   }
 
@@ -336,11 +337,11 @@ final class Reconciler {
     }
   }
 
-  private void finishDrains(IntPredicate isParticipant) {
+  private void finishDrains(IntPredicate isInUse) {
     for (NodeEntry node : context.catalog().listNodes()) {
       if (node.lifecycle() == NodeEntry.Lifecycle.DRAINING
           && changedIds.isEmpty()
-          && !isParticipant.test(node.id())
+          && !isInUse.test(node.id())
           && !context.log().getVoterAddresses().contains(node.getAddress())
           && !context.catalog().getPlacements().hasCopyOn(node.id())
           && !mayHoldLastCopy(node.id())) {

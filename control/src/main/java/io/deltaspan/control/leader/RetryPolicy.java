@@ -48,6 +48,11 @@ final class RetryPolicy {
     return exclusive;
   }
 
+  /** Returns whether an attempt has found no copy of an uploaded chunk. */
+  boolean hasMissedInput() {
+    return inputLossCount > 0;
+  }
+
   /** Returns the job's failure if {@code attemptCount} attempts are too many. */
   Optional<JobRecord.Failure> checkAttemptCount(int attemptCount) {
     return attemptCount < MAX_ATTEMPTS
@@ -86,7 +91,7 @@ final class RetryPolicy {
 
   /** Records a failed attempt; returns the job's failure if there is to be no other attempt. */
   Optional<JobRecord.Failure> recordFailure(
-      JobRecord.Failure failure, StepAttempt attempt, boolean sharedMemory, boolean missedInput) {
+      JobRecord.Failure failure, StepAttempt attempt, boolean sharedMemory) {
     lastFailure = failure;
     int delayedCount = ++failureCount - IMMEDIATE_RETRIES;
     if (delayedCount > 0 || failure.code() == ErrorCode.DATA_LOST) {
@@ -98,7 +103,7 @@ final class RetryPolicy {
           case UNAVAILABLE -> !attempt.hasStalled() || ++stallCount < MAX_STALLS;
           case DATA_LOST ->
               attempt.getPlan().hasAbsentHolders() || ++dataLossCount < MAX_DATA_LOSSES;
-          case INPUT_LOST -> missedInput && ++inputLossCount < MAX_INPUT_LOSSES;
+          case INPUT_LOST -> ++inputLossCount < MAX_INPUT_LOSSES;
           case INSUFFICIENT_CAPACITY -> sharedMemory;
           default -> false;
         };

@@ -244,13 +244,23 @@ final class Scheduler {
       if (diskShortage.isPresent()) {
         throw diskShortage.get();
       }
+      // Only a failed attempt shows that no checkpoint has replaced the uploads.
+      Optional<DeltaspanException> inputLoss =
+          task.retryPolicy.hasMissedInput()
+              ? services.uploads().findLoss(job.jobId())
+              : Optional.empty();
+      if (inputLoss.isPresent()) {
+        throw inputLoss.get();
+      }
       StepPlanner.Plan plan = services.planner().planStep(job);
       task.retryPolicy.recordUnblocked();
       return plan;
     } catch (DeltaspanException reason) {
       // With every node up, only a surplus copy or a deletion under way can still help.
       boolean isPermanent =
-          (reason.getCode() == ErrorCode.DATA_LOST || diskShortage.isPresent())
+          (reason.getCode() == ErrorCode.DATA_LOST
+                  || reason.getCode() == ErrorCode.INPUT_LOST
+                  || diskShortage.isPresent())
               && members.stream()
                   .allMatch(
                       member ->
@@ -354,13 +364,8 @@ final class Scheduler {
       LOG.info(
           "an attempt of {} ended with {}: {}", job.jobId(), failure.code(), failure.message());
       task.restartCause = abbreviateFailure(failure).message();
-      boolean missedInput =
-          failure.code() == ErrorCode.INPUT_LOST
-              && services.planner().mayHaveMissedInput(job, attempt.getPlan());
       task.failure =
-          task.retryPolicy
-              .recordFailure(failure, attempt, task.memoryShare < 1, missedInput)
-              .orElse(null);
+          task.retryPolicy.recordFailure(failure, attempt, task.memoryShare < 1).orElse(null);
     }
   }
 

@@ -34,6 +34,7 @@ final class StepAttempt {
       LeaderContext context,
       Membership membership,
       Reconciler reconciler,
+      UploadReconciler uploads,
       ArtifactPublisher publisher,
       AttemptFences fences,
       HealthMonitor health,

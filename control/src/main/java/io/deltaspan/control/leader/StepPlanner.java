@@ -88,24 +88,6 @@ final class StepPlanner {
     return new Plan(participants, readableNodes, hasAbsentHolders);
   }
 
-  /**
-   * Returns whether uploads that an attempt with {@code plan} did not find may be on a node that it
-   * left out: one has returned since, or they are enough to hold all copies of a chunk.
-   */
-  boolean mayHaveMissedInput(JobRecord job, Plan plan) {
-    Set<Integer> readableIds = getIds(plan.readableNodes());
-    long absentCount =
-        membership.getMembers().values().stream()
-            .filter(member -> member.entry().isActive() && !readableIds.contains(member.getId()))
-            .count();
-    try {
-      return absentCount >= catalog.getSettings().countReplicas()
-          || !readableIds.containsAll(getIds(planStep(job).readableNodes()));
-    } catch (DeltaspanException _) {
-      return false;
-    }
-  }
-
   /** Returns whether a new step of {@code request} would leave out {@code member}. */
   boolean isAvoidable(JobRequest request, Member member) {
     try {

@@ -82,6 +82,9 @@ public final class LeaderProtocol {
   public static final RpcMethod<Boolean, NodeRecord[]> LIST_NODES =
       RpcMethod.forJson("control.list_nodes", Boolean.class, NodeRecord[].class);
 
+  public static final RpcMethod<UploadProtocol.Chunk, String[]> LOCATE_UPLOAD =
+      RpcMethod.forJson("control.locate_upload", UploadProtocol.Chunk.class, String[].class);
+
   public static final int TOMBSTONE_PAGE_SIZE = 8192;
 
   /**

@@ -2,23 +2,23 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.SpillStore;
+import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,17 +27,16 @@ import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Holds uploaded chunks until a load has used them. They are not synced, because the client can
- * upload them again. A file is a sequence of blocks, each followed by its CRC-32C. Thread-safe.
+ * Holds uploaded chunks until the leader deletes them. A file is a sequence of blocks, each
+ * followed by its CRC-32C. Thread-safe.
  */
 public final class UploadStore {
-  private static final Logger LOG = LoggerFactory.getLogger(UploadStore.class);
+  /** A chunk's file; it has {@code expired} if nothing has read it for the store's expiry. */
+  public record StoredChunk(String chunkId, int sizeBytes, boolean expired) {}
+
   private static final Duration DEFAULT_EXPIRY = Duration.ofHours(6);
-  private static final Duration MAX_EXPIRY_CHECK_INTERVAL = Duration.ofMinutes(1);
   private static final Pattern CHUNK_ID = Pattern.compile("[0-9a-f]{32}");
   private static final int BLOCK_BYTES = 64 << 10;
 
@@ -51,7 +50,6 @@ public final class UploadStore {
 
   private final Duration expiry;
   private final AtomicLong usedBytes = new AtomicLong();
-  private Instant nextExpiryCheck = Instant.MIN;
 
   /** Opens a store that may fill half of the space that other files leave at each upload. */
   public UploadStore(Path directory) {
@@ -62,7 +60,7 @@ public final class UploadStore {
     this(directory, storedBytes -> (storedBytes + freeBytes.getAsLong()) / 2, DEFAULT_EXPIRY);
   }
 
-  /** Opens a store whose chunks are deleted when unused for {@code expiry}. */
+  /** Opens a store whose chunks expire when unused for {@code expiry}. */
   public UploadStore(Path directory, long capacityBytes, Duration expiry) {
     this(directory, _ -> capacityBytes, expiry);
   }
@@ -72,10 +70,10 @@ public final class UploadStore {
     this.capacity = capacity;
     this.expiry = expiry;
     try {
-      Files.createDirectories(directory);
+      DurableFiles.createDirectories(directory);
       for (Path file : listFiles(directory)) {
         if (isChunk(file)) {
-          usedBytes.addAndGet(Files.size(file) + FILE_OVERHEAD_BYTES);
+          usedBytes.addAndGet(getChargedBytes(file));
         } else if (file.toString().endsWith(".tmp")) {
           Files.delete(file);
         }
@@ -87,10 +85,12 @@ public final class UploadStore {
 
   /** Opens a store for a load's temporary data, on the disk of the uploads. */
   public SpillStore openSpillStore() {
+    restoreDirectory();
     return new SpillStore(directory);
   }
 
   public long getFreeBytes() {
+    restoreDirectory();
     return directory.toFile().getUsableSpace();
   }
 
@@ -100,15 +100,25 @@ public final class UploadStore {
 
   /** Stores all of {@code content} on this node, {@code nodeId}. Throws TOO_LARGE or BUSY. */
   public UploadedChunk storeChunk(InputStream content, String chunkId, int nodeId) {
+    return writeChunk(content, chunkId, nodeId, false);
+  }
+
+  /** Like {@link #storeChunk}, but the chunk survives a power loss. */
+  public UploadedChunk storeDurableChunk(InputStream content, String chunkId, int nodeId) {
+    return writeChunk(content, chunkId, nodeId, true);
+  }
+
+  private UploadedChunk writeChunk(InputStream content, String chunkId, int nodeId, boolean syncs) {
     validateChunkId(chunkId);
-    deleteExpiredChunks();
-    Path temporary = directory.resolve(chunkId + ".tmp");
+    restoreDirectory();
+    // A late copy and its repetition may run at once.
+    Path temporary = directory.resolve(createChunkId() + ".tmp");
     long chargedBytes = 0;
     int sizeBytes = 0;
     // Once per chunk: this takes a system call, and storing blocks leaves the capacity unchanged.
     long capacityBytes = capacity.applyAsLong(usedBytes.get());
     try {
-      try (OutputStream output = Files.newOutputStream(temporary)) {
+      try (FileOutputStream output = new FileOutputStream(temporary.toFile())) {
         chargedBytes += reserveBytes(FILE_OVERHEAD_BYTES, capacityBytes);
         byte[] block = new byte[BLOCK_BYTES + Integer.BYTES];
         for (int length; (length = content.readNBytes(block, 0, BLOCK_BYTES)) > 0; ) {
@@ -122,9 +132,17 @@ public final class UploadStore {
           output.write(block, 0, length + Integer.BYTES);
           sizeBytes += length;
         }
+        if (syncs) {
+          output.getFD().sync();
+        }
       }
-      Files.move(temporary, directory.resolve(chunkId), StandardCopyOption.ATOMIC_MOVE);
-      chargedBytes = 0;
+      Path file = directory.resolve(chunkId);
+      long replacedBytes = file.toFile().exists() ? getChargedBytes(file) : 0;
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      chargedBytes = replacedBytes;
+      if (syncs) {
+        DurableFiles.syncDirectory(directory);
+      }
       return new UploadedChunk(chunkId, List.of(nodeId), sizeBytes);
     } catch (IOException e) {
       throw new DeltaspanException(
@@ -136,13 +154,15 @@ public final class UploadStore {
   }
 
   /**
-   * Fills {@code target} with verified bytes, and postpones the chunk's expiry. Throws INPUT_LOST.
+   * Fills {@code target} with verified bytes, and postpones the chunk's expiry. Throws INPUT_LOST,
+   * and deletes a damaged chunk so that it is replaced.
    */
   public void readFully(UploadedChunk chunk, int offset, ByteBuffer target) {
     validateChunkId(chunk.chunkId());
     Path path = directory.resolve(chunk.chunkId());
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
+      // A disk that has become read-only still serves its chunks.
+      var _ = path.toFile().setLastModified(System.currentTimeMillis());
       if (file.length() != getFileOffset(chunk.sizeBytes())) {
         throw createLostError(chunk, "does not have " + chunk.sizeBytes() + " bytes");
       }
@@ -154,6 +174,7 @@ public final class UploadStore {
         file.readFully(block, 0, length + Integer.BYTES);
         if (ByteBuffer.wrap(block).getInt(length)
             != computeChecksum(chunk.chunkId(), start, block, length)) {
+          deleteChunkFile(path);
           throw createLostError(chunk, "is damaged");
         }
         int count = Math.min(target.remaining(), start + length - position);
@@ -166,27 +187,42 @@ public final class UploadStore {
   }
 
   /** Deletes the chunks that this store holds out of {@code chunkIds}. */
-  public synchronized void deleteChunks(Collection<String> chunkIds) {
+  public void deleteChunks(Collection<String> chunkIds) {
     chunkIds.forEach(UploadStore::validateChunkId);
     chunkIds.forEach(chunkId -> deleteChunkFile(directory.resolve(chunkId)));
   }
 
-  /** Deletes abandoned chunks. A call soon after the last one does nothing. */
-  public synchronized void deleteExpiredChunks() {
-    Instant now = Instant.now();
-    if (now.isBefore(nextExpiryCheck)) {
-      return;
-    }
-    nextExpiryCheck = now.plus(Collections.min(List.of(expiry, MAX_EXPIRY_CHECK_INTERVAL)));
+  public List<StoredChunk> listChunks() {
+    restoreDirectory();
+    long expiredMillis = System.currentTimeMillis() - expiry.toMillis();
+    List<StoredChunk> chunks = new ArrayList<>();
     try {
-      for (Path file : listFiles(directory)) {
-        if (isChunk(file)
-            && Files.getLastModifiedTime(file).toInstant().plus(expiry).isBefore(now)) {
-          deleteChunkFile(file);
+      for (Path path : listFiles(directory)) {
+        File file = path.toFile();
+        long fileBytes = file.length();
+        long modifiedMillis = file.lastModified();
+        if (isChunk(path) && file.exists()) {
+          long blockCount = Math.ceilDiv(fileBytes, BLOCK_BYTES + Integer.BYTES);
+          int sizeBytes = (int) (fileBytes - Integer.BYTES * blockCount);
+          chunks.add(new StoredChunk(file.getName(), sizeBytes, modifiedMillis < expiredMillis));
         }
       }
     } catch (IOException | UncheckedIOException e) {
-      LOG.warn("cannot delete expired uploads in {}; the next check tries again", directory, e);
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, "cannot list " + directory + ": " + e, e);
+    }
+    return chunks;
+  }
+
+  /** Creates the directory again if another program has deleted it. */
+  private void restoreDirectory() {
+    if (Files.notExists(directory)) {
+      try {
+        DurableFiles.createDirectories(directory);
+        usedBytes.set(0);
+      } catch (IOException e) {
+        throw new DeltaspanException(
+            ErrorCode.UNAVAILABLE, "cannot create " + directory + ": " + e, e);
+      }
     }
   }
 
@@ -219,10 +255,14 @@ public final class UploadStore {
   }
 
   private void deleteChunkFile(Path file) {
-    long sizeBytes = file.toFile().length();
+    long chargedBytes = getChargedBytes(file);
     if (file.toFile().delete()) {
-      usedBytes.addAndGet(-sizeBytes - FILE_OVERHEAD_BYTES);
+      usedBytes.addAndGet(-chargedBytes);
     }
+  }
+
+  private static long getChargedBytes(Path file) {
+    return file.toFile().length() + FILE_OVERHEAD_BYTES;
   }
 
   private static boolean isChunk(Path file) {

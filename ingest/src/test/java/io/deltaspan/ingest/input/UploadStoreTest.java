@@ -44,6 +44,7 @@ class UploadStoreTest {
     stored[150_000] ^= 1;
     Files.write(file, stored);
     assertFailsWith(ErrorCode.INPUT_LOST, () -> readChunk(store, chunk));
+    assertThat(store.listChunks()).isEmpty();
     store.deleteChunks(List.of(chunk.chunkId()));
     assertFailsWith(ErrorCode.INPUT_LOST, () -> readChunk(store, chunk));
   }
@@ -97,14 +98,21 @@ class UploadStoreTest {
   }
 
   @Test
-  void deletesOnlyExpiredChunks() {
-    UploadedChunk abandoned = storeZeros(new UploadStore(directory), 1);
-    UploadedChunk recent = storeZeros(new UploadStore(directory), 1);
+  void listsEachChunkWithItsSizeAndExpiry() {
+    UploadedChunk abandoned = storeZeros(new UploadStore(directory), 65_536);
+    UploadedChunk recent = storeZeros(new UploadStore(directory), 65_537);
     assertThat(directory.resolve(abandoned.chunkId()).toFile().setLastModified(0)).isTrue();
-    UploadStore store = new UploadStore(directory);
-    store.deleteExpiredChunks();
-    assertThat(readChunk(store, recent)).hasSize(1);
-    assertFailsWith(ErrorCode.INPUT_LOST, () -> readChunk(store, abandoned));
+    assertThat(new UploadStore(directory).listChunks())
+        .containsExactlyInAnyOrder(
+            new UploadStore.StoredChunk(abandoned.chunkId(), 65_536, true),
+            new UploadStore.StoredChunk(recent.chunkId(), 65_537, false));
+  }
+
+  @Test
+  void createsADeletedDirectoryAgain() throws IOException {
+    UploadStore store = new UploadStore(directory.resolve("uploads"));
+    Files.delete(directory.resolve("uploads"));
+    assertThat(readChunk(store, storeZeros(store, 3))).hasSize(3);
   }
 
   @Test

@@ -21,10 +21,7 @@ import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.control.model.JobRequest;
-import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
@@ -34,7 +31,6 @@ import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
 import io.deltaspan.server.job.LoadComparator;
 import io.deltaspan.server.job.PrunePlanner;
-import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.server.upload.UploadService;
 import java.util.List;
 import java.util.Locale;
@@ -202,15 +198,8 @@ public record ApiRoutes(
     return jobId;
   }
 
-  /** The nodes that run a load delete its uploads, but a queued load has not run anywhere. */
   private Job cancelJob(String jobId) {
-    JobRequest request = node.getControlPlane().getJob(jobId).request();
-    JobRecord job = node.getControlPlane().cancelJob(jobId);
-    if (job.state() == JobState.CANCELLED && request.kind() == JobKind.LOAD) {
-      uploads.deleteUploads(
-          request.spec().unpack(LoadSpec.class).listUploads(), node.getKnownNodes());
-    }
-    return JobViews.describeJob(job);
+    return JobViews.describeJob(node.getControlPlane().cancelJob(jobId));
   }
 
   private Snapshot compareLoad(ApiRequest request, LoadComparison comparison) {

@@ -1,7 +1,6 @@
 package io.deltaspan.server.step;
 
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.engine.AssignedSnapshot;
@@ -39,13 +38,6 @@ final class LoadProgram implements StepProgram {
         inputs
             .uploads()
             .createContext(inputs.imports(), context.getNodeIdOfRank(), context.getReadableNodes());
-    List<String> chunkIds = spec.listUploads().stream().map(UploadedChunk::chunkId).toList();
-    if (!chunkIds.isEmpty()) {
-      inputs
-          .whenJobEnds()
-          .accept(
-              context.getJob().jobId(), () -> inputs.uploads().getStore().deleteChunks(chunkIds));
-    }
   }
 
   @Override

@@ -5,15 +5,19 @@ import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.TaskProgram;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.runtime.PriorityGate;
 import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.server.NodeConfig;
 import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.server.record.JobTotals;
+import io.deltaspan.server.record.LoadSpec;
+import io.deltaspan.server.upload.UploadService;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.NettyEndpoint;
@@ -44,7 +48,6 @@ public final class NodeStepDriver implements StepDriver {
   private final LoadInputs loadInputs;
   private final NodeMetrics metrics;
   private final WarmUpMarkers warmUps;
-  private final Map<StepExecution, JobRecord> running = new ConcurrentHashMap<>();
   private final ExecutorService threads =
       new ThreadPoolExecutor(
           0,
@@ -135,8 +138,6 @@ public final class NodeStepDriver implements StepDriver {
             self.threadCount(),
             budgetBytes,
             abortCheck -> gate.yieldToHigherPriority(priority, abortCheck));
-    running.put(execution, assignment.job());
-    var _ = execution.getEnd().whenComplete((_, _) -> running.remove(execution));
     threads.execute(
         () -> {
           Runnable endPriority = gate.registerStage(priority);
@@ -176,14 +177,13 @@ public final class NodeStepDriver implements StepDriver {
             / totals.storedSourceCount();
   }
 
-  /** Waits until the steps of {@code jobId} that run on this node have ended, in whatever way. */
-  public void awaitSteps(String jobId) {
-    running.forEach(
-        (execution, job) -> {
-          if (job.jobId().equals(jobId)) {
-            execution.getEnd().handle((_, _) -> true).join();
-          }
-        });
+  @Override
+  public List<UploadProtocol.Chunk> listUploads(JobRequest request) {
+    return request.kind() != JobKind.LOAD
+        ? List.of()
+        : request.spec().unpackStrictly(LoadSpec.class).listUploads().stream()
+            .map(UploadService::identifyChunk)
+            .toList();
   }
 
   /** A reset on a connection to a restarted node's predecessor would count against the node. */

@@ -146,8 +146,8 @@ final class ResumableLoad {
   }
 
   /**
-   * Collective: true if the disks have room, and the input is slow to read or could be lost, or the
-   * load has already had a fault.
+   * Collective: true if the disks have room, and the input is slow to read, or the load has already
+   * had a fault.
    */
   private boolean isWorthStoring(Worker worker, LoadedEdges edges, long readNanos) {
     long ownBytes = LoadCheckpoints.countBytes(edges.chunks());
@@ -156,11 +156,8 @@ final class ResumableLoad {
     boolean lacksRoom =
         nodeContext.uploadStore().getFreeBytes()
             < FREE_DISK_FACTOR * workerBytes * worker.countNodeWorkers();
-    boolean hasSingleCopy =
-        spec.listUploads().stream().anyMatch(chunk -> chunk.nodeIds().size() < 2);
     return spec.files() != null
-        && Reductions.matchAny(
-            worker.getExchange(), isSlow || hasSingleCopy || context.getJob().attemptCount() > 1)
+        && Reductions.matchAny(worker.getExchange(), isSlow || context.getJob().attemptCount() > 1)
         && !Reductions.matchAny(worker.getExchange(), lacksRoom);
   }
 

@@ -132,11 +132,6 @@ final class StepExecution implements StepDriver.RunningStep {
     return Objects.requireNonNull(rootCause.get());
   }
 
-  /** Completes after all workers have stopped. */
-  CompletableFuture<StepResult> getEnd() {
-    return result;
-  }
-
   /** The last stage ends only after it was opened, so no earlier one returns its result. */
   @Override
   public CompletableFuture<StepResult> getResult() {

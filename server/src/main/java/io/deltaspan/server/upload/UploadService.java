@@ -2,12 +2,14 @@ package io.deltaspan.server.upload;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.UploadStore;
@@ -23,11 +25,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -39,30 +41,27 @@ public final class UploadService {
 
   private record ReadRequest(UploadedChunk chunk, int offset, int length) {}
 
-  private record CopyRequest(UploadedChunk chunk, String sourceAddress) {}
-
   private static final RpcMethod<ReadRequest, byte[]> READ =
       new RpcMethod<>(
           "upload.read", RpcMethod.Codec.forJson(ReadRequest.class), RpcMethod.Codec.BYTES);
-  private static final RpcMethod<CopyRequest, Boolean> COPY =
-      RpcMethod.forJson("upload.copy", CopyRequest.class, Boolean.class);
-  private static final RpcMethod<String[], Boolean> DELETE =
-      RpcMethod.forJson("upload.delete", String[].class, Boolean.class);
   private static final int MAX_READ_BYTES = 4 << 20;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration VIEW_LIFETIME = Duration.ofMillis(500);
 
-  /** A copy may take this long, and a millisecond more for each {@link #COPY_BYTES_PER_MILLI}. */
   private static final Duration MIN_COPY_TIMEOUT = Duration.ofSeconds(2);
-
-  private static final int COPY_BYTES_PER_MILLI = 4 << 10;
 
   private final UploadStore store;
   private final RpcEndpoint endpoint;
+  private final Function<UploadProtocol.Chunk, List<String>> locator;
   private final Cache<Integer, ClusterView> recentView =
       Caffeine.newBuilder().expireAfterWrite(VIEW_LIFETIME).executor(Runnable::run).build();
 
-  public UploadService(UploadStore store, RpcEndpoint endpoint) {
+  /** {@code locator} returns the addresses of a chunk's current holders. */
+  public UploadService(
+      UploadStore store,
+      RpcEndpoint endpoint,
+      Function<UploadProtocol.Chunk, List<String>> locator) {
+    this.locator = locator;
     this.store = store;
     this.endpoint = endpoint;
     endpoint.register(
@@ -72,22 +71,24 @@ public final class UploadService {
           store.readFully(request.chunk(), request.offset(), ByteBuffer.wrap(bytes));
           return bytes;
         });
-    endpoint.register(COPY, this::storeCopy);
+    endpoint.register(UploadProtocol.LIST, _ -> listChunks());
+    endpoint.register(UploadProtocol.COPY, this::storeCopy);
     endpoint.register(
-        DELETE,
+        UploadProtocol.DELETE,
         chunkIds -> {
           store.deleteChunks(List.of(chunkIds));
           return true;
         });
   }
 
-  public UploadStore getStore() {
-    return store;
+  public static UploadProtocol.Chunk identifyChunk(UploadedChunk chunk) {
+    return new UploadProtocol.Chunk(chunk.chunkId(), chunk.sizeBytes());
   }
 
   /**
    * Stores {@code content} on this node and tries to copy it, up to {@code maxCopyCount} copies and
-   * the cluster's replica count. Throws UNAVAILABLE if loads leave this node out.
+   * the cluster's replica count. The leader adds missing copies before it accepts a load. Throws
+   * UNAVAILABLE if loads leave this node out.
    */
   public UploadedChunk acceptUpload(
       InputStream content, int maxCopyCount, int nodeId, Supplier<ClusterView> viewReader) {
@@ -103,7 +104,7 @@ public final class UploadService {
           ErrorCode.UNAVAILABLE,
           "node " + nodeId + " takes no part in loads now; upload to a node whose state is up");
     }
-    UploadedChunk chunk = store.storeChunk(content, UploadStore.createChunkId(), nodeId);
+    UploadedChunk chunk = store.storeDurableChunk(content, UploadStore.createChunkId(), nodeId);
     long machineCount = workers.stream().map(StorageNode::machine).distinct().count();
     int copyCount = Math.clamp(Math.min(maxCopyCount, machineCount), 1, view.replicaCount());
     List<StorageNode> holders =
@@ -119,42 +120,45 @@ public final class UploadService {
     return new UploadedChunk(chunk.chunkId(), nodeIds, chunk.sizeBytes());
   }
 
-  /** Starts to delete {@code chunks}. The copies on a node that does not answer expire. */
-  public void deleteUploads(List<UploadedChunk> chunks, List<NodeRecord> nodes) {
-    Map<Integer, List<String>> chunkIdsByNode = new HashMap<>();
-    for (UploadedChunk chunk : chunks) {
-      chunk
-          .nodeIds()
-          .forEach(
-              nodeId ->
-                  chunkIdsByNode
-                      .computeIfAbsent(nodeId, _ -> new ArrayList<>())
-                      .add(chunk.chunkId()));
-    }
-    for (NodeRecord record : nodes) {
-      List<String> chunkIds = chunkIdsByNode.get(record.node().id());
-      if (chunkIds != null) {
-        var _ =
-            endpoint.call(
-                record.node().address(), DELETE, chunkIds.toArray(String[]::new), READ_TIMEOUT);
-      }
-    }
-  }
-
   /** Returns what the workers of a load on this node read from. */
   public InputReader.NodeContext createContext(
       ImportDirectories imports, int[] nodeIdOfRank, Map<Integer, StorageNode> readableNodes) {
+    LoadingCache<UploadProtocol.Chunk, List<String>> currentHolders =
+        Caffeine.newBuilder().executor(Runnable::run).build(locator::apply);
     return new InputReader.NodeContext(
         store,
-        (chunk, offset, target) -> readAnyCopy(chunk, offset, target, readableNodes),
+        (chunk, offset, target) -> {
+          List<String> namedAddresses =
+              chunk.nodeIds().stream()
+                  .map(readableNodes::get)
+                  .filter(Objects::nonNull)
+                  .map(StorageNode::address)
+                  .sorted(Comparator.comparing(address -> !address.equals(endpoint.getAddress())))
+                  .toList();
+          try {
+            readAnyCopy(chunk, offset, target, namedAddresses);
+          } catch (DeltaspanException failure) {
+            List<String> otherAddresses = new ArrayList<>(currentHolders.get(identifyChunk(chunk)));
+            otherAddresses.removeAll(namedAddresses);
+            if (otherAddresses.isEmpty()) {
+              throw failure;
+            }
+            readAnyCopy(chunk, offset, target, otherAddresses);
+          }
+        },
         imports,
         nodeIdOfRank);
   }
 
   private CompletableFuture<Boolean> requestCopy(UploadedChunk chunk, StorageNode holder) {
-    Duration timeout = MIN_COPY_TIMEOUT.plusMillis(chunk.sizeBytes() / COPY_BYTES_PER_MILLI);
+    UploadProtocol.CopyRequest request =
+        new UploadProtocol.CopyRequest(identifyChunk(chunk), List.of(endpoint.getAddress()));
     return endpoint
-        .call(holder.address(), COPY, new CopyRequest(chunk, endpoint.getAddress()), timeout)
+        .call(
+            holder.address(),
+            UploadProtocol.COPY,
+            request,
+            request.computeTimeout(MIN_COPY_TIMEOUT))
         .exceptionally(
             failure -> {
               LOG.info("node {} has no copy of an upload: {}", holder.id(), failure.getMessage());
@@ -162,32 +166,35 @@ public final class UploadService {
             });
   }
 
-  private boolean storeCopy(CopyRequest request) {
+  private UploadProtocol.Listing listChunks() {
+    List<UploadStore.StoredChunk> chunks = store.listChunks();
+    return new UploadProtocol.Listing(
+        chunks.stream()
+            .map(chunk -> new UploadProtocol.Chunk(chunk.chunkId(), chunk.sizeBytes()))
+            .toList(),
+        chunks.stream()
+            .filter(UploadStore.StoredChunk::expired)
+            .map(UploadStore.StoredChunk::chunkId)
+            .toList());
+  }
+
+  private boolean storeCopy(UploadProtocol.CopyRequest request) {
+    String chunkId = request.chunk().chunkId();
     FileContent source =
         new UploadedFile(
-            request.chunk().chunkId(),
-            List.of(request.chunk()),
+            chunkId,
+            List.of(new UploadedChunk(chunkId, List.of(), request.chunk().sizeBytes())),
             (chunk, offset, target) ->
-                readRemotely(request.sourceAddress(), chunk, offset, target));
+                readAnyCopy(chunk, offset, target, request.sourceAddresses()));
     InputStream content = new BufferedInputStream(source.openStream(), MAX_READ_BYTES / 4);
-    var _ = store.storeChunk(content, request.chunk().chunkId(), 0);
+    var _ = store.storeDurableChunk(content, chunkId, 0);
     return true;
   }
 
-  /**
-   * A holder that does not answer fails the attempt with UNAVAILABLE. The input is lost only if
-   * each holder lacks the chunk or is left out of the attempt.
-   */
+  /** Fails with INPUT_LOST if every holder lacks the chunk, and else with a holder's failure. */
   private void readAnyCopy(
-      UploadedChunk chunk, int offset, ByteBuffer target, Map<Integer, StorageNode> readableNodes) {
-    DeltaspanException failure = UploadStore.createLostError(chunk, "is on no node of the load");
-    List<String> addresses =
-        chunk.nodeIds().stream()
-            .map(readableNodes::get)
-            .filter(Objects::nonNull)
-            .map(StorageNode::address)
-            .sorted(Comparator.comparing(address -> !address.equals(endpoint.getAddress())))
-            .toList();
+      UploadedChunk chunk, int offset, ByteBuffer target, List<String> addresses) {
+    DeltaspanException failure = UploadStore.createLostError(chunk, "is on no live node");
     for (String address : addresses) {
       try {
         if (address.equals(endpoint.getAddress())) {

@@ -17,6 +17,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ class UploadServiceTest {
   private final MemoryNetwork network = new MemoryNetwork();
   private final List<UploadService> services = new ArrayList<>();
   private final byte[] content = new byte[5_000_000];
+  private List<String> currentHolders = List.of();
 
   @org.junit.jupiter.api.BeforeEach
   void startServices() {
@@ -45,7 +47,9 @@ class UploadServiceTest {
     for (int id = 0; id < NODE_TOTAL; id++) {
       services.add(
           new UploadService(
-              new UploadStore(directory.resolve("" + id)), network.openEndpoint("node" + id)));
+              new UploadStore(directory.resolve("" + id)),
+              network.openEndpoint("node" + id),
+              _ -> currentHolders));
     }
   }
 
@@ -105,11 +109,18 @@ class UploadServiceTest {
             directory.resolve("0").resolve(chunk.chunkId()), StandardOpenOption.WRITE)) {
       file.write(ByteBuffer.allocate(8), 4_500_000);
     }
-    services.get(2).getStore().deleteChunks(List.of(chunk.chunkId()));
+    Files.delete(directory.resolve("2").resolve(chunk.chunkId()));
     assertThat(readOnNode1(chunk, 0, 1, 2, 3)).isEqualTo(content);
     assertFailsWith(ErrorCode.INPUT_LOST, () -> readOnNode1(chunk, 0, 1, 2));
     network.cutLink("node1", "node3");
     assertFailsWith(ErrorCode.UNAVAILABLE, () -> readOnNode1(chunk, 0, 1, 2, 3));
+  }
+
+  @Test
+  void readsACopyThatOnlyTheLeaderKnows() {
+    UploadedChunk chunk = upload(1, NodeRecord.State.UP, List.of());
+    currentHolders = List.of("node0");
+    assertThat(readOnNode1(chunk, 1, 2, 3)).isEqualTo(content);
   }
 
   @Test

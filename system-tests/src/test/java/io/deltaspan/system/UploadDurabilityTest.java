@@ -1,0 +1,197 @@
+package io.deltaspan.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.api.Job;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.ProgressListener;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.testing.TestGraph;
+import java.io.File;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+
+/** The uploads of an accepted load outlast what its cluster tolerates, while the load is queued. */
+@Timeout(400)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class UploadDurabilityTest {
+  private static final TestGraph GRAPH =
+      TestGraph.fromTriples(false, 0, 1, 4, 1, 2, 2, 2, 3, 7, 3, 0, 20, 0, 2, 5);
+  private static final int BLOCKING_JOB_COUNT = 40;
+
+  private final List<String> blockingJobIds = new ArrayList<>();
+  private TestCluster cluster;
+  private DeltaspanClient client;
+
+  @BeforeAll
+  void startCluster() {
+    cluster = new TestCluster("upload-durability", "--nodes=6", "--threads-per-node=1");
+    client = new DeltaspanClient(cluster.getClientConfig());
+  }
+
+  @AfterEach
+  void restoreCluster() {
+    cluster.startNodes();
+    unblockQueue();
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void survivesTheLossOfItsHoldersTwoAtATime() throws Exception {
+    UploadedChunk chunk = uploadOneCopy();
+    Job load = submitQueuedLoad(chunk);
+    List<LocalNode> holders = listHolders(chunk);
+    assertThat(holders).hasSizeGreaterThanOrEqualTo(3);
+
+    for (LocalNode node : holders.subList(0, 2)) {
+      node.kill();
+      Files.delete(getFile(node, chunk).toPath());
+    }
+    TestCluster.waitUntil("the chunk has three copies", () -> listHolders(chunk).size() >= 3);
+    cluster.startNodes();
+    holders.get(2).kill();
+    assertCompletes(load);
+  }
+
+  @Test
+  void expiresOnlyTheChunksThatNoJobNames() throws Exception {
+    UploadedChunk abandoned = uploadOneCopy();
+    UploadedChunk chunk = uploadOneCopy();
+    Job load = submitQueuedLoad(chunk);
+    cluster.getLauncher().kill();
+    long pastMillis = System.currentTimeMillis() - Duration.ofHours(7).toMillis();
+    for (UploadedChunk each : List.of(abandoned, chunk)) {
+      listHolders(each)
+          .forEach(node -> assertThat(getFile(node, each).setLastModified(pastMillis)).isTrue());
+    }
+    cluster.startNodes();
+    TestCluster.waitUntil("the other chunk is deleted", () -> listHolders(abandoned).isEmpty());
+    assertCompletes(load);
+  }
+
+  @Test
+  void keepsAChunkUntilItsLastJobHasEnded() throws Exception {
+    UploadedChunk chunk = uploadOneCopy();
+    Job cancelled = submitQueuedLoad(chunk);
+    Job load = submitLoad(chunk);
+    client.cancelJob(cancelled.jobId());
+    assertCompletes(load);
+    TestCluster.waitUntil("the chunk is deleted", () -> listHolders(chunk).isEmpty());
+    assertThatThrownBy(() -> submitLoad(chunk))
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INPUT_LOST));
+  }
+
+  /** Last, since the node does not return. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void leavesThreeCopiesAfterADrain() throws Exception {
+    UploadedChunk chunk = uploadOneCopy();
+    Job load = submitQueuedLoad(chunk);
+    int nodeId = chunk.nodeIds().getFirst();
+    client.drainNode(nodeId);
+    TestCluster.waitUntil("the node is drained", () -> getState(nodeId).equals("drained"));
+    LocalNode drained = cluster.getLauncher().getNodes().getFirst();
+    drained.kill();
+    assertThat(listHolders(chunk).stream().filter(node -> node.getIndex() != drained.getIndex()))
+        .hasSizeGreaterThanOrEqualTo(3);
+    assertCompletes(load);
+  }
+
+  private String getState(int nodeId) {
+    return client.getClusterStatus().nodes().stream()
+        .filter(node -> node.id() == nodeId)
+        .findFirst()
+        .orElseThrow()
+        .state();
+  }
+
+  /** Uploads to the first node. */
+  private UploadedChunk uploadOneCopy() throws IOException, InterruptedException {
+    TestCluster.waitUntil(
+        "all nodes are up",
+        () ->
+            client.getClusterStatus().nodes().stream().allMatch(node -> node.state().equals("up")));
+    Path file = cluster.writeFile("");
+    GRAPH.writeCsv(file);
+    String address = cluster.getLauncher().getNodes().getFirst().getHttpAddress();
+    HttpResponse<byte[]> response;
+    do {
+      response =
+          cluster.sendAsRoot(
+              TestCluster.createRequest(
+                  address, "POST", "/v1/uploads?copies=1", Files.readString(file)),
+              HttpResponse.BodyHandlers.ofByteArray());
+    } while (response.statusCode() == 503);
+    return Json.decode(response.body(), UploadedChunk.class);
+  }
+
+  /** Earlier loads keep the load queued until {@link #unblockQueue}. */
+  private Job submitQueuedLoad(UploadedChunk chunk) {
+    for (int index = 0; index < BLOCKING_JOB_COUNT; index++) {
+      Map<String, Object> request =
+          Map.of("name", TestCluster.createName(), "model", "transport", "scale", 20);
+      blockingJobIds.add(
+          client.submitJob("generate", request, UUID.randomUUID().toString()).jobId());
+    }
+    return submitLoad(chunk);
+  }
+
+  private Job submitLoad(UploadedChunk chunk) {
+    return client.submitLoad(
+        LoadRequest.create(TestCluster.createName())
+            .withField("directed", false)
+            .withField("files", List.of(new LoadRequest.InputFile("edges.csv", List.of(chunk)))));
+  }
+
+  private void unblockQueue() {
+    blockingJobIds.reversed().forEach(client::cancelJob);
+    blockingJobIds.clear();
+  }
+
+  private void assertCompletes(Job load) {
+    assertThat(client.getJob(load.jobId()).state()).isEqualTo("queued");
+    unblockQueue();
+    client.awaitCompletion(load, ProgressListener.NONE);
+    Job search = cluster.runJob("sssp", load.snapshot(), "--sources-file", cluster.writeFile("0"));
+    OracleAssertions.assertDistances(cluster, search, GRAPH, List.of("0"));
+  }
+
+  private List<LocalNode> listHolders(UploadedChunk chunk) {
+    return cluster.getLauncher().getNodes().stream()
+        .filter(node -> getFile(node, chunk).exists())
+        .toList();
+  }
+
+  private static File getFile(LocalNode node, UploadedChunk chunk) {
+    return node.getDataDirectory().resolve("uploads").resolve(chunk.chunkId()).toFile();
+  }
+}
