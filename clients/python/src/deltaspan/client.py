@@ -19,6 +19,7 @@ from deltaspan.exports import ExportMethods
 from deltaspan.inputs import Input, list_inputs
 from deltaspan.loading import (
     Load,
+    add_derivation_options,
     add_graph_options,
     format_columns,
     format_direction_values,
@@ -224,6 +225,7 @@ class Client(ExportMethods, TokenMethods):
             "all_partitions": all_partitions or None,
             "priority": priority,
         }
+        body = add_derivation_options(self, items_by_change.get("add_edges", ()), body)
         return self._run_load(items_by_change, body, server_side, if_absent, False, wait_for_index)
 
     def _run_load(

@@ -65,6 +65,24 @@ def add_graph_options(items: Sequence[Any], body: Mapping[str, Any]) -> dict[str
     return {**body, "directed": directed, "columns": columns}
 
 
+def add_derivation_options(
+    client: Client, additions: Sequence[Any], body: Mapping[str, Any]
+) -> dict[str, Any]:
+    """An added graph is read as in a load, and must have the direction of the base."""
+    directions = {graph.is_directed() for graph in filter(is_graph, additions)}
+    if not directions:
+        return dict(body)
+    directed = client.get_snapshot(body["base"]).directed
+    if directions != {directed}:
+        kind = "directed" if directed else "undirected"
+        raise InvalidInputError(
+            f"snapshot '{body['base']}' is {kind}, but a graph in add_edges is not;"
+            f" pass its to_{kind}()"
+        )
+    options = add_graph_options(additions, {**body, "directed": directed})
+    return {**body, "columns": options["columns"]}
+
+
 @dataclass
 class Load:
     """``body`` is the ``LoadRequest`` without its files. The items of a load have no change."""

@@ -16,6 +16,7 @@ import io.deltaspan.ingest.derive.SnapshotDeriver;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.InputReader;
+import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.UploadStore;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.partition.PartitionOptions;
@@ -198,8 +199,7 @@ class DerivedIndexTest {
         new BaseSnapshot(
             snapshot.layout(),
             null,
-            Map.of(),
-            -1,
+            InputSchema.GENERATED,
             snapshot.parts(),
             snapshot.parts().getPartCount(),
             snapshot.assignCells(WORKER_COUNT).rankOfCell());

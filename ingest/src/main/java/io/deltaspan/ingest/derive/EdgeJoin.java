@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 
@@ -82,7 +83,7 @@ final class EdgeJoin {
                 ? 0
                 : (int) (1024 + rowCount * FILTER_BITS_PER_ROW / Long.SIZE)];
     long[] partitionSizes = inspectRows();
-    maxEdgeId = base.maxEdgeId();
+    maxEdgeId = Objects.requireNonNullElse(base.schema().maxEdgeId(), -1L);
     for (int pass = 0; pass < passCount; pass++) {
       ChangeMap changes =
           new ChangeMap(

@@ -7,6 +7,7 @@ import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.ingest.derive.AddedEdge.Endpoint;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ChangeReader;
+import io.deltaspan.ingest.input.ChangeTable;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -41,19 +42,19 @@ final class EdgeRouter {
     return Objects.requireNonNullElseGet(editors.remove(cell), () -> new CellEditor(base, cell));
   }
 
-  /** Collective: routes this worker's {@code batches}, whose text ids are in {@code names}. */
-  void routeEdges(
-      List<EdgeBatch> batches,
-      Long2ObjectMap<String> names,
-      DirectoryEditor directory,
-      long budgetBytes) {
+  /** Collective: routes this worker's share of {@code additions}. */
+  void routeEdges(ChangeTable additions, DirectoryEditor directory, long budgetBytes) {
+    List<EdgeBatch> batches = additions.addedEdges;
+    Long2ObjectMap<String> names = additions.vertexNames;
     Long2LongOpenHashMap addresses =
         directory.findAddresses(
-            batches.stream()
-                .flatMapToLong(
-                    batch ->
-                        LongStream.concat(
-                            Arrays.stream(batch.sources()), Arrays.stream(batch.targets()))));
+            LongStream.concat(
+                additions.skippedEndpoints.longStream(),
+                batches.stream()
+                    .flatMapToLong(
+                        batch ->
+                            LongStream.concat(
+                                Arrays.stream(batch.sources()), Arrays.stream(batch.targets())))));
     LongFunction<Endpoint> locator =
         id -> createEndpoint(id, names.getOrDefault(id, ""), addresses.get(id));
     List<AddedEdge> edges = new ArrayList<>();
@@ -73,13 +74,24 @@ final class EdgeRouter {
             .add(edge);
       }
     }
+    // A self-loop without an arc takes the new vertex of a skipped row to the placer.
+    additions
+        .skippedEndpoints
+        .longStream()
+        .distinct()
+        .mapToObj(locator)
+        .filter(vertex -> vertex.cell() == Endpoint.NONE)
+        .forEach(
+            vertex -> unplacedEdges.add(new AddedEdge(-1, EdgeBatch.NO_ARC, 0, vertex, vertex)));
     ChangeReader.requireCapacity(
         "added edges at new vertices",
         Reductions.sumValue(exchange, unplacedEdges.size()),
         budgetBytes);
     List<AddedEdge> gathered = gatherEdges(unplacedEdges);
     VertexPlacer placer = new VertexPlacer(base.layout(), gathered);
-    gathered.forEach(edge -> edges.add(edge.mapEndpoints(placer::locateEndpoint)));
+    gathered.stream()
+        .filter(edge -> edge.weight() != EdgeBatch.NO_ARC)
+        .forEach(edge -> edges.add(edge.mapEndpoints(placer::locateEndpoint)));
     sendToCells(
         outbox ->
             placer

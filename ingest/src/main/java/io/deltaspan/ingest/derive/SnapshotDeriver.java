@@ -15,6 +15,7 @@ import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ChangeReader;
 import io.deltaspan.ingest.input.ChangeTable;
 import io.deltaspan.ingest.input.InputReader;
+import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
@@ -45,10 +46,12 @@ public final class SnapshotDeriver {
   /**
    * The derived snapshot, in the terms of {@link BaseSnapshot}; the same on all workers.
    *
+   * @param columnNames the header name of each role that had a column in a change table
    * @param sharedParts the parts that no worker has written, because they equal the base's
    */
   public record Result(
       SnapshotLayout layout,
+      InputSchema schema,
       Map<ColumnRole, String> columnNames,
       long maxEdgeId,
       List<String> notes,
@@ -87,13 +90,21 @@ public final class SnapshotDeriver {
     List<ChangeTable> tables =
         new ChangeReader(worker, context, memory, base, notes).readTables(request);
     return new SnapshotDeriver(worker, base)
-        .applyTables(memory, tables, request.weightDecimals() != null, notes);
+        .applyTables(
+            memory,
+            tables,
+            request.weightDecimals() != null || base.schema().roundsWeights(),
+            notes);
   }
 
   private Result applyTables(
       LoadMemory memory, List<ChangeTable> tables, boolean isRounded, List<String> notes) {
-    Map<ColumnRole, String> columnNames = new TreeMap<>(base.columnNames());
-    tables.forEach(table -> table.columnNames.forEach(columnNames::putIfAbsent));
+    Map<ColumnRole, String> columnNames = new TreeMap<>();
+    InputSchema schema = base.schema();
+    for (ChangeTable table : tables) {
+      table.columnNames.forEach(columnNames::putIfAbsent);
+      schema = schema.adoptWeightName(table);
+    }
     EdgeJoin join = new EdgeJoin(worker, memory, base, tables);
     WeightFormat oldFormat = base.layout().weightFormat();
     Optional<ChangeTable> updates = findTable(tables, Change.UPDATE_WEIGHTS);
@@ -102,7 +113,7 @@ public final class SnapshotDeriver {
             base,
             join,
             updates.map(table -> table.format).orElse(oldFormat),
-            base.columnNames().containsKey(ColumnRole.REVERSE_WEIGHT)
+            schema.hasWeightPerArc(base.layout().directed())
                 || updates
                     .filter(table -> table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT))
                     .isPresent());
@@ -114,7 +125,7 @@ public final class SnapshotDeriver {
       maxEdgeId = numberEdges(additions.get(), maxEdgeId, notes);
       List<EdgeBatch> edges = additions.get().addedEdges;
       edges.replaceAll(batch -> WeightEditor.convertEdges(batch, additions.get().format, format));
-      router.routeEdges(edges, additions.get().vertexNames, directory, memory.budgetBytes());
+      router.routeEdges(additions.get(), directory, memory.budgetBytes());
     }
     boolean keepsEncoding = WeightEditor.hasSameEncoding(oldFormat, format);
     if (!keepsEncoding) {
@@ -141,7 +152,13 @@ public final class SnapshotDeriver {
     BitSet sharedParts =
         BitSet.valueOf(exchange.allReduce(words, Exchange.Reducer.SUM)).get(0, base.partCount());
     sharedParts.flip(0, base.partCount());
-    return new Result(layout, columnNames, maxEdgeId, List.copyOf(notes), sharedParts);
+    return new Result(
+        layout,
+        schema.withMaxEdgeId(maxEdgeId),
+        columnNames,
+        maxEdgeId,
+        List.copyOf(notes),
+        sharedParts);
   }
 
   private void writePart(int partIndex, byte[] content) {
@@ -153,14 +170,10 @@ public final class SnapshotDeriver {
     return tables.stream().filter(table -> table.change == change).findAny();
   }
 
-  /** Collective: gives ids to added edges that have none, and returns the new largest id. */
+  /** Gives ids to added edges that have none, and returns the new largest id. */
   private long numberEdges(ChangeTable additions, long maxEdgeId, List<String> notes) {
     if (additions.columnNames.containsKey(ColumnRole.EDGE_ID)) {
-      long ownMax =
-          additions.addedEdges.stream()
-              .flatMapToLong(batch -> Arrays.stream(batch.edgeIds()))
-              .reduce(maxEdgeId, Math::max);
-      return Reductions.maxValue(exchange, ownMax);
+      return Math.max(maxEdgeId, additions.maxEdgeId);
     }
     if (maxEdgeId > Long.MAX_VALUE - additions.rowCount) {
       throw new DeltaspanException(

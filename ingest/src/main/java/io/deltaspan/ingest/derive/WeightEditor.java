@@ -3,6 +3,8 @@ package io.deltaspan.ingest.derive;
 import static io.deltaspan.format.EdgeBatch.NO_ARC;
 
 import io.deltaspan.api.Change;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
@@ -10,13 +12,17 @@ import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ChangeTable;
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.WeightColumn;
 import io.deltaspan.tables.edges.WeightRange;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,7 +39,7 @@ record WeightEditor(
 
   /**
    * Collective: returns the base's format or, if that cannot hold the new weights exactly, the one
-   * that a load of all weights would choose.
+   * that a load of all weights would choose. Throws if that would round a weight that stays.
    *
    * @param isRounded whether the user chose the decimals, so that weights need no headroom
    */
@@ -96,10 +102,54 @@ record WeightEditor(
     long limit =
         Math.min(
             WeightRange.findMaxMantissa(needsHeadroom, edgeCount), WeightFormat.OVERFLOW - 4096);
-    return isFixedPoint && maxWeight.compareTo(BigDecimal.valueOf(limit, decimalCount)) <= 0
-        ? new WeightFormat(false, decimalCount)
-        : WeightFormat.ofExactSums(
-            new WeightSpan(exchange.allReduce(span.counts(), Exchange.Reducer.SUM)));
+    if (isFixedPoint && maxWeight.compareTo(BigDecimal.valueOf(limit, decimalCount)) <= 0) {
+      return new WeightFormat(false, decimalCount);
+    }
+    if (!old.float64()) {
+      refuseRounding(exchange);
+    }
+    return WeightFormat.ofExactSums(
+        new WeightSpan(exchange.allReduce(span.counts(), Exchange.Reducer.SUM)));
+  }
+
+  /**
+   * Collective: throws if a fixed-point weight that the derivation keeps is not exactly a double.
+   */
+  private void refuseRounding(Exchange exchange) {
+    WeightFormat old = base.layout().weightFormat();
+    long powerOfFive = Math.powExact(5L, old.decimalCount());
+    List<Collectives.Proposal<String>> inexact = new ArrayList<>();
+    for (int cell : base.listCells(exchange.getRank())) {
+      exchange.checkAborted();
+      EdgeBatch kept = editRows(Cell.decodeRows(base.parts().readPart(cell)), old, _ -> NO_ARC);
+      for (long[] weights : List.of(kept.listWeights(false), kept.listWeights(true))) {
+        IntStream.range(0, weights.length)
+            .filter(row -> weights[row] != NO_ARC && !isDouble(weights[row], powerOfFive))
+            .findFirst()
+            .ifPresent(
+                row ->
+                    inexact.add(
+                        new Collectives.Proposal<>(
+                            cell,
+                            "the weight %s of edge_id %d"
+                                .formatted(old.format(weights[row]), kept.edgeIds()[row]))));
+      }
+    }
+    Optional<Collectives.Proposal<String>> first =
+        Collectives.selectFirst(exchange, inexact, String.class);
+    if (first.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "the new weights do not fit the fixed point of the base snapshot, and doubles would round "
+              + first.get().value()
+              + "; round the new weights with --weight-decimals N, or load the changed edge list");
+    }
+  }
+
+  /** Returns whether {@code mantissa / 10^d} is a double, where {@code powerOfFive} is 5^d. */
+  private static boolean isDouble(long mantissa, long powerOfFive) {
+    long quotient = mantissa / powerOfFive;
+    return mantissa % powerOfFive == 0 && (long) (double) quotient == quotient;
   }
 
   /** Adds the doubles of {@code edges} to {@code span}, and returns the bits of the largest. */
@@ -114,6 +164,11 @@ record WeightEditor(
    * Returns the remaining rows of {@code cell} in their old order, with local indexes as endpoints.
    */
   EdgeBatch editRows(Cell cell, WeightFormat format) {
+    return editRows(cell, format, weight -> convertWeight(weight, updateFormat, format));
+  }
+
+  /** {@code converter} turns an update's weight into that of the result. */
+  private EdgeBatch editRows(Cell cell, WeightFormat format, LongUnaryOperator converter) {
     EdgeBatch old =
         new EdgeBatch(
             widenIndexes(cell.edgeSources()),
@@ -123,7 +178,7 @@ record WeightEditor(
             cell.arcCodes());
     long[] forward = convertWeights(old.listWeights(false), base.layout().weightFormat(), format);
     long[] reverse = convertWeights(old.listWeights(true), base.layout().weightFormat(), format);
-    boolean opensArcs = weightIsForward && !base.columnNames().containsKey(ColumnRole.DIRECTION);
+    boolean opensArcs = weightIsForward && !base.schema().columns().hasColumn(ColumnRole.DIRECTION);
     join.visitMatches(
         cell.layout().cellIndex(),
         (row, weight, reverseWeight) -> {
@@ -131,19 +186,20 @@ record WeightEditor(
             forward[row] = NO_ARC;
             reverse[row] = NO_ARC;
           } else if (weightIsForward || weight != NO_ARC) {
-            forward[row] = updateArc(forward[row], weight, opensArcs, format);
+            forward[row] = updateArc(forward[row], weight, opensArcs, converter);
             reverse[row] =
                 updateArc(
-                    reverse[row], weightIsForward ? reverseWeight : weight, opensArcs, format);
+                    reverse[row], weightIsForward ? reverseWeight : weight, opensArcs, converter);
           }
         });
     return joinArcs(old, forward, reverse);
   }
 
-  private long updateArc(long oldWeight, long newWeight, boolean opensArcs, WeightFormat format) {
+  private static long updateArc(
+      long oldWeight, long newWeight, boolean opensArcs, LongUnaryOperator converter) {
     return newWeight == ChangeMap.UNCHANGED || (oldWeight == NO_ARC && !opensArcs)
         ? oldWeight
-        : convertWeight(newWeight, updateFormat, format);
+        : converter.applyAsLong(newWeight);
   }
 
   static EdgeBatch convertEdges(EdgeBatch edges, WeightFormat from, WeightFormat to) {

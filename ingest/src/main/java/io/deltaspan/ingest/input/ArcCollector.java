@@ -6,6 +6,7 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
@@ -14,6 +15,7 @@ import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
+import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.ParsedRows;
@@ -23,17 +25,28 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the parsed rows into the edges of the snapshot. It drops the rows that have no arc, and
- * refuses directions that contradict the request or that have two readings.
+ * Turns the parsed rows into the edges of the snapshot. It keeps only the endpoints of a row
+ * without an arc, and refuses directions that contradict the request or that have two readings.
  */
 final class ArcCollector {
+  /**
+   * One worker's share of the rows.
+   *
+   * @param skippedRows the endpoints of the rows that have no arc
+   * @param maxEdgeId the largest id of any worker's rows, with or without an arc
+   */
+  record Result(List<EdgeChunk> chunks, List<EdgeChunk> skippedRows, long maxEdgeId) {}
+
   /** The columns that only osmnx writes beside its column oneway. */
   private static final Set<String> OSMNX_COLUMNS = Set.of("osmid", "key");
 
@@ -44,6 +57,9 @@ final class ArcCollector {
   private final ParsedInput input;
   private final LoadRequest request;
   private final boolean directed;
+
+  /** Null in a load. */
+  private final @Nullable BaseColumns base;
 
   /** In an undirected load, the first row of a chunk whose arcs differ. */
   private final Map<Chunk, Integer> firstAsymmetricRows = new HashMap<>();
@@ -61,7 +77,13 @@ final class ArcCollector {
 
   private boolean hasOsmnxRows;
 
-  ArcCollector(Exchange exchange, ParsedInput input, LoadRequest request, boolean directed) {
+  ArcCollector(
+      Exchange exchange,
+      ParsedInput input,
+      LoadRequest request,
+      boolean directed,
+      @Nullable BaseColumns base) {
+    this.base = base;
     this.exchange = exchange;
     this.input = input;
     this.request = request;
@@ -69,9 +91,10 @@ final class ArcCollector {
   }
 
   /** Moves the rows into {@code store}, and adds any doubles to {@code span}. A collective call. */
-  List<EdgeChunk> collectEdges(
-      WeightFormat format, SpillStore store, WeightSpan span, List<String> notes) {
+  Result collectEdges(WeightFormat format, SpillStore store, WeightSpan span, List<String> notes) {
     List<EdgeChunk> chunks = new ArrayList<>();
+    List<EdgeChunk> skippedRows = new ArrayList<>();
+    long[] maxEdgeId = {-1};
     input
         .getOwnChunks()
         .forEach(
@@ -80,6 +103,12 @@ final class ArcCollector {
               ParsedRows rows = parsed.takeBatch(format, input.getFirstRowIndex(chunk));
               inspectRows(chunk, rows, format);
               EdgeBatch edges = selectEdges(rows);
+              for (long edgeId : rows.edgeIds()) {
+                maxEdgeId[0] = Math.max(maxEdgeId[0], edgeId);
+              }
+              if (edges.getEdgeCount() < rows.edgeIds().length) {
+                skippedRows.add(storeSkippedRows(rows, store));
+              }
               if (format.float64()) {
                 span.addEdges(edges);
               }
@@ -87,18 +116,11 @@ final class ArcCollector {
                 chunks.add(EdgeChunk.storeBatch(store, edges));
               }
             });
-    if (!directed) {
-      refuseAsymmetricRows();
-    } else if (request.directionValues() == null || request.directionValues().isEmpty()) {
-      refuseMirroredRows();
-    }
-    if (!namesRole(ColumnRole.REVERSE_WEIGHT)) {
-      refuseMarkedRows();
-    }
+    validateRows();
     input.getOwnChunks().clear();
     long edgeCount =
         Reductions.sumValue(exchange, chunks.stream().mapToLong(EdgeChunk::edgeCount).sum());
-    if (edgeCount == 0) {
+    if (edgeCount == 0 && base == null) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           "the input contains no edges, because no row has an arc with a weight");
@@ -108,10 +130,26 @@ final class ArcCollector {
           "skipped %d row(s) that have no arc with a weight"
               .formatted(input.getRowCount() - edgeCount));
     }
-    return chunks;
+    return new Result(chunks, skippedRows, Reductions.maxValue(exchange, maxEdgeId[0]));
   }
 
-  private void inspectRows(Chunk chunk, ParsedRows rows, WeightFormat format) {
+  /** Throws for the first row that {@link #inspectRows} found at fault. A collective call. */
+  void validateRows() {
+    // Whether a direction column counts is a question about the whole list, which the base settled.
+    boolean isDirectionSettled =
+        (request.directionValues() != null && !request.directionValues().isEmpty())
+            || (base != null && base.hasColumn(ColumnRole.DIRECTION));
+    if (!directed) {
+      refuseAsymmetricRows();
+    } else if (!isDirectionSettled) {
+      refuseMirroredRows();
+    }
+    if (!namesRole(ColumnRole.REVERSE_WEIGHT)) {
+      refuseMarkedRows();
+    }
+  }
+
+  void inspectRows(Chunk chunk, ParsedRows rows, WeightFormat format) {
     long[] forward = rows.weights();
     long[] reverse = rows.reverseWeights();
     if (reverse == null) {
@@ -125,7 +163,7 @@ final class ArcCollector {
       }
     } else if (layout.hasColumn(ColumnRole.REVERSE_WEIGHT)) {
       long marker = encodeWeight(OSM2PO_MARKER, format);
-      long one = encodeWeight(1, format);
+      long one = layout.hasColumn(ColumnRole.WEIGHT) ? encodeWeight(1, format) : 0;
       IntStream.range(0, forward.length)
           .filter(row -> reverse[row] == marker && forward[row] != NO_ARC && forward[row] < one)
           .findFirst()
@@ -158,8 +196,10 @@ final class ArcCollector {
   }
 
   private boolean namesRole(ColumnRole role) {
-    return request.columns() != null
-        && request.columns().stream().anyMatch(entry -> entry.strip().startsWith(role.getName()));
+    return Stream.of(request.columns(), base == null ? null : base.option())
+        .filter(Objects::nonNull)
+        .flatMap(List::stream)
+        .anyMatch(entry -> entry.strip().startsWith(role.getName()));
   }
 
   private void refuseMarkedRows() {
@@ -184,7 +224,10 @@ final class ArcCollector {
           ErrorCode.INVALID_INPUT,
           row.get()
               + ": the row's direction or reverse_weight makes it one-way, or gives it two weights, which contradicts"
-              + " --undirected; pass --directed to use these columns, or ignore them with --columns direction=-,reverse_weight=-");
+              + (base == null
+                  ? " --undirected; pass --directed to use these columns, or ignore them"
+                  : " the undirected base snapshot; ignore these columns")
+              + " with --columns direction=-,reverse_weight=-");
     }
   }
 
@@ -217,13 +260,28 @@ final class ArcCollector {
             rows.containsKey(chunk) ? OptionalInt.of(rows.get(chunk)) : OptionalInt.empty());
   }
 
+  private boolean hasArc(ParsedRows rows, int row) {
+    long[] reverse = rows.reverseWeights();
+    return rows.weights()[row] != NO_ARC || (directed && reverse != null && reverse[row] != NO_ARC);
+  }
+
+  private EdgeChunk storeSkippedRows(ParsedRows rows, SpillStore store) {
+    int[] skipped =
+        IntStream.range(0, rows.edgeIds().length).filter(row -> !hasArc(rows, row)).toArray();
+    return EdgeChunk.storeColumns(
+        store,
+        List.of(
+            RadixSort.permute(rows.sources(), skipped),
+            RadixSort.permute(rows.targets(), skipped)));
+  }
+
   private EdgeBatch selectEdges(ParsedRows rows) {
     long[] forward = rows.weights();
     long[] reverse = directed ? rows.reverseWeights() : null;
     int[] kept = new int[forward.length];
     int keptCount = 0;
     for (int row = 0; row < forward.length; row++) {
-      if (forward[row] != NO_ARC || (reverse != null && reverse[row] != NO_ARC)) {
+      if (hasArc(rows, row)) {
         kept[keptCount++] = row;
       }
     }

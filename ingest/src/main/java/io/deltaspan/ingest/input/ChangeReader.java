@@ -10,18 +10,22 @@ import io.deltaspan.format.WeightSpan;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.edges.AdditionColumnResolver;
+import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ChangeColumnResolver;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.ParsedRows;
 import io.deltaspan.tables.edges.ValueOptions;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Reads the files of a derivation with the parsers and checks of a load.
+ * Reads the files of a derivation with the parsers and checks of a load, and with the columns and
+ * options of the base's load.
  *
  * @param notes receives what the user should know about how the files were interpreted
  */
@@ -38,31 +42,50 @@ public record ChangeReader(
   public List<ChangeTable> readTables(LoadRequest request) {
     InputScanner.requireFinalNewlines(worker.getExchange(), request, context);
     List<ChangeTable> tables = new ArrayList<>();
+    InputSchema schema = base.schema();
     for (Change change : Change.values()) {
       LoadRequest selected =
           request.selectChange(change).withField("directed", base.layout().directed());
-      if (base.layout().weightFormat().float64() && request.weightDecimals() == null) {
-        selected = selected.withField("weight_type", "float64");
-      }
       if (!selected.files().isEmpty()) {
-        readTable(change, selected).ifPresent(tables::add);
+        Optional<ChangeTable> table = readTable(change, selected, schema.columns());
+        table.ifPresent(tables::add);
+        schema = table.map(schema::adoptWeightName).orElse(schema);
       }
     }
     return tables;
   }
 
-  private Optional<ChangeTable> readTable(Change change, LoadRequest request) {
+  private LoadRequest completeRequest(LoadRequest request, Change change) {
+    LoadRequest completed = base.schema().completeRequest(request, change);
+    return base.layout().weightFormat().float64() && completed.weightDecimals() == null
+        ? completed.withField("weight_type", "float64")
+        : completed;
+  }
+
+  private ColumnResolver createResolver(Change change, LoadRequest request, BaseColumns columns) {
+    boolean directed = base.layout().directed();
+    if (change != Change.ADD_EDGES) {
+      return new ChangeColumnResolver(
+          request.columns(), change == Change.UPDATE_WEIGHTS, columns, directed);
+    }
+    // The default weight of a base with a weight column is only for single rows.
+    LoadRequest weighted =
+        columns.listNames(ColumnRole.WEIGHT).isEmpty() ? completeRequest(request, change) : request;
+    return new AdditionColumnResolver(
+        request.columns(), weighted.defaultWeight() != null, columns, directed);
+  }
+
+  private Optional<ChangeTable> readTable(
+      Change change, LoadRequest ownRequest, BaseColumns baseColumns) {
+    LoadRequest request = completeRequest(ownRequest, change);
+    ColumnResolver resolver = createResolver(change, ownRequest, baseColumns);
     Exchange exchange = worker.getExchange();
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
     if (change == Change.UPDATE_WEIGHTS
-        && base.columnNames().containsKey(ColumnRole.REVERSE_WEIGHT)) {
+        && base.schema().hasWeightPerArc(base.layout().directed())) {
       options = options.allowAbsentArcs();
     }
-    ColumnResolver resolver =
-        change == Change.ADD_EDGES
-            ? new ColumnResolver(request.columns(), options.defaultWeight() != null)
-            : new ChangeColumnResolver(
-                request.columns(), change == Change.UPDATE_WEIGHTS, base.columnNames());
+
     ParsedInput input = InputReader.parseFiles(worker, request, resolver, options, context, memory);
     try {
       input.validateRows(null);
@@ -81,25 +104,25 @@ public record ChangeReader(
       return Optional.empty();
     }
     input.getColumns().validateAgreement(resolver);
-    new NotationValidator(exchange, input, options).validateNotations(notes);
+    NotationValidator notations = new NotationValidator(exchange, input, options);
+    notations.validateNotations(notes);
+    new ChangeValidator(base, ownRequest, input, notations).validateTable(change);
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
     ChangeTable table = new ChangeTable(change, format, exchange, input);
     if (change == Change.ADD_EDGES) {
       collectEdges(request, input, table);
     } else {
-      collectRows(input, table);
+      collectRows(request, input, table);
     }
     input.getColumns().describeColumns().ifPresent(columns -> notes.add(change + " " + columns));
     return Optional.of(table);
   }
 
-  private void collectRows(ParsedInput input, ChangeTable table) {
-    if (table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT) && !base.layout().directed()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "the base snapshot is undirected, so its edges cannot have a reverse_weight");
-    }
+  private void collectRows(LoadRequest request, ParsedInput input, ChangeTable table) {
+    boolean directed = base.layout().directed();
+    ArcCollector arcs =
+        new ArcCollector(worker.getExchange(), input, request, directed, base.schema().columns());
     SpillStore store = memory.store();
     input
         .getOwnChunks()
@@ -107,6 +130,7 @@ public record ChangeReader(
             (chunk, parsed) -> {
               worker.getExchange().checkAborted();
               ParsedRows rows = parsed.takeBatch(table.format, 0);
+              arcs.inspectRows(chunk, rows, table.format);
               table.addRows(
                   chunk,
                   parsed,
@@ -115,10 +139,11 @@ public record ChangeReader(
                       table.columnNames.containsKey(ColumnRole.WEIGHT)
                           ? store.storeLongs(rows.weights())
                           : null,
-                      rows.reverseWeights() == null
+                      rows.reverseWeights() == null || !directed
                           ? null
                           : store.storeLongs(rows.reverseWeights())));
             });
+    arcs.validateRows();
   }
 
   private void collectEdges(LoadRequest request, ParsedInput input, ChangeTable table) {
@@ -130,10 +155,7 @@ public record ChangeReader(
     IdType idType = IdType.parse(request.idType());
     new IdTypeSelector(worker, input, idType, notes)
         .convertLikeBase(
-            base.textIds(),
-            Boolean.TRUE.equals(request.normalizeIds()),
-            memory.store(),
-            table.vertexNames);
+            base, Boolean.TRUE.equals(request.normalizeIds()), memory.store(), table.vertexNames);
     if (input.getColumns().hasEdgeIds()) {
       input
           .getOwnChunks()
@@ -147,9 +169,14 @@ public record ChangeReader(
                           null,
                           null)));
     }
-    new ArcCollector(worker.getExchange(), input, request, directed)
-        .collectEdges(table.format, memory.store(), new WeightSpan(), notes)
-        .forEach(chunk -> table.addedEdges.add(chunk.takeBatch()));
+    ArcCollector.Result rows =
+        new ArcCollector(worker.getExchange(), input, request, directed, base.schema().columns())
+            .collectEdges(table.format, memory.store(), new WeightSpan(), notes);
+    rows.chunks().forEach(chunk -> table.addedEdges.add(chunk.takeBatch()));
+    rows.skippedRows().stream()
+        .flatMap(chunk -> chunk.columns().stream())
+        .forEach(column -> table.skippedEndpoints.addAll(LongArrayList.wrap(column.takeLongs())));
+    table.maxEdgeId = rows.maxEdgeId();
   }
 
   /** Throws {@code INSUFFICIENT_CAPACITY} if so many added edges exceed {@code budgetBytes}. */

@@ -10,6 +10,7 @@ import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.ParsedChunk;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +45,14 @@ public final class ChangeTable {
   /** The added edges. Without an id column, their ids are their row indexes. */
   public final List<EdgeBatch> addedEdges = new ArrayList<>();
 
-  /** The text id of each endpoint of {@link #addedEdges}, by key. */
+  /** The endpoints of the added rows that have no arc. */
+  public final LongArrayList skippedEndpoints = new LongArrayList();
+
+  /** The text id of each endpoint of the added rows, by key. */
   public final Long2ObjectMap<String> vertexNames = new Long2ObjectOpenHashMap<>();
+
+  /** The largest id of any worker's added rows, with or without an arc. */
+  public long maxEdgeId = -1;
 
   private final Exchange exchange;
   private final ParsedInput input;

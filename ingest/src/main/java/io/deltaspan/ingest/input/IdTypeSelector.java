@@ -69,14 +69,11 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
   /**
    * Converts all ids to the type of a base snapshot. A collective call.
    *
-   * @param textIds null if the base has integer ids
    * @param nameOfKey receives the text ids of this worker's rows
    */
   void convertLikeBase(
-      @Nullable TextIds textIds,
-      boolean normalize,
-      SpillStore store,
-      Long2ObjectMap<String> nameOfKey) {
+      BaseSnapshot base, boolean normalize, SpillStore store, Long2ObjectMap<String> nameOfKey) {
+    TextIds textIds = base.textIds();
     List<EndpointColumns> chunks =
         input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList();
     if (normalize) {
@@ -108,8 +105,30 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
                   nameOfKey,
                   TextIds.computeKey(textIds.seed(), bytes, start, end),
                   new String(bytes, start, end - start, StandardCharsets.UTF_8)));
-      chunk.convertToKeys(textIds.seed());
     }
+    new BaseSpellings(worker.getExchange(), base, textIds)
+        .findConflict(nameOfKey.values(), normalize)
+        .ifPresent(conflict -> reportConflict(conflict, normalize));
+    chunks.forEach(chunk -> chunk.convertToKeys(textIds.seed()));
+  }
+
+  /** Refuses another spelling of an id of the base, or notes it if the user chose text. */
+  private void reportConflict(BaseSpellings.Conflict conflict, boolean normalize) {
+    Located added = locateFirst(chunk -> chunk.findName(conflict.addedId()::equals)).orElseThrow();
+    String cause =
+        "%s and the id %s of the base snapshot may be two spellings of one id"
+            .formatted(
+                added.describe() + escapeText(conflict.addedId()),
+                quoteText(conflict.baseId()) + escapeText(conflict.baseId()));
+    if (normalize || option != IdType.TEXT) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          cause
+              + (normalize
+                  ? "; the base's ids are not normalized, so spell the id as the base does and omit --normalize-ids"
+                  : "; spell the id as the base does, or pass --id-type text to read them as two"));
+    }
+    notes.add(cause + ", but are read as two vertices");
   }
 
   private void refuseNonIntegers() {
@@ -179,8 +198,8 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     String cause =
         "%s and %s (%s) may be two spellings of one id"
             .formatted(
-                second.get().describe() + escapeText(second.get()),
-                first.name().describe() + escapeText(first),
+                second.get().describe() + escapeText(second.get().name().text()),
+                first.name().describe() + escapeText(first.name().text()),
                 first.line());
     if (option != IdType.TEXT) {
       throw new DeltaspanException(
@@ -192,14 +211,12 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
   }
 
   /** Shows the code points of an id that is not ASCII, since its spellings may look alike. */
-  private static String escapeText(Located id) {
+  private static String escapeText(String id) {
     String escaped =
-        id.name()
-            .text()
-            .codePoints()
+        id.codePoints()
             .mapToObj(code -> code < 0x80 ? Character.toString(code) : "<U+%04X>".formatted(code))
             .collect(Collectors.joining());
-    return escaped.equals(id.name().text()) ? "" : " = " + quoteText(escaped);
+    return escaped.equals(id) ? "" : " = " + quoteText(escaped);
   }
 
   /** Among text ids, a line such as {@code #12,#13,5} may be a row, and must not vanish. */

@@ -2,6 +2,7 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileLayout;
@@ -71,6 +72,27 @@ final class InputColumns {
                 .forEach(role -> names.putIfAbsent(role, part.layout().getColumnName(role))));
     names.remove(ColumnRole.IGNORED);
     return names;
+  }
+
+  /** Returns what a derivation must know to read a table like these files. */
+  BaseColumns describeBase(List<String> option) {
+    Map<ColumnRole, Set<String>> namesByRole = new EnumMap<>(ColumnRole.class);
+    for (Part part : parts) {
+      List<String> header = part.layout().header();
+      for (int index = 0; index < part.layout().roles().size(); index++) {
+        Set<String> names =
+            namesByRole.computeIfAbsent(
+                part.layout().roles().get(index), _ -> new LinkedHashSet<>());
+        if (index < header.size()
+            && !header.get(index).isEmpty()
+            && names.size() < MAX_LISTED_NAME_COUNT) {
+          names.add(header.get(index));
+        }
+      }
+    }
+    Map<ColumnRole, List<String>> listsByRole = new EnumMap<>(ColumnRole.class);
+    namesByRole.forEach((role, names) -> listsByRole.put(role, List.copyOf(names)));
+    return new BaseColumns(listsByRole, parts.getFirst().layout().roles(), option, true);
   }
 
   /** Throws unless the parts agree in their optional columns, their unit and their order. */

@@ -52,6 +52,15 @@ public final class InputGenerator {
     if (format.float64()) {
       format = WeightFormatSelector.selectExactSums(exchange, span, notes);
     }
-    return new LoadedEdges(chunks, VertexRange.EMPTY, format, false, null, notes, Map.of());
+    return new LoadedEdges(
+        chunks,
+        List.of(),
+        VertexRange.EMPTY,
+        format,
+        false,
+        null,
+        notes,
+        Map.of(),
+        InputSchema.GENERATED);
   }
 }

@@ -4,17 +4,19 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
-import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.LayoutDetector;
 import io.deltaspan.tables.edges.ValueOptions;
+import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -53,7 +55,14 @@ public final class InputReader {
       new EdgeIdValidator(exchange, input, input.getChunkCount()).validateUniqueness();
     }
     List<String> notes = input.listLayoutNotes(MAX_NOTED_FILE_COUNT);
-    new NotationValidator(exchange, input, options).validateNotations(notes);
+    NotationValidator notations = new NotationValidator(exchange, input, options);
+    notations.validateNotations(notes);
+    boolean hasDurations = notations.locateNotation(Notation.DURATION).isPresent();
+    boolean hasDecimalCommas =
+        Reductions.matchAny(
+            exchange,
+            input.getOwnChunks().keySet().stream()
+                .anyMatch(chunk -> input.getLayout(chunk).decimalComma()));
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
     NameDictionary names =
@@ -62,16 +71,31 @@ public final class InputReader {
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, notes);
     WeightSpan span = new WeightSpan();
-    List<EdgeChunk> chunks =
-        new ArcCollector(exchange, input, request, directed)
+    ArcCollector.Result rows =
+        new ArcCollector(exchange, input, request, directed, null)
             .collectEdges(format, memory.store(), span, notes);
     if (format.float64() && !options.weights().float64()) {
       format = WeightFormatSelector.selectExactSums(exchange, span, notes);
     }
-    EdgeBalancer.balanceEdges(exchange, chunks, memory.store());
+    EdgeBalancer.balanceEdges(exchange, rows.chunks(), memory.store());
     columns.describeColumns().ifPresent(notes::add);
+    InputSchema schema =
+        new InputSchema(
+            columns.describeBase(Objects.requireNonNullElse(request.columns(), List.of())),
+            InputSchema.Options.fromRequest(request),
+            hasDurations,
+            hasDecimalCommas,
+            rows.maxEdgeId());
     return new LoadedEdges(
-        chunks, declaredVertices, format, directed, names, List.copyOf(notes), columns.listNames());
+        rows.chunks(),
+        rows.skippedRows(),
+        declaredVertices,
+        format,
+        directed,
+        names,
+        List.copyOf(notes),
+        columns.listNames(),
+        schema);
   }
 
   static ParsedInput parseFiles(

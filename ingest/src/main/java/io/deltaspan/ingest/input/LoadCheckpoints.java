@@ -3,7 +3,6 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.SpillBuffer;
-import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
@@ -46,7 +45,8 @@ public final class LoadCheckpoints {
       boolean directed,
       @Nullable Integer nameSeed,
       List<String> notes,
-      Map<ColumnRole, String> columnNames) {}
+      Map<ColumnRole, String> columnNames,
+      @Nullable InputSchema schema) {}
 
   private static final String FORMAT_NAME = "load checkpoint";
   private static final String EDGES = "edges";
@@ -64,7 +64,8 @@ public final class LoadCheckpoints {
   public static Edges writeEdges(Worker worker, LoadedEdges edges) {
     List<List<EdgeChunk>> groups = new ArrayList<>();
     long groupBytes = PART_BYTES;
-    for (EdgeChunk chunk : edges.chunks()) {
+    for (EdgeChunk chunk :
+        Stream.concat(edges.chunks().stream(), edges.skippedRows().stream()).toList()) {
       if (groupBytes >= PART_BYTES) {
         groups.add(new ArrayList<>());
         groupBytes = 0;
@@ -97,7 +98,8 @@ public final class LoadCheckpoints {
         edges.directed(),
         names == null ? null : names.getSeed(),
         edges.notes(),
-        edges.columnNames());
+        edges.columnNames(),
+        edges.schema());
   }
 
   /** Returns about how much {@link #writeEdges} writes for {@code chunks}. Not collective. */
@@ -118,13 +120,15 @@ public final class LoadCheckpoints {
     Exchange exchange = worker.getExchange();
     memory.reserveCapacity(0, stored.edgeCount());
     List<EdgeChunk> chunks = new ArrayList<>();
+    List<EdgeChunk> skippedRows = new ArrayList<>();
     readParts(worker, parts, 0, stored.edgePartCount(), EDGES)
         .forEachRemaining(
             input -> {
               while (input.hasRemaining()) {
                 List<long[]> columns =
                     Stream.generate(input::getPackedLongs).limit(input.getByte()).toList();
-                chunks.add(EdgeChunk.storeBatch(memory.store(), EdgeBatch.fromColumns(columns)));
+                EdgeChunk chunk = EdgeChunk.storeColumns(memory.store(), columns);
+                (chunk.hasOnlyEndpoints() ? skippedRows : chunks).add(chunk);
               }
             });
     EdgeBalancer.balanceEdges(exchange, chunks, memory.store());
@@ -139,12 +143,14 @@ public final class LoadCheckpoints {
                 readParts(worker, parts, stored.edgePartCount(), stored.namePartCount(), NAMES));
     return new LoadedEdges(
         chunks,
+        skippedRows,
         stored.declaredVertices(),
         stored.weightFormat(),
         stored.directed(),
         names,
         stored.notes(),
-        stored.columnNames());
+        stored.columnNames(),
+        stored.schema());
   }
 
   /** Returns the number of parts. */

@@ -13,16 +13,20 @@ import org.jspecify.annotations.Nullable;
  * workers.
  *
  * @param chunks the edges, in the store of the load
+ * @param skippedRows the endpoints of the rows without an arc, which are vertices too
  * @param declaredVertices ids that are vertices even if no edge names them
  * @param names null if the vertex ids are integers; else the chunks hold the keys of names
  * @param notes what the user should know about how the input was interpreted
  * @param columnNames the header name of each role that has a column, or an empty string
+ * @param schema null if the edges come from a checkpoint that has none
  */
 public record LoadedEdges(
     List<EdgeChunk> chunks,
+    List<EdgeChunk> skippedRows,
     VertexRange declaredVertices,
     WeightFormat weightFormat,
     boolean directed,
     @Nullable NameDictionary names,
     List<String> notes,
-    Map<ColumnRole, String> columnNames) {}
+    Map<ColumnRole, String> columnNames,
+    @Nullable InputSchema schema) {}

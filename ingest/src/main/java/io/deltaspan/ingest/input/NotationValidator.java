@@ -79,6 +79,11 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
     }
   }
 
+  /** Names the first row whose weight has one of {@code notations}. A collective call. */
+  Optional<String> locateNotation(Notation... notations) {
+    return locateNotation(_ -> true, Set.of(notations));
+  }
+
   private Optional<String> locateNotation(Predicate<FileLayout> files, Set<Notation> notations) {
     return input.locateFirstRow(
         (chunk, parsed) ->

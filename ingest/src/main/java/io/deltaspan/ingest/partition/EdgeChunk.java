@@ -27,9 +27,13 @@ public record EdgeChunk(int edgeCount, List<SpillBuffer> columns, List<Field> ra
   static final int MAX_COLUMN_COUNT = 5;
 
   public static EdgeChunk storeBatch(SpillStore store, EdgeBatch batch) {
-    List<long[]> columns = batch.listColumns();
+    return storeColumns(store, batch.listColumns());
+  }
+
+  /** {@code columns} are those of a batch, or only the endpoints of rows that are no edges. */
+  public static EdgeChunk storeColumns(SpillStore store, List<long[]> columns) {
     return new EdgeChunk(
-        batch.getEdgeCount(),
+        columns.getFirst().length,
         columns.stream().map(store::storeLongs).toList(),
         columns.stream().map(EdgeChunk::measureRange).toList());
   }
@@ -41,6 +45,10 @@ public record EdgeChunk(int edgeCount, List<SpillBuffer> columns, List<Field> ra
     long[] edgeIds = new long[edgeCount];
     Arrays.setAll(edgeIds, edge -> firstId + edge);
     return replaceColumn(store, EDGE_ID, edgeIds);
+  }
+
+  public boolean hasOnlyEndpoints() {
+    return columns.size() == WEIGHT;
   }
 
   /** Returns the edges and releases them in the store. */

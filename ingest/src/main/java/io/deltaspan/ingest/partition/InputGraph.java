@@ -9,6 +9,7 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -38,11 +39,13 @@ record InputGraph(
 
   /**
    * Collective: takes over and clears {@code input}, and reports the share done to {@code
-   * progress}.
+   * progress}. The endpoints of {@code skippedRows} become vertices, as the {@code declared} ids
+   * do.
    */
   static InputGraph numberVertices(
       Exchange exchange,
       List<EdgeChunk> input,
+      List<EdgeChunk> skippedRows,
       VertexRange declared,
       LoadMemory memory,
       DoubleConsumer progress) {
@@ -54,6 +57,7 @@ record InputGraph(
     }
     memory.reserveCapacity(declared.vertexCount(), edgeCount);
     WorkerShares shares = memory.divideShares(edgeCount);
+    chunks.addAll(skippedRows);
     Field idField = collectIdRange(exchange, chunks, declared);
     long idCount =
         idField.countBits() < Long.SIZE - 1 ? idField.max() - idField.min() + 1 : Long.MAX_VALUE;
@@ -76,8 +80,16 @@ record InputGraph(
 
     HandleSpace handles = HandleSpace.collectSizes(exchange, numbering.getIndexCount());
     long[] vertexIds = numbering.takeVertexIds();
+    List<EdgeChunk> skipped = chunks.stream().filter(EdgeChunk::hasOnlyEndpoints).toList();
+    chunks.removeIf(EdgeChunk::hasOnlyEndpoints);
     int[] degrees =
         DegreeCounter.countDegrees(exchange, chunks, numbering, handles, memory.store());
+    if (Reductions.matchAny(exchange, !skipped.isEmpty())) {
+      int[] skippedEnds =
+          DegreeCounter.countDegrees(exchange, skipped, numbering, handles, memory.store());
+      Arrays.setAll(degrees, index -> Math.max(degrees[index], Integer.signum(skippedEnds[index])));
+      skipped.forEach(chunk -> chunk.columns().forEach(SpillBuffer::clear));
+    }
     long vertexCount = 0;
     for (int index = 0; index < degrees.length; index++) {
       if (degrees[index] == 0

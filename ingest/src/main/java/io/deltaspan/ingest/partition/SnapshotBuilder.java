@@ -53,6 +53,7 @@ public final class SnapshotBuilder {
   private final Exchange exchange;
   private final LoadMemory memory;
   private final List<EdgeChunk> chunks;
+  private final List<EdgeChunk> skippedRows;
   private final VertexRange declaredVertices;
   private final boolean directed;
   private final WeightFormat weightFormat;
@@ -61,13 +62,14 @@ public final class SnapshotBuilder {
 
   /**
    * Collective: prepares a build that consumes {@code chunks}, which are in the store of {@code
-   * memory}. It also creates {@code declaredVertices}, which need no edge, and passes each cell
-   * that this worker writes to {@code cellListener}.
+   * memory}. It also creates the endpoints of {@code skippedRows} and {@code declaredVertices},
+   * which need no edge, and passes each cell that this worker writes to {@code cellListener}.
    */
   public SnapshotBuilder(
       Worker worker,
       LoadMemory memory,
       List<EdgeChunk> chunks,
+      List<EdgeChunk> skippedRows,
       VertexRange declaredVertices,
       boolean directed,
       WeightFormat weightFormat,
@@ -75,6 +77,7 @@ public final class SnapshotBuilder {
     this.worker = worker;
     this.memory = memory;
     this.chunks = chunks;
+    this.skippedRows = skippedRows;
     this.declaredVertices = declaredVertices;
     this.directed = directed;
     this.weightFormat = weightFormat;
@@ -104,7 +107,7 @@ public final class SnapshotBuilder {
       batches.forEach(batch -> chunks.add(EdgeChunk.storeBatch(store, batch)));
       batches.clear();
       return new SnapshotBuilder(
-              worker, memory, chunks, VertexRange.EMPTY, directed, weightFormat, _ -> {})
+              worker, memory, chunks, List.of(), VertexRange.EMPTY, directed, weightFormat, _ -> {})
           .partitionAndWrite(options, _ -> {});
     }
   }
@@ -127,6 +130,7 @@ public final class SnapshotBuilder {
     return InputGraph.numberVertices(
         exchange,
         chunks,
+        skippedRows,
         declaredVertices,
         memory,
         done -> worker.reportProgress("numbering vertices", 0.15 * done));

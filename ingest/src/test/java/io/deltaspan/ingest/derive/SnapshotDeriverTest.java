@@ -95,14 +95,14 @@ class SnapshotDeriverTest {
       return text.toString();
     }
 
-    Map<Change, String> changeRows() {
+    Map<Change, String> changeRows(boolean changesAll) {
       StringBuilder updates =
           new StringBuilder(
               "edge_id," + formatWeights(new Row("", "", "weight", "reverse_weight")));
       StringBuilder removals = new StringBuilder();
       List<Long> ids = new ArrayList<>(rows.keySet());
       Collections.shuffle(ids, random);
-      for (long id : ids.subList(0, random.nextBoolean() ? 3 : ids.size())) {
+      for (long id : ids.subList(0, random.nextBoolean() && !changesAll ? 3 : ids.size())) {
         Row old = rows.remove(id);
         if (random.nextInt(5) == 0) {
           removals.append(id).append('\n');
@@ -142,7 +142,10 @@ class SnapshotDeriverTest {
             Map.of("directed", model.hasReverseWeights || seed % 5 == 0));
     for (int round = 0; round < 6; round++) {
       model.decimalCount = new int[] {0, 0, 0, 0, 1, 3, 17}[model.random.nextInt(7)];
-      snapshot = snapshot.deriveText(model.changeRows(), Map.of(), BUDGET_BYTES);
+      // A change to doubles is refused if it would round a decimal that stays.
+      boolean changesAll =
+          model.decimalCount == 17 && snapshot.layout().weightFormat().decimalCount() > 0;
+      snapshot = snapshot.deriveText(model.changeRows(changesAll), Map.of(), BUDGET_BYTES);
       assertThat(snapshot.readRows()).isEqualTo(model.rows);
       assertThat(snapshot.listVertices()).containsExactlyInAnyOrderElementsOf(model.vertices);
     }
@@ -202,9 +205,9 @@ class SnapshotDeriverTest {
       edge_id,weight;1,2;0,     |         |                              | update_weights.csv, line 3: weight is empty
       source,target,weight;1,2,3|         |                              | has no edge_id column
       1,2,3                     |         |                              | has 3 column(s) and no header
-      id,cost,reverse_cost;1,2,3|         |                              | has no reverse weights
-                                |         | id,from,to,km;9,1,2,3;2,1,2,3| add_edges.csv, line 3: edge_id 2 is already in the base
-                                |         | from,to,km;1,2,3;1,port,3    | add_edges.csv, line 3: target 'port' is text
+      id,weight,reverse_weight;1,2,3|         |                              | contradicts the undirected base
+                                |         | id,from,to,minutes;9,1,2,3;2,1,2,3| add_edges.csv, line 3: edge_id 2 is already in the base
+                                |         | from,to,minutes;1,2,3;1,port,3    | add_edges.csv, line 3: target 'port' is text
       """)
   void namesTheRowOfABadChange(
       @Nullable String updates,
@@ -267,7 +270,7 @@ class SnapshotDeriverTest {
     StoredSnapshot shortened =
         derive(loadPath(PATH, Map.of("directed", false)), REMOVE_EDGES, "2\n");
     assertThat(derive(shortened, ADD_EDGES, "7,8,9\n").readRows()).containsOnlyKeys(0L, 1L, 3L);
-    assertThat(derive(shortened, ADD_EDGES, "edge_id,from,to,km\n2,3,4,30\n").readRows())
+    assertThat(derive(shortened, ADD_EDGES, "edge_id,from,to,minutes\n2,3,4,30\n").readRows())
         .containsOnlyKeys(0L, 1L, 2L);
   }
 

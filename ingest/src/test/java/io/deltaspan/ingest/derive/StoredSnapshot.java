@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.ArcCodes;
@@ -18,6 +19,7 @@ import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.InputReader;
+import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadRequestValidator;
 import io.deltaspan.ingest.input.LoadedEdges;
 import io.deltaspan.ingest.input.NameDictionary;
@@ -26,7 +28,6 @@ import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.ingest.partition.SnapshotBuilder;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestWorkers;
 import java.io.IOException;
@@ -38,6 +39,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -49,8 +51,7 @@ record StoredSnapshot(
     Path directory,
     SnapshotLayout layout,
     @Nullable TextIds textIds,
-    Map<ColumnRole, String> columnNames,
-    long maxEdgeId,
+    InputSchema schema,
     MemoryArtifact parts,
     BitSet sharedParts) {
   private static final int WORKER_COUNT = 3;
@@ -78,6 +79,7 @@ record StoredSnapshot(
                       worker,
                       memory,
                       edges.chunks(),
+                      edges.skippedRows(),
                       edges.declaredVertices(),
                       edges.directed(),
                       edges.weightFormat(),
@@ -88,8 +90,17 @@ record StoredSnapshot(
                   ? null
                   : names.writeNames(worker, layout.countCells() + layout.directoryShardCount());
           return new StoredSnapshot(
-              directory, layout, textIds, edges.columnNames(), -1, parts, new BitSet());
+              directory,
+              layout,
+              textIds,
+              Objects.requireNonNull(edges.schema()),
+              parts,
+              new BitSet());
         });
+  }
+
+  StoredSnapshot withSchema(InputSchema newSchema) {
+    return new StoredSnapshot(directory, layout, textIds, newSchema, parts, sharedParts);
   }
 
   StoredSnapshot deriveText(
@@ -113,7 +124,12 @@ record StoredSnapshot(
         IntStream.range(0, layout.countCells()).map(cell -> cell % WORKER_COUNT).toArray();
     BaseSnapshot base =
         new BaseSnapshot(
-            layout, textIds, columnNames, maxEdgeId, parts, parts.getPartCount(), rankOfCell);
+            layout,
+            textIds,
+            Json.decode(Json.encode(schema), InputSchema.class),
+            parts,
+            parts.getPartCount(),
+            rankOfCell);
     MemoryArtifact output = new MemoryArtifact();
     SnapshotDeriver.Result result =
         runWorkers(
@@ -125,13 +141,7 @@ record StoredSnapshot(
                     worker, memory, base, request, createContext(directory)));
     result.sharedParts().stream().forEach(part -> output.writePart(part, parts.readPart(part)));
     return new StoredSnapshot(
-        directory,
-        result.layout(),
-        textIds,
-        result.columnNames(),
-        result.maxEdgeId(),
-        output,
-        result.sharedParts());
+        directory, result.layout(), textIds, result.schema(), output, result.sharedParts());
   }
 
   /** Returns the rows by edge id, after it has checked the invariants of cells and directory. */

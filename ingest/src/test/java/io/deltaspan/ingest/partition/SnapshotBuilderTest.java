@@ -150,6 +150,7 @@ class SnapshotBuilderTest {
                         worker,
                         new LoadMemory(rank, budgets, store),
                         chunks,
+                        List.of(),
                         VertexRange.EMPTY,
                         graph.directed(),
                         graph.weightFormat(),

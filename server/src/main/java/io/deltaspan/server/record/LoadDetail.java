@@ -3,10 +3,13 @@ package io.deltaspan.server.record;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadFingerprint;
+import io.deltaspan.ingest.input.UnrecordedSchema;
 import io.deltaspan.tables.edges.ColumnRole;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param textIds null if the vertex ids are integers
  * @param fingerprint null if the graph was generated, or loaded before fingerprints were recorded
- * @param columnNames the header name of each role that had a column; null in release 0.1.0
+ * @param columnNames the header name of each role that had a column in the load or in a change;
+ *     null in release 0.1.0
  * @param derivation null unless the snapshot was derived
+ * @param schema null if the snapshot was stored before schemas were recorded
  */
 public record LoadDetail(
     SnapshotLayout layout,
@@ -23,7 +28,8 @@ public record LoadDetail(
     List<String> notes,
     @Nullable LoadFingerprint fingerprint,
     @Nullable Map<ColumnRole, String> columnNames,
-    @Nullable Derivation derivation) {
+    @Nullable Derivation derivation,
+    @Nullable InputSchema schema) {
 
   /**
    * What a derived snapshot keeps of its history.
@@ -34,9 +40,26 @@ public record LoadDetail(
    */
   public record Derivation(String base, long maxEdgeId, boolean normalizesIds) {}
 
+  /** Returns how a derivation from this snapshot reads its files. */
+  public InputSchema recoverSchema() {
+    if (schema != null) {
+      return schema;
+    }
+    return derivation == null
+        ? UnrecordedSchema.recoverFromLoad(
+            columnNames,
+            fingerprint == null ? null : fingerprint.options(),
+            notes,
+            layout.edgeCount())
+        : UnrecordedSchema.recoverFromDerivation(
+            Objects.requireNonNullElse(columnNames, Map.of()), derivation.maxEdgeId());
+  }
+
+  /** Returns whether every derivation from this snapshot merges the spellings of a vertex id. */
   public boolean normalizesIds() {
-    return (derivation != null && derivation.normalizesIds())
-        || (fingerprint != null && fingerprint.options().containsKey("normalize_ids"));
+    return derivation != null
+        ? derivation.normalizesIds()
+        : fingerprint != null && fingerprint.options().containsKey("normalize_ids");
   }
 
   public static LoadDetail decode(SnapshotRecord snapshot) {

@@ -16,10 +16,12 @@ import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.tables.edges.ColumnRole;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,8 +75,7 @@ final class LoadProgram implements StepProgram {
         new BaseSnapshot(
             detail.layout(),
             detail.textIds(),
-            Objects.requireNonNullElse(detail.columnNames(), Map.of()),
-            detail.derivation() == null ? -1 : detail.derivation().maxEdgeId(),
+            detail.recoverSchema(),
             assigned.parts(),
             artifact.partCount(),
             assigned.rankOfCell());
@@ -96,15 +97,18 @@ final class LoadProgram implements StepProgram {
                 worker.writePart(part, base.parts().readPart(part));
               }
             });
+    Map<ColumnRole, String> columnNames = new TreeMap<>(result.columnNames());
+    columnNames.putAll(Objects.requireNonNullElse(detail.columnNames(), Map.of()));
     return new Outcome(
         new LoadDetail(
             result.layout(),
             detail.textIds(),
             result.notes(),
             fingerprint,
-            result.columnNames(),
+            columnNames,
             new LoadDetail.Derivation(
-                context.getSnapshot().name(), result.maxEdgeId(), normalizesIds)),
+                context.getSnapshot().name(), result.maxEdgeId(), detail.normalizesIds()),
+            result.schema()),
         WorkCounters.collectTraffic(worker.getExchange()),
         true);
   }

@@ -99,6 +99,7 @@ final class ResumableLoad {
                 worker,
                 memory,
                 edges.chunks(),
+                edges.skippedRows(),
                 edges.declaredVertices(),
                 edges.directed(),
                 edges.weightFormat(),
@@ -108,7 +109,13 @@ final class ResumableLoad {
             ? null
             : names.writeNames(worker, layout.countCells() + layout.directoryShardCount());
     return new LoadDetail(
-        layout, textIds, edges.notes(), input.fingerprint(), edges.columnNames(), null);
+        layout,
+        textIds,
+        edges.notes(),
+        input.fingerprint(),
+        edges.columnNames(),
+        null,
+        edges.schema());
   }
 
   private Input obtainEdges(Worker worker, LoadMemory memory) {

@@ -6,27 +6,24 @@ import static io.deltaspan.tables.edges.ColumnRole.REVERSE_WEIGHT;
 import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns the roles in a table that names edges by id: a list of ids, or a table of new weights. A
- * role goes to the column that the option names, or else to the one with the role's own name, with
- * the name that it had in the base snapshot's input, or with a synonym, in this order.
+ * Assigns the roles in a table that names edges by id: a list of ids, or a table of new weights.
  */
 public final class ChangeColumnResolver extends ColumnResolver {
   private final List<ColumnRole> usedRoles;
-  private final Map<ColumnRole, String> baseNames;
+  private final BaseColumns base;
+  private final boolean directed;
 
   public ChangeColumnResolver(
-      @Nullable List<String> columns, boolean hasWeights, Map<ColumnRole, String> baseNames) {
+      @Nullable List<String> columns, boolean hasWeights, BaseColumns base, boolean directed) {
     super(new ColumnOption(Objects.requireNonNullElse(columns, List.of()), List.of()), false);
     usedRoles = hasWeights ? List.of(EDGE_ID, WEIGHT, REVERSE_WEIGHT) : List.of(EDGE_ID);
-    this.baseNames = baseNames;
+    this.base = base;
+    this.directed = directed;
   }
 
   @Override
@@ -35,8 +32,18 @@ public final class ChangeColumnResolver extends ColumnResolver {
   }
 
   @Override
+  public boolean isSameWeight(String name, String otherName) {
+    return super.isSameWeight(name, otherName)
+        || (base.hasName(WEIGHT, name) && base.hasName(WEIGHT, otherName));
+  }
+
+  @Override
   boolean recognizesHeader(List<String> fields) {
-    return !findCandidates(fields, EDGE_ID).isEmpty()
+    String listedName = getOption().getNamesByRole().getOrDefault(EDGE_ID, EDGE_ID.getName());
+    return (!ColumnNames.findColumns(fields, listedName).isEmpty()
+            || fields.stream()
+                .anyMatch(
+                    name -> ColumnNames.findRole(name) == EDGE_ID || base.hasName(EDGE_ID, name)))
         && fields.stream().noneMatch(NumberParser::isNumeric)
         && (fields.size() > 1
             || (!usedRoles.contains(WEIGHT) && fields.getFirst().matches("[^,;|]*")));
@@ -44,21 +51,29 @@ public final class ChangeColumnResolver extends ColumnResolver {
 
   @Override
   List<ColumnRole> resolveRoles(Table table) {
-    List<String> header = table.getHeader();
     List<ColumnRole> roles = assignListedRoles(table);
     roles.replaceAll(role -> usedRoles.contains(role) ? role : IGNORED);
-    for (ColumnRole role : usedRoles) {
-      if (!getOption().isOrdered() && !getOption().isAssigned(role)) {
-        selectColumn(header, roles, role);
+    ChangeRoles selection = new ChangeRoles(this, base, table.getHeader(), roles);
+    if (!getOption().isOrdered()) {
+      for (ColumnRole role : listDefaultRoles()) {
+        selection.selectBaseColumn(role);
+        selection.selectSynonym(role);
+      }
+      if (usedRoles.contains(REVERSE_WEIGHT) && !roles.contains(REVERSE_WEIGHT)) {
+        selection.selectReverseWeight();
+        if (roles.contains(REVERSE_WEIGHT) && directed && !base.hasColumn(REVERSE_WEIGHT)) {
+          throw new InvalidRowException(
+              "the base snapshot has no reverse weights; set them with --columns reverse_weight=NAME, or ignore the column %s with reverse_weight=-"
+                  .formatted(
+                      InvalidRowException.quoteText(
+                          table.getHeader().get(roles.indexOf(REVERSE_WEIGHT)))));
+        }
       }
     }
-    if (!roles.contains(EDGE_ID)) {
-      throw new InvalidRowException(
-          "the table has no edge_id column; name it with --columns edge_id=NAME. 'deltaspan snapshot export' lists the ids of a snapshot's edges");
-    }
-    if (usedRoles.contains(WEIGHT) && !roles.contains(WEIGHT) && !roles.contains(REVERSE_WEIGHT)) {
-      throw new InvalidRowException(
-          "the table has no weight column; name it with --columns weight=NAME");
+    selection.requireColumn(
+        EDGE_ID, ". 'deltaspan snapshot export' lists the ids of a snapshot's edges");
+    if (usedRoles.contains(WEIGHT) && !(directed && roles.contains(REVERSE_WEIGHT))) {
+      selection.requireColumn(WEIGHT, "");
     }
     return roles;
   }
@@ -70,7 +85,7 @@ public final class ChangeColumnResolver extends ColumnResolver {
 
   @Override
   List<ColumnRole> getDefaultRoles(int columnCount) {
-    List<ColumnRole> roles = usedRoles.stream().limit(2).toList();
+    List<ColumnRole> roles = listDefaultRoles();
     if (columnCount != roles.size()) {
       throw new InvalidRowException(
           "the file has %d column(s) and no header; add a header, or list the columns in order, as in --columns %s"
@@ -81,29 +96,7 @@ public final class ChangeColumnResolver extends ColumnResolver {
     return roles;
   }
 
-  private void selectColumn(List<String> header, List<ColumnRole> roles, ColumnRole role) {
-    List<Integer> candidates =
-        findCandidates(header, role).stream().filter(index -> roles.get(index) == IGNORED).toList();
-    if (role == REVERSE_WEIGHT && !candidates.isEmpty() && !baseNames.containsKey(role)) {
-      throw new InvalidRowException(
-          "the base snapshot has no reverse weights; set them with --columns reverse_weight=NAME, or ignore the column(s) %s with reverse_weight=-"
-              .formatted(ColumnNames.quoteNames(header, candidates)));
-    }
-    assignCandidate(header, roles, role, candidates);
-  }
-
-  private List<Integer> findCandidates(List<String> header, ColumnRole role) {
-    String listedName = getOption().getNamesByRole().getOrDefault(role, role.getName());
-    return Stream.of(listedName, baseNames.getOrDefault(role, listedName))
-        .filter(name -> !name.isEmpty())
-        .map(name -> ColumnNames.findColumns(header, name))
-        .filter(indexes -> !indexes.isEmpty())
-        .findFirst()
-        .orElseGet(
-            () ->
-                IntStream.range(0, header.size())
-                    .filter(index -> ColumnNames.findRole(header.get(index)) == role)
-                    .boxed()
-                    .toList());
+  private List<ColumnRole> listDefaultRoles() {
+    return usedRoles.stream().limit(2).toList();
   }
 }

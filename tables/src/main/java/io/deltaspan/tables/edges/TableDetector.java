@@ -274,7 +274,11 @@ final class TableDetector {
       table = table.addRowNames();
     }
     List<ColumnRole> roles = columns.resolveRoles(table);
-    table.refuseTotalRow(roles.indexOf(ColumnRole.SOURCE), roles.indexOf(ColumnRole.TARGET));
+    if (roles.contains(ColumnRole.SOURCE)) {
+      table.refuseTotalRow(roles.indexOf(ColumnRole.SOURCE), roles.indexOf(ColumnRole.TARGET));
+    } else if (roles.contains(ColumnRole.WEIGHT)) {
+      table.refuseTotalRow(roles.indexOf(ColumnRole.EDGE_ID), roles.indexOf(ColumnRole.WEIGHT));
+    }
     HeadLine first = start.row().line();
     HeadLine boundary = start.isHeader() ? first : findFirstCommentAbove(first);
     return FileLayout.createEdgeList(

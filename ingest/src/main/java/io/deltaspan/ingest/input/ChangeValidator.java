@@ -1,0 +1,96 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.api.Change;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.InvalidRowException;
+import io.deltaspan.tables.edges.WeightReader.Notation;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Refuses a change table whose values may have another meaning than those of the base's input.
+ *
+ * @param request the user's own, without the options of the base
+ */
+record ChangeValidator(
+    BaseSnapshot base, LoadRequest request, ParsedInput input, NotationValidator notations) {
+
+  /** A collective call. */
+  void validateTable(Change change) {
+    Map<ColumnRole, String> names = input.getColumns().listNames();
+    if (change != Change.REMOVE_EDGES) {
+      validateUnit(names.getOrDefault(ColumnRole.WEIGHT, ""));
+      validateDecimalPoints();
+    }
+    if (names.containsKey(ColumnRole.DIRECTION)) {
+      validateDirectionValues(names.get(ColumnRole.DIRECTION));
+    }
+    InputSchema schema = base.schema();
+    if (change == Change.ADD_EDGES
+        && !names.containsKey(ColumnRole.EDGE_ID)
+        && schema.maxEdgeId() == null) {
+      throw createError(
+          "the base snapshot does not record the ids of the rows that its load skipped, so give the added edges an edge_id column");
+    }
+    // A derived snapshot without a schema may have either column from a change table only.
+    if (change == Change.UPDATE_WEIGHTS
+        && !names.containsKey(ColumnRole.REVERSE_WEIGHT)
+        && schema.options() == null
+        && schema.hasWeightPerArc(base.layout().directed())
+        && schema.columns().hasColumn(ColumnRole.DIRECTION)) {
+      throw createError(
+          "the base snapshot does not record whether a weight applies to one direction or to both; give the table a weight and a reverse_weight column");
+    }
+  }
+
+  private void validateUnit(String weightName) {
+    Optional<String> duration = notations.locateNotation(Notation.DURATION);
+    if (duration.isPresent() && !base.schema().durations()) {
+      throw createError(
+          duration.get()
+              + ": the weight is a duration, but the unit of the base snapshot's weights is unknown; convert the column to numbers in that unit");
+    }
+    if (duration.isEmpty() && base.schema().durations() && !weightName.matches("(?i)(weight)?")) {
+      throw createError(
+          "the weights of the base snapshot were durations, but the column %s has no unit; write durations, or seconds in a column named weight"
+              .formatted(InvalidRowException.quoteText(weightName)));
+    }
+  }
+
+  private void validateDecimalPoints() {
+    if (!base.schema().ambiguousPoints()
+        || notations.options().decimalComma() != null
+        || notations.locateNotation(Notation.DECIMAL).isPresent()) {
+      return;
+    }
+    Optional<String> row =
+        notations.locateNotation(Notation.AMBIGUOUS, Notation.AMBIGUOUS_WITH_ZERO);
+    if (row.isPresent()) {
+      throw createError(
+          row.get()
+              + ": the weight is ambiguous, because the input of the base snapshot may have had decimal commas; pass"
+              + " --decimal-separator ',' if 1.250 means 1250, or --decimal-separator '.' if it means 1.25");
+    }
+  }
+
+  private void validateDirectionValues(String columnName) {
+    InputSchema.Options options = base.schema().options();
+    boolean isKnown =
+        options != null
+            && (options.directionValues().isEmpty()
+                || columnName.isEmpty()
+                || base.schema().columns().hasName(ColumnRole.DIRECTION, columnName));
+    if (!isKnown && InputSchema.Options.fromRequest(request).directionValues().isEmpty()) {
+      throw createError(
+          "the values of the direction column %s may have another meaning than in the input of the base snapshot; state it with --direction-values VALUE=MEANING,... or ignore the column with --columns direction=-"
+              .formatted(InvalidRowException.quoteText(columnName)));
+    }
+  }
+
+  private static DeltaspanException createError(String message) {
+    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+  }
+}

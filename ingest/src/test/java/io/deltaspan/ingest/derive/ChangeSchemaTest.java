@@ -1,0 +1,58 @@
+package io.deltaspan.ingest.derive;
+
+import static io.deltaspan.api.Change.ADD_EDGES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change table is read with the columns, units and options of its base's load. */
+class ChangeSchemaTest {
+  @TempDir Path directory;
+
+  /** The file describes its own notation. */
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(resources = "change-cases.txt", delimiter = '¦', quoteCharacter = '`')
+  void readsChangesLikeTheBase(String description, String base, String changes, String expected) {
+    ChangeScript script = new ChangeScript(directory);
+    script.assertOutcome(script.loadTable(base), changes, expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "v"})
+  void keepsTheEndpointsOfRowsWithoutAnArc(String prefix) {
+    for (long step : new long[] {1, 1_000_003}) {
+      SplittableRandom random = new SplittableRandom(step);
+      Set<String> vertices = new HashSet<>();
+      List<String> tables = new ArrayList<>();
+      for (int idLimit : new int[] {300, 400, 500}) {
+        StringBuilder text = new StringBuilder("source,target,cost,reverse_cost\n");
+        for (int row = 0; row < 400; row++) {
+          List<String> ids =
+              random.longs(2, 0, idLimit).mapToObj(id -> prefix + id * step).toList();
+          vertices.addAll(ids);
+          text.append(String.join(",", ids))
+              .append(idLimit == 400 || random.nextInt(3) == 0 ? ",-1,-1\n" : ",1,2\n");
+        }
+        tables.add(text.toString());
+      }
+      StoredSnapshot snapshot =
+          StoredSnapshot.loadText(directory, tables.removeFirst(), 50, 6, Map.of());
+      for (String table : tables) {
+        snapshot = snapshot.deriveText(Map.of(ADD_EDGES, table), Map.of(), 1 << 30);
+      }
+
+      assertThat(snapshot.readRows().values()).allMatch(row -> row.reverseWeight().equals("2"));
+      assertThat(snapshot.listVertices()).containsExactlyInAnyOrderElementsOf(vertices);
+    }
+  }
+}

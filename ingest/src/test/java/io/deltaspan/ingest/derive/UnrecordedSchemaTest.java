@@ -1,0 +1,122 @@
+package io.deltaspan.ingest.derive;
+
+import static io.deltaspan.tables.edges.ColumnRole.DIRECTION;
+import static io.deltaspan.tables.edges.ColumnRole.EDGE_ID;
+import static io.deltaspan.tables.edges.ColumnRole.REVERSE_WEIGHT;
+import static io.deltaspan.tables.edges.ColumnRole.SOURCE;
+import static io.deltaspan.tables.edges.ColumnRole.TARGET;
+import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
+
+import io.deltaspan.ingest.input.InputSchema;
+import io.deltaspan.ingest.input.UnrecordedSchema;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A snapshot that was stored without a schema derives as it did, or names the missing option. */
+class UnrecordedSchemaTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      update edge_id,weight 0,7                            | 0:1>2:7
+      update 0,7                                           | 0:1>2:7
+      update edge_id,weight,time 0,7,8                     | !could be the weight
+      update edge_id,time 0,7                              | !--columns weight=NAME
+      update edge_id,time 0,7 --columns=weight=time        | 0:1>2:7
+      add source,target,weight 2,3,1.250                   | 0:1>2:5 1:2>3:1.25
+      add from,to,weight 2,3,1                             | !--columns source=NAME
+      add source,target,weight,oneway 2,3,1,no             | !--direction-values
+      add 2,3,1                                            | !--columns source,target,weight
+      add 2,3,1 --columns=source,target,weight && add 3,4,1 | !--columns source,target,weight
+      """)
+  void derivesFromTheFirstRelease(String changes, String expected) {
+    assertOutcome(
+        "1,2,5", UnrecordedSchema.recoverFromLoad(null, null, List.of(), 1), changes, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      add id,from,to,time,weight,dir 9,3,2,2.500,4,1 | 0:1>2:5/5 2:2>3:2500/2500
+      update id,time 0,7                             | !did not use 'id'
+      update edge_id,weight 0,7                      | !did not use 'weight'
+      update edge_id,time,weight 0,7,8               | 0:1>2:7/7
+      """)
+  void recoversALoadFromItsOptionsAndNotes(String changes, String expected) {
+    InputSchema schema =
+        UnrecordedSchema.recoverFromLoad(
+            Map.of(SOURCE, "to", TARGET, "from", WEIGHT, "time", DIRECTION, "dir"),
+            Map.of(
+                "columns",
+                "source=to,target=from,weight=time",
+                "decimal_separator",
+                ",",
+                "direction_values",
+                "0=forward,1=both"),
+            List.of(
+                "skipped 1 row(s) that have no arc with a weight",
+                "columns: source='to', target='from', weight='time', direction='dir'; ignored: 'id', column 2, 'weight'"),
+            1);
+    assertOutcome("from,to,km,oneway 1,2,5,no", schema, changes, expected);
+  }
+
+  @Test
+  void asksForIdsIfThoseOfSkippedRowsAreUnknown() {
+    InputSchema schema =
+        UnrecordedSchema.recoverFromLoad(
+            Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "w", EDGE_ID, "id"),
+            Map.of(),
+            List.of("skipped 1 row(s) that have no arc with a weight"),
+            1);
+    assertOutcome(
+        "id,u,v,w 4,1,2,5", schema, "add id,u,v,w 2,2,3,1 && add u,v,w 3,4,1", "!edge_id column");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      update edge_id,cost 0,7                             | !one direction or to both
+      update edge_id,cost,reverse_cost 0,7,8              | 0:1>2:7/8
+      add u,v,cost,oneway 2,3,1,1                         | !--direction-values
+      add u,v,cost,oneway 2,3,1,1 --direction_values=1=both | 0:1>2:5/5 7:2>3:1/1
+      add u,v,cost 2,3,1.250                              | !--decimal-separator
+      add u,v,cost 2,3,1.25                               | 0:1>2:5/5 7:2>3:1.25
+      """)
+  void derivesFromADerivedSnapshot(String changes, String expected) {
+    InputSchema schema =
+        UnrecordedSchema.recoverFromDerivation(
+            Map.of(
+                SOURCE,
+                "u",
+                TARGET,
+                "v",
+                WEIGHT,
+                "cost",
+                REVERSE_WEIGHT,
+                "reverse_cost",
+                DIRECTION,
+                "oneway"),
+            6);
+    assertOutcome("u,v,cost,oneway 1,2,5,no", schema, changes, expected);
+  }
+
+  private void assertOutcome(String base, InputSchema schema, String changes, String expected) {
+    ChangeScript script = new ChangeScript(directory);
+    script.assertOutcome(script.loadTable(base).withSchema(schema), changes, expected);
+  }
+}
