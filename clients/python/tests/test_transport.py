@@ -55,6 +55,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             return
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.idempotency_keys.append(self.headers.get("Idempotency-Key"))
+        self.server.request_ids.append(self.headers.get("Deltaspan-Request-Id"))
         responses = self.server.responses
         self.wfile.write(responses.pop(0) if len(responses) > 1 else responses[0])
 
@@ -69,6 +70,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 def server():
     with HTTPServer(("127.0.0.1", 0), ScriptedHandler) as server:
         server.idempotency_keys = []
+        server.request_ids = []
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server
         server.shutdown()
@@ -111,11 +113,13 @@ def test_raises_persistent_error(server, status, code, error_class):
     assert raised.value.code == code
 
 
-def test_accepts_deletion_whose_response_was_lost(server):
+def test_reports_missing_job_after_retry_with_one_request_id(server):
     client = create_client(server, b"", format_error(404, "NOT_FOUND"))
-    client.delete_job("j1")
-    with pytest.raises(deltaspan.NotFoundError):
-        client.delete_job("j1")
+    for _ in range(2):
+        with pytest.raises(deltaspan.NotFoundError):
+            client.delete_job("j1")
+    first_id, retry_id, second_id = server.request_ids
+    assert first_id == retry_id != second_id
 
 
 def test_resumes_truncated_export(server, tmp_path):

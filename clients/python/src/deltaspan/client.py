@@ -7,10 +7,9 @@ import os
 import tempfile
 import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from pathlib import Path
 from typing import Any, Literal, Self
-from urllib.parse import quote, urlencode
 
 from deltaspan.config import ClientConfig
 from deltaspan.connector import Request
@@ -210,6 +209,7 @@ class Client(ExportMethods, TokenMethods):
         body = {
             "name": name,
             "base": _get_name(base),
+            "base_id": _get_id(base),
             "columns": format_columns(columns),
             "update_columns": format_columns(update_columns),
             "remove_columns": format_columns(remove_columns),
@@ -241,10 +241,11 @@ class Client(ExportMethods, TokenMethods):
         with tempfile.TemporaryDirectory(prefix="deltaspan-") as directory:
             load = Load(self, self._session, items_by_change, body, server_side, Path(directory))
             if if_absent:
-                load.create_if_absent(allow_missing_fingerprint)
+                snapshot = load.create_if_absent(allow_missing_fingerprint)
             else:
-                load.create_snapshot()
-        snapshot = self.wait_for_index(name) if wait_for_index else self.get_snapshot(name)
+                snapshot = load.create_snapshot()
+        if wait_for_index:
+            snapshot = self.wait_for_index(snapshot)
         for note in snapshot.notes:
             logger.warning("snapshot '%s': %s", name, translate_options(note))
         return snapshot
@@ -253,34 +254,31 @@ class Client(ExportMethods, TokenMethods):
         self, name: str, model: str, *, scale: int, seed: int = 1, priority: Priority | None = None
     ) -> Snapshot:
         """Generate a graph of about ``2**scale`` vertices on the nodes."""
-        self._run_job(
-            "generate",
-            {"name": name, "model": model, "scale": scale, "seed": seed, "priority": priority},
-        )
-        return self.get_snapshot(name)
+        body = {"name": name, "model": model, "scale": scale, "seed": seed, "priority": priority}
+        job = self.wait_for_job(self._session.submit_job("generate", body))
+        return self._session.fetch_snapshot(name, job.snapshot_id)
 
     def wait_for_index(self, snapshot: Snapshot | str) -> Snapshot:
         """Wait until the snapshot's index is no longer being built."""
         while True:
-            current = self.get_snapshot(_get_name(snapshot))
-            if current.index_state != "building" or current.index_job_id is None:
-                return current
-            self._session.wait_until_finished(current.index_job_id)
+            snapshot = self._session.fetch_snapshot(_get_name(snapshot), _get_id(snapshot))
+            if snapshot.index_state != "building" or snapshot.index_job_id is None:
+                return snapshot
+            self._session.wait_until_finished(snapshot.index_job_id)
 
     def submit_reindex(self, snapshot: Snapshot | str, *, priority: Priority | None = None) -> Job:
         """Submit a new build of the snapshot's index, or return the one that is under way."""
-        path = format_path("snapshots", _get_name(snapshot), "reindex")
-        request = create_post(
-            f"{path}?priority={priority}" if priority else path, {}, str(uuid.uuid4())
-        )
+        query = {"snapshot_id": self._resolve_id(snapshot), "priority": priority}
+        path = format_path("snapshots", _get_name(snapshot), "reindex", **query)
+        request = create_post(path, {}, str(uuid.uuid4()))
         return Job.model_validate_json(self._transport.send_request(request))
 
     def reindex_snapshot(
         self, snapshot: Snapshot | str, *, priority: Priority | None = None
     ) -> Snapshot:
         """Build the snapshot's index again, and wait for it. Stored results do not change."""
-        self.wait_for_job(self.submit_reindex(snapshot, priority=priority))
-        return self.get_snapshot(_get_name(snapshot))
+        job = self.wait_for_job(self.submit_reindex(snapshot, priority=priority))
+        return self._session.fetch_snapshot(job.snapshot, job.snapshot_id)
 
     def list_snapshots(
         self, *, prefix: str | None = None, after: str | None = None, limit: int | None = None
@@ -290,12 +288,12 @@ class Client(ExportMethods, TokenMethods):
         return list(map(Snapshot.model_validate, items))
 
     def get_snapshot(self, name: str) -> Snapshot:
-        body = self._transport.fetch_path(format_path("snapshots", name))
-        return Snapshot.model_validate_json(body)
+        return self._session.fetch_snapshot(name, None)
 
     def select_edges(self, snapshot: Snapshot | str) -> Rows:
         """Return the snapshot's edges with their ids, as a table that ``load_snapshot`` reads."""
-        return Rows(self._session, format_path("snapshots", _get_name(snapshot)), {})
+        path = format_path("snapshots", _get_name(snapshot))
+        return Rows(self._session, path, {"snapshot_id": self._resolve_id(snapshot)})
 
     def export_snapshot(
         self,
@@ -311,8 +309,7 @@ class Client(ExportMethods, TokenMethods):
 
     def delete_snapshot(self, snapshot: Snapshot | str) -> None:
         """Delete a snapshot. Its jobs must be deleted first."""
-        path = format_path("snapshots", _get_name(snapshot))
-        self._transport.send_request(Request("DELETE", path))
+        self._delete_snapshot(_get_name(snapshot), self._resolve_id(snapshot))
 
     def run_sssp(
         self, snapshot: Snapshot | str, sources: VertexIds, *, priority: Priority | None = None
@@ -337,6 +334,7 @@ class Client(ExportMethods, TokenMethods):
         """
         body = {
             "snapshot": _get_name(snapshot),
+            "snapshot_id": _get_id(snapshot),
             "sources": format_ids("sources", sources),
             "delta": format_weight(delta),
             "no_index": not use_index,
@@ -359,7 +357,11 @@ class Client(ExportMethods, TokenMethods):
         priority: Priority | None = None,
         idempotency_key: str | None = None,
     ) -> Job:
-        body = {"snapshot": _get_name(snapshot), "priority": priority}
+        body = {
+            "snapshot": _get_name(snapshot),
+            "snapshot_id": _get_id(snapshot),
+            "priority": priority,
+        }
         return self._session.submit_job("mst", body, idempotency_key)
 
     def get_mst_result(self, job: Job | str, *, timeout: float | None = None) -> MstResult:
@@ -426,15 +428,16 @@ class Client(ExportMethods, TokenMethods):
         """Delete this user's old finished jobs with their results, and return what was deleted.
 
         Args:
-            older_than: The minimum age, as a ``timedelta`` or a string such as ``"30d"``.
+            older_than: The minimum age by the cluster's clock, as a ``timedelta`` or a string
+                such as ``"30d"``.
             prefix: Consider only the snapshots whose name starts with it, and their jobs.
             snapshots: Also delete old snapshots that no remaining job pins.
             user: Another user's data instead; for administrators.
             dry_run: Only return what would be deleted.
         """
-        created_before = datetime.now(UTC) - parse_duration("older_than", older_than)
+        age = parse_duration("older_than", older_than)
         body = {
-            "created_before": created_before.isoformat(),
+            "older_than_millis": age // timedelta(milliseconds=1),
             "prefix": prefix,
             "snapshots": snapshots,
             "user": user,
@@ -443,18 +446,24 @@ class Client(ExportMethods, TokenMethods):
         plan = PrunePlan.model_validate_json(response)
         if dry_run:
             return plan
+        id_by_name = dict(zip(plan.snapshots, json.loads(response)["snapshot_ids"], strict=True))
         return PrunePlan(
             jobs=_delete_unless_pinned(self.delete_job, plan.jobs),
-            snapshots=_delete_unless_pinned(self.delete_snapshot, plan.snapshots),
+            snapshots=_delete_unless_pinned(
+                lambda name: self._delete_snapshot(name, id_by_name[name]), plan.snapshots
+            ),
         )
 
-    def _fetch_list(self, name: str, query: Mapping[str, object]) -> list[Any]:
-        fields = {key: value for key, value in query.items() if value is not None}
-        path = f"{format_path(name)}?{urlencode(fields, quote_via=quote)}"
-        return list(json.loads(self._transport.fetch_path(path)))
+    def _resolve_id(self, snapshot: Snapshot | str) -> int | None:
+        """Return the object's id, or that of the snapshot that has the name now."""
+        return _get_id(snapshot) or self.get_snapshot(_get_name(snapshot)).snapshot_id
 
-    def _run_job(self, kind: str, body: Mapping[str, Any]) -> None:
-        self.wait_for_job(self._session.submit_job(kind, body))
+    def _delete_snapshot(self, name: str, snapshot_id: int | None) -> None:
+        path = format_path("snapshots", name, snapshot_id=snapshot_id)
+        self._transport.send_request(Request("DELETE", path))
+
+    def _fetch_list(self, name: str, query: Mapping[str, object]) -> list[Any]:
+        return list(json.loads(self._transport.fetch_path(format_path(name, **query))))
 
     def _wait_for_result(
         self, job: Job | str, kind: str, timeout: float | None
@@ -462,7 +471,7 @@ class Client(ExportMethods, TokenMethods):
         job = self.wait_for_job(job, timeout=timeout)
         if job.kind != kind:
             raise InvalidInputError(f"{job.job_id} is of kind {job.kind}, not {kind}")
-        return job, self.get_snapshot(job.snapshot)
+        return job, self._session.fetch_snapshot(job.snapshot, job.snapshot_id)
 
 
 def _delete_unless_pinned(delete: Callable[[str], None], names: Iterable[str]) -> list[str]:
@@ -479,6 +488,10 @@ def _delete_unless_pinned(delete: Callable[[str], None], names: Iterable[str]) -
 
 def _get_name(snapshot: Snapshot | str) -> str:
     return snapshot.snapshot if isinstance(snapshot, Snapshot) else snapshot
+
+
+def _get_id(snapshot: Snapshot | str) -> int | None:
+    return snapshot.snapshot_id if isinstance(snapshot, Snapshot) else None
 
 
 def _get_job_id(job: Job | str) -> str:

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 
 from deltaspan.errors import ConflictError, InputLostError, InvalidInputError
 from deltaspan.inputs import InputFile, compute_digest, list_inputs, prepare_files
+from deltaspan.models import Job, Snapshot
 from deltaspan.parts import PartFiles
 from deltaspan.session import Session
 from deltaspan.tables import is_graph
@@ -94,34 +95,34 @@ class Load:
     server_side: bool
     temporary_directory: Path
 
-    def create_snapshot(self) -> None:
-        if self.server_side:
-            self._run_job(self._list_imports())
-        elif self._has_snapshot():
+    def create_snapshot(self) -> Snapshot:
+        if not self.server_side and self._has_snapshot():
             raise ConflictError(f"snapshot '{self.body['name']}' already exists")
-        else:
-            if self.body.get("base") is not None:
-                self.client.get_snapshot(self.body["base"])
-            self._upload_and_run()
+        if self.body.get("base") is not None:
+            base = self.session.fetch_snapshot(self.body["base"], self.body["base_id"])
+            self.body = {**self.body, "base_id": base.snapshot_id}
+        job = self._run_job(self._list_imports()) if self.server_side else self._upload_and_run()
+        return self.session.fetch_snapshot(job.snapshot, job.snapshot_id)
 
-    def create_if_absent(self, allow_missing_fingerprint: bool) -> None:
+    def create_if_absent(self, allow_missing_fingerprint: bool) -> Snapshot:
         if not self._wait_for_earlier_load():
             try:
-                self.create_snapshot()
-                return
+                return self.create_snapshot()
             except ConflictError:
                 # A concurrent load has bound the name.
                 if not self._wait_for_earlier_load():
                     raise
         load = {name: value for name, value in self.body.items() if value is not None}
+        files = self._list_imports() if self.server_side else self._list_changes()
         comparison = {
-            "load": {**load, "files": self._list_imports() if self.server_side else []},
+            "load": {**load, "files": files},
             "content_digest": None if self.server_side else compute_digest(self._files),
             "allow_missing_fingerprint": allow_missing_fingerprint,
         }
         path = format_path("snapshots", self.body["name"], "compare")
-        self.session.transport.send_request(create_post(path, comparison))
+        response = self.session.transport.send_request(create_post(path, comparison))
         logger.info("snapshot '%s' already exists; nothing was loaded", self.body["name"])
+        return Snapshot.model_validate_json(response)
 
     @cached_property
     def _files(self) -> list[InputFile]:
@@ -139,6 +140,9 @@ class Load:
             for path in items
         ]
 
+    def _list_changes(self) -> list[dict[str, Any]]:
+        return [{"name": file.name, "change": file.change} for file in self._files if file.change]
+
     def _has_snapshot(self) -> bool:
         first = self.client.list_snapshots(prefix=self.body["name"], limit=1)
         return any(snapshot.snapshot == self.body["name"] for snapshot in first)
@@ -150,18 +154,20 @@ class Load:
                 self.session.wait_until_finished(job.job_id)
         return self._has_snapshot()
 
-    def _run_job(self, files: list[dict[str, Any]]) -> None:
-        self.client.wait_for_job(self.session.submit_job("load", {**self.body, "files": files}))
+    def _run_job(self, files: list[dict[str, Any]]) -> Job:
+        job = self.session.submit_job("load", {**self.body, "files": files})
+        return self.client.wait_for_job(job)
 
-    def _upload_and_run(self) -> None:
+    def _upload_and_run(self) -> Job:
         """Input whose copies are all lost is uploaded again."""
         files = self._files
-        for attempt in range(1, _MAX_LOAD_ATTEMPTS + 1):
+        attempt = 0
+        while True:
+            attempt += 1
             nodes = self.client.get_cluster_status().nodes
             addresses = [node.http_address for node in nodes if node.state == "up"]
             try:
-                self._run_job(upload_files(self.session, files, addresses))
-                return
+                return self._run_job(upload_files(self.session, files, addresses))
             except InputLostError as error:
                 if attempt == _MAX_LOAD_ATTEMPTS:
                     raise

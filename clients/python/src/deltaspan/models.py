@@ -30,9 +30,14 @@ class Search(Model):
 
 
 class Snapshot(Model):
-    """A stored graph. ``notes`` tell how the input was read."""
+    """A stored graph. ``notes`` tell how the input was read.
+
+    A method that is given this object raises ``NotFoundError`` once the snapshot is deleted, even
+    if another one has its name.
+    """
 
     snapshot: str
+    snapshot_id: int | None = None
     vertex_count: int
     edge_count: int
     directed: bool
@@ -93,6 +98,7 @@ class Job(Model):
     kind: str
     state: JobState
     snapshot: str
+    snapshot_id: int | None = None
     user: str
     priority: Priority = "normal"
     submitted_at: datetime

@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 from tqdm.auto import tqdm
 
 from deltaspan.errors import WaitTimeoutError, create_error
-from deltaspan.models import ErrorResponse, Job
+from deltaspan.models import ErrorResponse, Job, Snapshot
 from deltaspan.transport import Transport, create_post, format_path, logger
 
 POLL_MILLIS = 900
@@ -49,6 +49,11 @@ class Session:
     ) -> Job:
         request = create_post(format_path("jobs", kind), body, idempotency_key or str(uuid.uuid4()))
         return self._log_notes(Job.model_validate_json(self.transport.send_request(request)))
+
+    def fetch_snapshot(self, name: str, snapshot_id: int | None) -> Snapshot:
+        """Raise ``NotFoundError`` if ``snapshot_id`` is given, and another snapshot has the name."""
+        path = format_path("snapshots", name, snapshot_id=snapshot_id)
+        return Snapshot.model_validate_json(self.transport.fetch_path(path))
 
     def fetch_job(self, job_id: str, wait_millis: int = 0) -> Job:
         path = f"{format_path('jobs', job_id)}?wait_millis={wait_millis}"

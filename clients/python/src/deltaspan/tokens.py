@@ -8,6 +8,7 @@ from typing import Literal
 from pydantic import Field
 
 from deltaspan.connector import Request
+from deltaspan.errors import NotFoundError
 from deltaspan.models import Model, Priority
 from deltaspan.transport import Transport, create_post, format_path
 
@@ -24,6 +25,7 @@ class Token(Model):
     """The secret ``token`` is present only in the result of ``create_token``."""
 
     name: str
+    token_id: str
     role: Role
     max_priority: Priority
     created_at: datetime
@@ -61,7 +63,12 @@ class TokenMethods:
         return list(map(Token.model_validate, json.loads(self._transport.fetch_path("/v1/tokens"))))
 
     def revoke_token(self, name: str) -> None:
-        self._transport.send_request(Request("DELETE", format_path("tokens", name)))
+        """Revoke the token that has ``name`` now, and never a later one."""
+        token = next((token for token in self.list_tokens() if token.name == name), None)
+        if token is None:
+            raise NotFoundError(f"token {name} does not exist")
+        path = format_path("tokens", name, token_id=token.token_id)
+        self._transport.send_request(Request("DELETE", path))
 
     def create_dashboard_token(self, *, lifetime_seconds: int | None = None) -> DashboardToken:
         """Create a read-only token of this client's user, which by default lasts an hour."""

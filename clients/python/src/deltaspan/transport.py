@@ -5,12 +5,13 @@ import logging
 import random
 import ssl
 import time
+import uuid
 from collections.abc import Generator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from http.client import BadStatusLine
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from pydantic import ValidationError
 from urllib3 import BaseHTTPResponse
@@ -31,8 +32,11 @@ _BLOCK_SIZE_BYTES = 4 << 20
 _TLS_ALERT_PREFIX = "\x15\x03"
 
 
-def format_path(*segments: str) -> str:
-    return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
+def format_path(*segments: str, **query: object) -> str:
+    """Return the path with those parameters of ``query`` that are not None."""
+    path = "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
+    fields = {name: value for name, value in query.items() if value is not None}
+    return f"{path}?{urlencode(fields, quote_via=quote)}" if fields else path
 
 
 def create_post(
@@ -49,6 +53,7 @@ def create_post(
 class _Attempts:
     """The failed attempts of one request. Times are those of ``time.monotonic``."""
 
+    request_id: str = field(default_factory=lambda: str(uuid.uuid4()))
     first_failure_time: float | None = None
     first_busy_time: float | None = None
     round_count: int = 0
@@ -114,6 +119,8 @@ class Transport:
     def _open_response(
         self, request: Request, attempts: _Attempts, preferred: Sequence[str], rotation: int
     ) -> tuple[str, BaseHTTPResponse]:
+        headers = {**request.headers, "Deltaspan-Request-Id": attempts.request_id}
+        request = replace(request, headers=headers)
         while True:
             address = self._select_address(attempts, preferred, rotation)
             try:
@@ -123,11 +130,7 @@ class Transport:
                 self._record_network_failure(attempts, address, network_error)
                 continue
             self._has_reached_cluster = True
-            if error is None or (
-                request.method == "DELETE"
-                and error.code == "NOT_FOUND"
-                and attempts.may_have_executed
-            ):
+            if error is None:
                 self._failure_time_by_address.pop(address, None)
                 return address, response
             if error.code == "BUSY":

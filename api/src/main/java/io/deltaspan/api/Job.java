@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind load, index, sssp, mst or verify
  * @param state queued, running, complete, failed or cancelled
+ * @param snapshotId the snapshot that the job reads, or that a complete load has created; absent
+ *     for other loads, and for the loads of a list
  * @param summary present only when complete
  * @param indexed for an sssp job that has not failed or been cancelled, whether it uses the index
  * @param search for the same jobs, the method, its reason and the expected time
@@ -19,6 +21,7 @@ public record Job(
     String kind,
     String state,
     String snapshot,
+    @Nullable Long snapshotId,
     String user,
     Priority priority,
     String submittedAt,

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param allPartitions whether to import the union of a directory's dated partitions
  * @param base the snapshot to derive from. Each file then has a {@code change}, and the direction
  *     and the types of ids and weights are those of the base
+ * @param baseId the submission fails if {@code base} has another id
  * @param updateColumns {@code columns} of the new weights, if edges are added too
  * @param removeColumns {@code columns} of the removed edges, if there is another change too
  */
@@ -52,6 +53,7 @@ public record LoadRequest(
     @Nullable Boolean allowUncommittedFiles,
     @Nullable Boolean allPartitions,
     @Nullable String base,
+    @Nullable Long baseId,
     @Nullable List<String> updateColumns,
     @Nullable List<String> removeColumns,
     @Nullable Priority priority)

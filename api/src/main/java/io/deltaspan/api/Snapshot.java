@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stored graph.
  *
+ * @param snapshotId distinguishes it from every other snapshot, also from those of its name
  * @param idType integer or text
  * @param weightType integer, decimal or float64
  * @param exactSums true if float64 weights are added exactly and rounded once; else absent
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Snapshot(
     String snapshot,
+    long snapshotId,
     long vertexCount,
     long edgeCount,
     boolean directed,

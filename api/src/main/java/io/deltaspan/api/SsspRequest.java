@@ -4,14 +4,28 @@ import io.deltaspan.common.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Submits shortest paths from {@code sources}; {@code delta} is chosen automatically if absent. */
+/**
+ * Submits shortest paths from {@code sources}; {@code delta} is chosen automatically if absent.
+ *
+ * @param snapshotId the submission fails if {@code snapshot} has another id
+ */
 public record SsspRequest(
     String snapshot,
     List<String> sources,
     @Nullable String delta,
     boolean noIndex,
-    @Nullable Priority priority)
+    @Nullable Priority priority,
+    @Nullable Long snapshotId)
     implements JobSubmission {
+  public SsspRequest(
+      String snapshot,
+      List<String> sources,
+      @Nullable String delta,
+      boolean noIndex,
+      @Nullable Priority priority) {
+    this(snapshot, sources, delta, noIndex, priority, null);
+  }
+
   public SsspRequest(
       String snapshot, List<String> sources, @Nullable String delta, boolean noIndex) {
     this(snapshot, sources, delta, noIndex, null);

@@ -62,17 +62,17 @@ abstract class BaseCommand {
     }
   }
 
-  final void reportSnapshot(DeltaspanClient client, String name, boolean waitForIndex) {
+  final void reportSnapshot(DeltaspanClient client, Snapshot current, boolean waitForIndex) {
     Snapshot snapshot =
         waitForIndex
-            ? client.awaitIndex(name, getConsole().createProgressListener("index"))
-            : client.getSnapshot(name);
+            ? client.awaitIndex(current, getConsole().createProgressListener("index"))
+            : current;
     printNotes(snapshot.notes());
     if (waitForIndex && snapshot.indexState().equals("failed")) {
       getConsole()
           .printNote(
               "note: the index build failed or was cancelled, and jobs run without an index until a retry or 'deltaspan snapshot reindex "
-                  + name
+                  + snapshot.snapshot()
                   + "' builds it");
     }
     getConsole()

@@ -1,6 +1,7 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.Job;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.nio.charset.StandardCharsets;
@@ -76,13 +77,14 @@ final class GenerateCommand extends BaseCommand implements Runnable {
       }
     } else if (name != null) {
       DeltaspanClient client = createClient();
-      awaitCompletion(
-          client,
-          client.submitGenerate(new GenerateRequest(name, model, scale, seed, priority.value)));
+      Job job =
+          awaitCompletion(
+              client,
+              client.submitGenerate(new GenerateRequest(name, model, scale, seed, priority.value)));
       if (printsResult) {
-        reportSnapshot(client, name, waitForIndex);
+        reportSnapshot(client, client.getSnapshotOfJob(job), waitForIndex);
       } else if (waitForIndex) {
-        client.awaitIndex(name, console.createProgressListener("index"));
+        client.awaitIndex(client.getSnapshotOfJob(job), console.createProgressListener("index"));
       }
     }
   }

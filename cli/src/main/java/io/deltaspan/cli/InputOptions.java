@@ -128,6 +128,6 @@ final class InputOptions {
             .printNote("note: snapshot '" + name + "' already exists; nothing was loaded");
       }
     }
-    command.reportSnapshot(client, name, waitForIndex);
+    command.reportSnapshot(client, load.getSnapshot(), waitForIndex);
   }
 }

@@ -6,7 +6,7 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,18 +52,24 @@ final class PruneCommand extends BaseCommand implements Runnable {
   @Override
   public void run() {
     DeltaspanClient client = createClient();
-    String createdBefore = Instant.now().minus(minAge).toString();
     PrunePlan plan =
-        client.planPrune(new PruneRequest(createdBefore, prefix, includesSnapshots, user));
+        client.planPrune(
+            new PruneRequest(null, minAge.toMillis(), prefix, includesSnapshots, user));
     List<String> jobs =
         plan.jobs().stream().filter(id -> deleteUnlessPinned(() -> client.deleteJob(id))).toList();
-    List<String> snapshots =
-        plan.snapshots().stream()
-            .filter(name -> deleteUnlessPinned(() -> client.deleteSnapshot(name)))
-            .toList();
+    List<String> snapshots = new ArrayList<>();
+    List<Long> snapshotIds = new ArrayList<>();
+    for (int index = 0; index < plan.snapshots().size(); index++) {
+      String name = plan.snapshots().get(index);
+      long snapshotId = plan.snapshotIds().get(index);
+      if (deleteUnlessPinned(() -> client.deleteSnapshot(name, snapshotId))) {
+        snapshots.add(name);
+        snapshotIds.add(snapshotId);
+      }
+    }
     getConsole()
         .printResult(
-            new PrunePlan(jobs, snapshots),
+            new PrunePlan(jobs, snapshots, snapshotIds),
             describeDeletion("jobs", jobs) + "\n" + describeDeletion("snapshots", snapshots));
   }
 

@@ -44,7 +44,8 @@ final class SnapshotCommand extends BaseCommand {
       footer = {"%nExample:", "  deltaspan snapshot show roads --json"})
   void showSnapshot(
       @Parameters(paramLabel = "NAME", description = "The snapshot's name.") String name) {
-    reportSnapshot(createClient(), name, false);
+    DeltaspanClient client = createClient();
+    reportSnapshot(client, client.getSnapshot(name), false);
   }
 
   @Command(
@@ -100,8 +101,7 @@ final class SnapshotCommand extends BaseCommand {
     if (noWait) {
       getConsole().printResult(job, job.jobId());
     } else {
-      awaitCompletion(client, job);
-      reportSnapshot(client, name, false);
+      reportSnapshot(client, client.getSnapshotOfJob(awaitCompletion(client, job)), false);
     }
   }
 

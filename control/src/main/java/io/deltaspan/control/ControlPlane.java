@@ -1,5 +1,7 @@
 package io.deltaspan.control;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.model.ArtifactRecord;
@@ -13,6 +15,7 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.UploadProtocol;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,6 +26,24 @@ import org.jspecify.annotations.Nullable;
  * time across a fail-over, and then fail with {@code UNAVAILABLE}.
  */
 public interface ControlPlane {
+  /**
+   * Returns a view for one change that several nodes may attempt under {@code requestId}. The first
+   * outcome is final: later attempts change nothing.
+   */
+  ControlPlane bindRequest(String requestId);
+
+  /**
+   * Makes {@code refusal} the outcome of {@code requestId} unless it has one. Returns only if an
+   * attempt has succeeded, and else throws the refusal that is its outcome.
+   */
+  void refuseRequest(String requestId, DeltaspanException refusal);
+
+  /** Returns the time of the leader's clock, which dates jobs and snapshots. */
+  Instant getTime();
+
+  /** Returns the key's job, after binding an unused key to the index build {@code jobId}. */
+  JobRecord joinBuild(String user, String idempotencyKey, long requestDigest, String jobId);
+
   /** Returns after the commit; refuses with {@code BUSY} or {@code INSUFFICIENT_CAPACITY}. */
   JobRecord submitJob(JobRequest request);
 
@@ -57,11 +78,23 @@ public interface ControlPlane {
 
   SnapshotRecord getSnapshot(String name);
 
+  /** Returns the id of the snapshot that has {@code name} now, if any. */
+  default Optional<Long> findSnapshotId(String name) {
+    try {
+      return Optional.of(getSnapshot(name).load().artifactId());
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() != ErrorCode.NOT_FOUND) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+  }
+
   /** Returns the snapshots whose name sorts after {@code afterName}, one page at a time. */
   Stream<SnapshotRecord> streamSnapshots(String afterName);
 
   /** Deletes a snapshot and its index; {@code CONFLICT} while a job or a result pins it. */
-  void deleteSnapshot(String name);
+  void deleteSnapshot(String name, long snapshotId);
 
   /** Returns the artifacts in the order of {@code artifactIds}. */
   List<ArtifactRecord> getArtifacts(List<Long> artifactIds);
@@ -85,5 +118,8 @@ public interface ControlPlane {
 
   List<TokenRecord> listTokens();
 
-  void revokeToken(String name);
+  /**
+   * Fails with {@code NOT_FOUND} if {@code tokenId} is not null, and another token has the name.
+   */
+  void revokeToken(String name, @Nullable String tokenId);
 }

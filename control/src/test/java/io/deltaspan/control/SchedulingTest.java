@@ -239,7 +239,7 @@ class SchedulingTest {
     StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
     cluster.runJob(createLoad("sea", createIndexBuild()));
     gate.waitUntilHeld(3);
-    control.deleteSnapshot("sea");
+    control.deleteSnapshot("sea", control.getSnapshot("sea").load().artifactId());
     gate.waitUntilHeld(0);
     assertFails(ErrorCode.NOT_FOUND, "sea", () -> control.getSnapshot("sea"));
   }

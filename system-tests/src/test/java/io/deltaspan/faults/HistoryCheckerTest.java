@@ -223,6 +223,7 @@ class HistoryCheckerTest {
         "sssp",
         state,
         "graph",
+        null,
         "user",
         Priority.NORMAL,
         "",

@@ -26,6 +26,7 @@ import io.deltaspan.api.TokenRequest;
 import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Paging;
 import io.deltaspan.common.Priority;
@@ -50,9 +51,9 @@ import org.jspecify.annotations.Nullable;
  * The Java client of the HTTP API. It is thread-safe and holds nothing that needs closing.
  *
  * <p>Every call fails over between nodes, and is retried while the cluster is {@code UNAVAILABLE},
- * up to the retry timeout. Retries are safe: a submission keeps one idempotency key. A read is also
- * retried while nodes are {@code BUSY}. Any other error is thrown at once as a {@link
- * DeltaspanException}.
+ * up to the retry timeout. Retries are safe: all attempts have one request id, whose first outcome
+ * is final, and a change of a snapshot or a token is bound to its id. A read is also retried while
+ * nodes are {@code BUSY}. Any other error is thrown at once as a {@link DeltaspanException}.
  */
 public final class DeltaspanClient {
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(60);
@@ -256,10 +257,15 @@ public final class DeltaspanClient {
 
   /** Waits until the index of snapshot {@code name} is no longer being built. */
   public Snapshot awaitIndex(String name, ProgressListener listener) {
-    Snapshot snapshot = getSnapshot(name);
+    return awaitIndex(getSnapshot(name), listener);
+  }
+
+  /** Waits until the index of {@code first} is no longer being built; fails if it is deleted. */
+  public Snapshot awaitIndex(Snapshot first, ProgressListener listener) {
+    Snapshot snapshot = first;
     while (snapshot.indexState().equals("building") && snapshot.indexJobId() != null) {
       awaitJob(snapshot.indexJobId(), listener);
-      snapshot = getSnapshot(name);
+      snapshot = getSnapshot(first.snapshot(), first.snapshotId());
     }
     return snapshot;
   }
@@ -380,8 +386,9 @@ public final class DeltaspanClient {
             "POST",
             "/v1/snapshots/"
                 + encode(name)
-                + "/reindex"
-                + (priority == null ? "" : "?priority=" + priority),
+                + "/reindex?snapshot_id="
+                + getSnapshot(name).snapshotId()
+                + (priority == null ? "" : "&priority=" + priority),
             null,
             createIdempotencyKey(),
             HttpCall.CONTROL_TIMEOUT,
@@ -390,6 +397,16 @@ public final class DeltaspanClient {
 
   public Snapshot getSnapshot(String name) {
     return get("/v1/snapshots/" + encode(name), Snapshot.class);
+  }
+
+  /** Fails with {@code NOT_FOUND} if another snapshot than {@code snapshotId} has the name. */
+  public Snapshot getSnapshot(String name, long snapshotId) {
+    return get(getSnapshotPath(name, snapshotId), Snapshot.class);
+  }
+
+  /** Returns the snapshot that {@code job} has created or read; a load must be complete. */
+  public Snapshot getSnapshotOfJob(Job job) {
+    return getSnapshot(job.snapshot(), Objects.requireNonNull(job.snapshotId()));
   }
 
   /** Returns the snapshot of the load's name, or throws CONFLICT if another load made it. */
@@ -405,8 +422,14 @@ public final class DeltaspanClient {
     return post("/v1/prune-plan", request, PrunePlan.class);
   }
 
+  /** Deletes the snapshot that has {@code name} now, and never a later one. */
   public void deleteSnapshot(String name) {
-    sendWithoutResponse("DELETE", "/v1/snapshots/" + encode(name));
+    deleteSnapshot(name, getSnapshot(name).snapshotId());
+  }
+
+  /** Fails with {@code NOT_FOUND} if another snapshot than {@code snapshotId} has the name. */
+  public void deleteSnapshot(String name, long snapshotId) {
+    sendWithoutResponse("DELETE", getSnapshotPath(name, snapshotId));
   }
 
   /** Creates a user's token; only this response contains the secret. */
@@ -437,8 +460,17 @@ public final class DeltaspanClient {
     return List.of(get("/v1/tokens", Token[].class));
   }
 
+  /** Revokes the token that has {@code name} now, and never a later one. */
   public void revokeToken(String name) {
-    sendWithoutResponse("DELETE", "/v1/tokens/" + encode(name));
+    Token token =
+        listTokens().stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new DeltaspanException(
+                        ErrorCode.NOT_FOUND, "token " + name + " does not exist"));
+    sendWithoutResponse("DELETE", "/v1/tokens/" + encode(name) + "?token_id=" + token.tokenId());
   }
 
   private <T> T get(String path, Class<T> responseType) {
@@ -463,6 +495,10 @@ public final class DeltaspanClient {
   private <T> T sendWithoutBody(String method, String path, HttpCall.ResponseReader<T> reader) {
     return transport.send(
         new HttpCall<>(method, path, null, null, HttpCall.CONTROL_TIMEOUT, reader));
+  }
+
+  private static String getSnapshotPath(String name, long snapshotId) {
+    return "/v1/snapshots/" + encode(name) + "?snapshot_id=" + snapshotId;
   }
 
   private static String getJobPath(String jobId) {

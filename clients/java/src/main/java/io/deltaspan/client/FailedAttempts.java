@@ -18,7 +18,6 @@ final class FailedAttempts {
   private @Nullable Long firstFailureNanos;
   private @Nullable String nodeError;
   private String networkError = "";
-  private boolean mayHaveExecuted;
   private boolean isReported;
   private int busyCount;
   private long firstBusyNanos;
@@ -37,7 +36,6 @@ final class FailedAttempts {
 
   void recordNodeError(DeltaspanException failure) {
     nodeError = failure.getMessage();
-    mayHaveExecuted = true;
   }
 
   void recordNetworkError(String address, IOException failure) {
@@ -47,17 +45,12 @@ final class FailedAttempts {
             || failure instanceof UnknownHostException
             || failure.getCause() instanceof CertificateException;
     if (!wasRejected) {
-      mayHaveExecuted = true;
       listeningAddresses.add(address);
     }
   }
 
   void recordRejection(String address, String cause) {
     networkError = address + ": " + cause;
-  }
-
-  boolean mayHaveExecuted() {
-    return mayHaveExecuted;
   }
 
   /** Returns the addresses that accepted a connection but failed since this method last ran. */

@@ -3,8 +3,6 @@ package io.deltaspan.client;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -70,6 +69,7 @@ final class FailoverTransport {
   private <T> T sendUntilTimeout(HttpCall<T> call, List<String> preferredAddresses, int rotation)
       throws InterruptedException {
     FailedAttempts attempts = new FailedAttempts();
+    String requestId = UUID.randomUUID().toString();
     rounds:
     for (int round = 0; ; round++) {
       Duration probeTimeout =
@@ -77,17 +77,12 @@ final class FailoverTransport {
       for (String address :
           orderAddresses(preferredAddresses, rotation + attempts.getBusyCount())) {
         try {
-          T response = connector.sendAttempt(address, call, probeTimeout);
+          T response = connector.sendAttempt(address, call, requestId, probeTimeout);
           hasReachedCluster = true;
           failureNanosByAddress.remove(address);
           return response;
         } catch (DeltaspanException failure) {
           hasReachedCluster = true;
-          if (attempts.mayHaveExecuted()
-              && call.method().equals("DELETE")
-              && failure.getCode() == ErrorCode.NOT_FOUND) {
-            return readEmptyResponse(call);
-          }
           if (failure.getCode() == ErrorCode.BUSY && attempts.recordBusy(call.getBusyTimeout())) {
             waitWhileBusy(failure, attempts.getBusyCount());
             continue rounds;
@@ -136,15 +131,6 @@ final class FailoverTransport {
       attempts.recordRejection(address, mismatch.get());
     }
     throw attempts.describeOutage();
-  }
-
-  /** The response of a deletion that an earlier attempt performed. */
-  private static <T> T readEmptyResponse(HttpCall<T> call) {
-    try {
-      return call.responseReader().readResponse(InputStream.nullInputStream());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 
   private Set<String> orderAddresses(List<String> preferredAddresses, int rotation) {

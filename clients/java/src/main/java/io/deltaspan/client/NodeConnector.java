@@ -58,9 +58,10 @@ final class NodeConnector {
   }
 
   /** Returns the response, or throws the node's error as a {@link DeltaspanException}. */
-  <T> T sendAttempt(String address, HttpCall<T> call, Duration probeTimeout)
+  <T> T sendAttempt(String address, HttpCall<T> call, String requestId, Duration probeTimeout)
       throws IOException, InterruptedException {
-    FutureTask<T> attempt = new FutureTask<>(() -> exchange(address, call, probeTimeout));
+    FutureTask<T> attempt =
+        new FutureTask<>(() -> exchange(address, call, requestId, probeTimeout));
     selectThreadBuilder(call).start(attempt);
     try {
       while (true) {
@@ -127,13 +128,15 @@ final class NodeConnector {
     return Optional.empty();
   }
 
-  private <T> T exchange(String address, HttpCall<T> call, Duration connectTimeout)
+  private <T> T exchange(
+      String address, HttpCall<T> call, String requestId, Duration connectTimeout)
       throws IOException {
     HttpURLConnection connection =
         openConnection(address, call.path(), connectTimeout, call.readTimeout());
     connection.setRequestMethod(call.method());
     connection.setRequestProperty("Authorization", "Bearer " + token);
     connection.setRequestProperty("Deltaspan-User", userName);
+    connection.setRequestProperty("Deltaspan-Request-Id", requestId);
     if (call.idempotencyKey() != null) {
       connection.setRequestProperty("Idempotency-Key", call.idempotencyKey());
     }

@@ -6,12 +6,14 @@ import io.deltaspan.api.Job;
 import io.deltaspan.api.JobQuery;
 import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.ContentDigest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,11 @@ public final class SnapshotLoad implements AutoCloseable {
   /** The change of each of {@link #inputs}. */
   private final List<@Nullable Change> changes = new ArrayList<>();
 
+  /** The base that had its name when the derivation began. */
+  private @Nullable Long baseId;
+
+  private @Nullable Long snapshotId;
+
   SnapshotLoad(
       DeltaspanClient client,
       FailoverTransport transport,
@@ -51,6 +58,7 @@ public final class SnapshotLoad implements AutoCloseable {
   /** Returns the complete load job. Input whose copies are all lost is uploaded again. */
   public Job createSnapshot() {
     if (isServerSide) {
+      resolveBase();
       return runJob(listImports());
     }
     // Saves an upload that the submission would refuse.
@@ -58,9 +66,7 @@ public final class SnapshotLoad implements AutoCloseable {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, "snapshot '" + options.name() + "' already exists");
     }
-    if (options.request().base() != null) {
-      var _ = client.getSnapshot(options.request().base());
-    }
+    resolveBase();
     for (int attempt = 1; ; attempt++) {
       try {
         List<LoadRequest.InputFile> files =
@@ -94,12 +100,38 @@ public final class SnapshotLoad implements AutoCloseable {
         }
       }
     }
-    client.compareLoad(
+    LoadComparison comparison =
         new LoadComparison(
-            isServerSide ? options.createRequest(listImports()) : options.request(),
+            createRequest(isServerSide ? listImports() : listChanges()),
             isServerSide ? null : ContentDigest.digestFiles(openInputs()),
-            allowMissingFingerprint));
+            allowMissingFingerprint);
+    snapshotId = client.compareLoad(comparison).snapshotId();
     return false;
+  }
+
+  /** Returns the snapshot that this load has created or accepted, and never a later one. */
+  public Snapshot getSnapshot() {
+    return client.getSnapshot(options.name(), Objects.requireNonNull(snapshotId));
+  }
+
+  private void resolveBase() {
+    String base = options.request().base();
+    if (base != null) {
+      baseId = client.getSnapshot(base).snapshotId();
+    }
+  }
+
+  private LoadRequest createRequest(List<LoadRequest.InputFile> files) {
+    return options.createRequest(files).withField("base_id", baseId);
+  }
+
+  /** Returns a file without content for each change of a derivation. */
+  private List<LoadRequest.InputFile> listChanges() {
+    var _ = openInputs();
+    return changes.stream()
+        .filter(Objects::nonNull)
+        .map(change -> new LoadRequest.InputFile("upload", null, null, change))
+        .toList();
   }
 
   /** Returns whether the snapshot then exists. */
@@ -115,7 +147,9 @@ public final class SnapshotLoad implements AutoCloseable {
   }
 
   private Job runJob(List<LoadRequest.InputFile> files) {
-    return client.awaitCompletion(client.submitLoad(options.createRequest(files)), listener);
+    Job job = client.awaitCompletion(client.submitLoad(createRequest(files)), listener);
+    snapshotId = job.snapshotId();
+    return job;
   }
 
   private List<LoadRequest.InputFile> listImports() {

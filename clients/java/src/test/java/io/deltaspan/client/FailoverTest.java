@@ -138,7 +138,7 @@ class FailoverTest {
   }
 
   @Test
-  void acceptsNotFoundAfterNodeDiedDuringDeletion() throws IOException {
+  void reportsNotFoundAfterNodeDiedDuringDeletion() throws IOException {
     AtomicBoolean isDeleted = new AtomicBoolean();
     try (ServerSocket dying = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
         StubNode survivor =
@@ -165,25 +165,28 @@ class FailoverTest {
               null,
               HttpCall.CONTROL_TIMEOUT,
               InputStream::readAllBytes);
-      assertThat(transport.send(call, List.of("127.0.0.1:" + dying.getLocalPort()), 0)).isEmpty();
+      assertFailure(
+          ErrorCode.NOT_FOUND,
+          () -> transport.send(call, List.of("127.0.0.1:" + dying.getLocalPort()), 0));
       assertThat(isDeleted).isTrue();
     }
   }
 
   @Test
-  void acceptsNotFoundOnlyAfterDeletionThatMayHaveExecuted() throws IOException {
-    AtomicInteger requestCount = new AtomicInteger();
+  void reportsNotFoundAfterRetryWithOneRequestId() throws IOException {
+    List<String> requestIds = new CopyOnWriteArrayList<>();
     try (StubNode node =
         new StubNode(
-            exchange ->
-                StubNode.sendError(
-                    exchange,
-                    requestCount.getAndIncrement() == 0
-                        ? ErrorCode.UNAVAILABLE
-                        : ErrorCode.NOT_FOUND))) {
+            exchange -> {
+              requestIds.add(exchange.getRequestHeaders().getFirst("Deltaspan-Request-Id"));
+              StubNode.sendError(
+                  exchange, requestIds.size() == 1 ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND);
+            })) {
       DeltaspanClient client = StubNode.createClient(node.getAddress());
-      client.deleteJob("job-1");
       assertFailure(ErrorCode.NOT_FOUND, () -> client.deleteJob("job-1"));
+      assertFailure(ErrorCode.NOT_FOUND, () -> client.deleteJob("job-1"));
+      assertThat(requestIds).hasSize(3).doesNotContainNull();
+      assertThat(requestIds.get(1)).isEqualTo(requestIds.get(0)).isNotEqualTo(requestIds.get(2));
     }
   }
 

@@ -62,6 +62,7 @@ final class StubNode implements AutoCloseable {
         "load",
         state,
         "graph",
+        null,
         "user",
         Priority.NORMAL,
         "",

@@ -25,12 +25,14 @@ import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +41,51 @@ public final class RemoteControlPlane implements ControlPlane {
   /** Bounds one long poll, so that it ends well within the call timeout. */
   private static final long MAX_WAIT_MILLIS = 2000;
 
+  /** The catalog keeps a refusal's message, which may quote input. */
+  private static final int MAX_REFUSAL_LENGTH = 1000;
+
   private final LeaderClient leader;
   private final BlobClient blobs;
+  private final Supplier<String> requestIds;
 
   public RemoteControlPlane(LeaderClient leader, BlobClient blobs) {
+    this(leader, blobs, () -> UUID.randomUUID().toString());
+  }
+
+  private RemoteControlPlane(LeaderClient leader, BlobClient blobs, Supplier<String> requestIds) {
     this.leader = leader;
     this.blobs = blobs;
+    this.requestIds = requestIds;
+  }
+
+  @Override
+  public ControlPlane bindRequest(String requestId) {
+    return new RemoteControlPlane(leader, blobs, () -> requestId);
+  }
+
+  @Override
+  public void refuseRequest(String requestId, DeltaspanException refusal) {
+    String message = refusal.getMessage();
+    JobRecord.Failure failure =
+        new JobRecord.Failure(
+            refusal.getCode(),
+            message.substring(0, Math.min(message.length(), MAX_REFUSAL_LENGTH)));
+    try {
+      commitCommand(new Command.RefuseRequest(requestId, failure));
+    } catch (DeltaspanException outcome) {
+      throw JobRecord.Failure.fromThrowable(outcome).equals(failure) ? refusal : outcome;
+    }
+  }
+
+  @Override
+  public Instant getTime() {
+    return Instant.ofEpochMilli(leader.callLeader(LeaderProtocol.GET_TIME, true));
+  }
+
+  @Override
+  public JobRecord joinBuild(String user, String idempotencyKey, long requestDigest, String jobId) {
+    JsonNode job = commitCommand(new Command.JoinBuild(user, idempotencyKey, requestDigest, jobId));
+    return getJob(Json.fromTree(job, JobStatus.class).jobId());
   }
 
   @Override
@@ -110,7 +151,7 @@ public final class RemoteControlPlane implements ControlPlane {
 
   @Override
   public JobRecord cancelJob(String jobId) {
-    JobStatus job = Json.fromTree(commitCommand(new Command.CancelJob(jobId)), JobStatus.class);
+    JobStatus job = commitIdempotent(new Command.CancelJob(jobId), JobStatus.class);
     return job.state() == JobState.COMPLETE
         ? getJob(jobId)
         : new JobRecord(job, JobDetails.fromStatus(job));
@@ -118,7 +159,7 @@ public final class RemoteControlPlane implements ControlPlane {
 
   @Override
   public void deleteJob(String jobId) {
-    commitCommand(new Command.DeleteJob(UUID.randomUUID().toString(), jobId));
+    commitCommand(new Command.DeleteJob(requestIds.get(), jobId));
   }
 
   @Override
@@ -136,8 +177,8 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public void deleteSnapshot(String name) {
-    commitCommand(new Command.DeleteSnapshot(UUID.randomUUID().toString(), name));
+  public void deleteSnapshot(String name, long snapshotId) {
+    commitCommand(new Command.DeleteSnapshot(requestIds.get(), name, snapshotId));
   }
 
   @Override
@@ -158,20 +199,19 @@ public final class RemoteControlPlane implements ControlPlane {
 
   @Override
   public void drainNode(int nodeId) {
-    commitCommand(new Command.StartDrain(nodeId));
+    commitOnce(new Command.StartDrain(nodeId));
   }
 
   @Override
   public void resumeCluster() {
-    commitCommand(new Command.Resume());
+    commitOnce(new Command.Resume());
   }
 
   @Override
   public TokenRecord createToken(
       String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority) {
-    return Json.fromTree(
-        commitCommand(new Command.IssueToken(name, hash, role, inherit, maxPriority)),
-        TokenRecord.class);
+    return commitIdempotent(
+        new Command.IssueToken(name, hash, role, inherit, maxPriority), TokenRecord.class);
   }
 
   @Override
@@ -185,8 +225,8 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public void revokeToken(String name) {
-    commitCommand(new Command.RevokeToken(UUID.randomUUID().toString(), name));
+  public void revokeToken(String name, @Nullable String tokenId) {
+    commitCommand(new Command.RevokeToken(requestIds.get(), name, tokenId));
   }
 
   private LeaderProtocol.JobReply queryJob(String jobId, long waitMillis, boolean withDetails) {
@@ -220,6 +260,16 @@ public final class RemoteControlPlane implements ControlPlane {
     CompletableFuture.anyOf(content, CompletableFuture.allOf(reads)).handle((_, _) -> true).join();
     // After failures of all, one read in turn reports every holder's cause.
     return JobDetails.decodeBlob(content.isDone() ? content.join() : read.apply(reply.holders()));
+  }
+
+  /** For a command whose repetition after a success changes nothing, and has the same response. */
+  private <T> T commitIdempotent(Command command, Class<T> responseType) {
+    JsonNode response = commitOnce(command);
+    return Json.fromTree(response.isBoolean() ? commitCommand(command) : response, responseType);
+  }
+
+  private JsonNode commitOnce(Command command) {
+    return commitCommand(new Command.RunOnce(requestIds.get(), command));
   }
 
   private JsonNode commitCommand(Command command) {

@@ -350,8 +350,12 @@ public final class Catalog implements ReplicatedState {
       }
       idempotency.removeSurplus();
     }
+    return executeCommand(entry.command(), nowMillis);
+  }
+
+  private Object executeCommand(Command command, long nowMillis) {
     Object value = true;
-    switch (entry.command()) {
+    switch (command) {
       case Command.RegisterNode register -> value = nodes.registerNode(register);
       case Command.MarkFormed _ -> nodes.markFormed();
       case Command.Resume _ -> nodes.setSuspended(false);
@@ -376,13 +380,24 @@ public final class Catalog implements ReplicatedState {
               delete.requestId(), nowMillis, () -> jobs.deleteJob(delete.jobId(), nowMillis));
       case Command.DeleteSnapshot delete ->
           idempotency.deleteOnce(
-              delete.requestId(), nowMillis, () -> jobs.deleteSnapshot(delete.name(), nowMillis));
+              delete.requestId(),
+              nowMillis,
+              () -> jobs.deleteSnapshot(delete.name(), delete.snapshotId(), nowMillis));
       case Command.CreateToken create -> value = tokens.createToken(create, nowMillis);
       case Command.IssueToken issue ->
           value = tokens.issueToken(issue, nowMillis, jobs::renameUser);
       case Command.RevokeToken revoke ->
           idempotency.deleteOnce(
-              revoke.requestId(), nowMillis, () -> tokens.revokeToken(revoke.name()));
+              revoke.requestId(),
+              nowMillis,
+              () -> tokens.revokeToken(revoke.name(), revoke.tokenId()));
+      case Command.JoinBuild join -> value = jobs.joinBuild(join, nowMillis);
+      case Command.RunOnce once ->
+          value =
+              idempotency.runOnce(
+                  once.requestId(), nowMillis, () -> executeCommand(once.command(), nowMillis));
+      case Command.RefuseRequest refuse ->
+          idempotency.refuseRequest(refuse.requestId(), refuse.failure(), nowMillis);
       case Command.MoveParts move ->
           move.moves().forEach(new ReleasedPlacements(artifacts)::moveParts);
       case Command.MoveGroups move -> artifacts.moveGroups(move.moves(), nodes);

@@ -34,7 +34,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.MoveGroups.class, name = "move_groups"),
   @JsonSubTypes.Type(value = Command.CreateToken.class, name = "create_token"),
   @JsonSubTypes.Type(value = Command.IssueToken.class, name = "issue_token"),
-  @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token")
+  @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token"),
+  @JsonSubTypes.Type(value = Command.JoinBuild.class, name = "join_build"),
+  @JsonSubTypes.Type(value = Command.RunOnce.class, name = "run_once"),
+  @JsonSubTypes.Type(value = Command.RefuseRequest.class, name = "refuse_request")
 })
 public sealed interface Command {
   /**
@@ -98,8 +101,17 @@ public sealed interface Command {
   /** A repeated {@code requestId} gets the first response and changes nothing. */
   record DeleteJob(String requestId, String jobId) implements Command {}
 
-  /** A repeated {@code requestId} gets the first response and changes nothing. */
-  record DeleteSnapshot(String requestId, String name) implements Command {}
+  /**
+   * A repeated {@code requestId} gets the first response and changes nothing.
+   *
+   * @param snapshotId the only snapshot that may be deleted; if null, whichever has the name
+   */
+  record DeleteSnapshot(String requestId, String name, @Nullable Long snapshotId)
+      implements Command {
+    public DeleteSnapshot(String requestId, String name) {
+      this(requestId, name, null);
+    }
+  }
 
   /** Only in logs from before roles; the token owns all data of its name. */
   record CreateToken(String name, String hash, boolean admin) implements Command {}
@@ -113,8 +125,25 @@ public sealed interface Command {
       String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority)
       implements Command {}
 
-  /** A repeated {@code requestId} gets the first response and changes nothing. */
-  record RevokeToken(String requestId, String name) implements Command {}
+  /**
+   * A repeated {@code requestId} gets the first response and changes nothing.
+   *
+   * @param tokenId the only token that may be revoked; if null, whichever has the name
+   */
+  record RevokeToken(String requestId, String name, @Nullable String tokenId) implements Command {}
+
+  /** Binds an unused idempotency key to an index build, and responds with the key's job. */
+  record JoinBuild(String user, String idempotencyKey, long requestDigest, String jobId)
+      implements Command {}
+
+  /**
+   * Applies {@code command} unless {@code requestId} has an outcome. A repetition gets the first
+   * failure, or else {@code true}.
+   */
+  record RunOnce(String requestId, Command command) implements Command {}
+
+  /** Makes {@code failure} the outcome of {@code requestId} unless it has one; responds with it. */
+  record RefuseRequest(String requestId, JobRecord.Failure failure) implements Command {}
 
   /** Replaces the holders of those placement groups that still exist. */
   record MoveGroups(List<GroupMove> moves) implements Command {}

@@ -10,7 +10,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers requests, so that a retry gets the first response instead of a second effect. */
@@ -18,21 +20,26 @@ final class IdempotencyTable {
   /** The serialized table; both lists are ordered by time. */
   record Image(List<DeletedJob> deletedJobs, List<Deletion> deletions) {}
 
-  /** The idempotency key of a job that no longer exists. */
-  record DeletedJob(UUID keyDigest, String user, long jobNumber, long timeMillis) {
+  /**
+   * A key that no job's entry holds: that of a deleted job, or of a request that joined a build.
+   *
+   * @param requestDigest that of the request that joined; else null
+   */
+  record DeletedJob(
+      UUID keyDigest, String user, long jobNumber, long timeMillis, @Nullable Long requestDigest) {
     DeletedJob {
       user = user.intern();
     }
   }
 
-  /** The outcome of a delete request. */
+  /** The outcome of a request that changes the catalog. */
   record Deletion(String requestId, JobRecord.@Nullable Failure failure, long timeMillis) {}
 
   static final Duration RETENTION = Duration.ofDays(7);
 
   static final int MAX_DELETED_JOBS = 200_000;
 
-  /** A node repeats a request id only within its call timeout. */
+  /** An attempt that is delayed beyond this many requests is still bound to its target's id. */
   private static final int MAX_DELETIONS = 20_000;
 
   private final LinkedHashMap<UUID, DeletedJob> deletedJobs = new LinkedHashMap<>();
@@ -46,7 +53,20 @@ final class IdempotencyTable {
   }
 
   void rememberDeletedJob(UUID keyDigest, JobStatus job, long nowMillis) {
-    deletedJobs.put(keyDigest, new DeletedJob(keyDigest, job.user(), job.jobNumber(), nowMillis));
+    deletedJobs.put(
+        keyDigest, new DeletedJob(keyDigest, job.user(), job.jobNumber(), nowMillis, null));
+  }
+
+  void rememberJoin(Command.JoinBuild join, JobStatus build, long nowMillis) {
+    UUID keyDigest = digestKey(join.user(), join.idempotencyKey());
+    deletedJobs.put(
+        keyDigest,
+        new DeletedJob(keyDigest, join.user(), build.jobNumber(), nowMillis, join.requestDigest()));
+  }
+
+  Optional<DeletedJob> findJoin(UUID keyDigest) {
+    return Optional.ofNullable(deletedJobs.get(keyDigest))
+        .filter(job -> job.requestDigest() != null);
   }
 
   /** Fails with {@code CONFLICT} if the key is that of a deleted job. */
@@ -64,18 +84,46 @@ final class IdempotencyTable {
 
   /** Runs {@code deletion} once per {@code requestId}, and repeats its failure on every call. */
   void deleteOnce(String requestId, long nowMillis, Runnable deletion) {
-    Deletion outcome = deletions.get(requestId);
-    if (outcome == null) {
-      JobRecord.Failure failure = null;
-      try {
-        deletion.run();
-      } catch (DeltaspanException refusal) {
-        failure = JobRecord.Failure.fromThrowable(refusal);
-      }
-      outcome = new Deletion(requestId, failure, nowMillis);
-      deletions.put(requestId, outcome);
+    var _ =
+        runOnce(
+            requestId,
+            nowMillis,
+            () -> {
+              deletion.run();
+              return true;
+            });
+  }
+
+  /** Like {@link #deleteOnce}; returns the value of {@code change}, or true for a repetition. */
+  Object runOnce(String requestId, long nowMillis, Supplier<Object> change) {
+    checkNotRefused(requestId);
+    if (deletions.containsKey(requestId)) {
+      return true;
     }
-    if (outcome.failure() != null) {
+    try {
+      Object value = change.get();
+      recordOutcome(requestId, null, nowMillis);
+      return value;
+    } catch (DeltaspanException refusal) {
+      recordOutcome(requestId, JobRecord.Failure.fromThrowable(refusal), nowMillis);
+      throw refusal;
+    }
+  }
+
+  /** Returns only if the request has already succeeded. */
+  void refuseRequest(String requestId, JobRecord.Failure failure, long nowMillis) {
+    recordOutcome(requestId, failure, nowMillis);
+    checkNotRefused(requestId);
+  }
+
+  /** Keeps an earlier outcome; a null {@code failure} is a success. */
+  void recordOutcome(String requestId, JobRecord.@Nullable Failure failure, long nowMillis) {
+    deletions.putIfAbsent(requestId, new Deletion(requestId, failure, nowMillis));
+  }
+
+  void checkNotRefused(String requestId) {
+    Deletion outcome = deletions.get(requestId);
+    if (outcome != null && outcome.failure() != null) {
       throw outcome.failure().toException();
     }
   }

@@ -13,6 +13,7 @@ import io.deltaspan.control.model.StagePlan;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -54,12 +55,29 @@ final class JobTable {
   Optional<JobStatus> findSubmission(String user, String idempotencyKey, long requestDigest) {
     UUID keyDigest = IdempotencyTable.digestKey(user, idempotencyKey);
     JobStatus earlier = jobs.findByKey(keyDigest).map(JobEntry::status).orElse(null);
+    long earlierDigest = earlier == null ? 0 : earlier.requestDigest();
+    IdempotencyTable.DeletedJob join = idempotency.findJoin(keyDigest).orElse(null);
+    if (join != null) {
+      String buildId = JobStatus.formatId(join.jobNumber());
+      earlier = jobs.findJob(buildId).map(JobEntry::status).orElse(null);
+      earlierDigest = Objects.requireNonNull(join.requestDigest());
+    }
     if (earlier == null) {
       idempotency.checkKeyUnused(keyDigest, idempotencyKey);
-    } else if (earlier.requestDigest() != 0 && earlier.requestDigest() != requestDigest) {
+    } else if (earlierDigest != 0 && earlierDigest != requestDigest) {
       throw earlier.createKeyConflict(idempotencyKey);
     }
     return Optional.ofNullable(earlier);
+  }
+
+  JobStatus joinBuild(Command.JoinBuild join, long nowMillis) {
+    return findSubmission(join.user(), join.idempotencyKey(), join.requestDigest())
+        .orElseGet(
+            () -> {
+              JobStatus build = jobs.getJob(join.jobId()).status();
+              idempotency.rememberJoin(join, build, nowMillis);
+              return build;
+            });
   }
 
   /** Returns the job that {@code request} repeats, or nothing if it may be added; else fails. */
@@ -68,6 +86,9 @@ final class JobTable {
         findSubmission(request.user(), request.idempotencyKey(), request.requestDigest());
     if (earlier.isPresent()) {
       return earlier;
+    }
+    if (request.requestId() != null) {
+      idempotency.checkNotRefused(request.requestId());
     }
     if (request.kind() == JobKind.LOAD) {
       checkNameUnbound(request.snapshotName());
@@ -245,8 +266,8 @@ final class JobTable {
         .ifPresent(snapshot -> snapshots.setIndexJob(snapshot.name(), null));
   }
 
-  void deleteSnapshot(String name, long nowMillis) {
-    SnapshotRecord snapshot = snapshots.getSnapshot(name);
+  void deleteSnapshot(String name, @Nullable Long snapshotId, long nowMillis) {
+    SnapshotRecord snapshot = snapshots.getSnapshot(name).requireId(snapshotId);
     long artifactId = snapshot.load().artifactId();
     checkUnpinned(
         "snapshot " + name,
@@ -285,6 +306,9 @@ final class JobTable {
   private JobStatus addJob(JobRequest request, long nowMillis) {
     JobEntry entry = JobEntry.createQueued(++lastJobNumber, request, nowMillis);
     jobs.putJob(entry);
+    if (request.requestId() != null) {
+      idempotency.recordOutcome(request.requestId(), null, nowMillis);
+    }
     if (request.kind() == JobKind.INDEX) {
       snapshots.setIndexJob(request.snapshotName(), entry.status().jobId());
     }

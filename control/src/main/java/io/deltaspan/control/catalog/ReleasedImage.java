@@ -43,7 +43,8 @@ record ReleasedImage(
           IdempotencyTable.digestKey(key.user(), key.idempotencyKey()),
           key.user(),
           JobStatus.parseId(jobId),
-          timeMillis);
+          timeMillis,
+          null);
     }
   }
 

@@ -91,11 +91,18 @@ final class TokenTable {
     return token;
   }
 
-  void revokeToken(String name) {
-    TokenRecord token = tokens.remove(name);
+  void revokeToken(String name, @Nullable String tokenId) {
+    TokenRecord token = tokens.get(name);
     if (token == null) {
       throw new DeltaspanException(ErrorCode.NOT_FOUND, "token " + name + " does not exist");
     }
+    if (tokenId != null && !tokenId.equals(token.deriveId())) {
+      throw new DeltaspanException(
+          ErrorCode.NOT_FOUND,
+          "token %s with the id %s does not exist; the name now belongs to another token"
+              .formatted(name, tokenId));
+    }
+    tokens.remove(name);
     revokedHashes.add(token.hash());
     if (token.role() != null) {
       revokedNames.put(token.hash(), name);

@@ -40,7 +40,8 @@ public record JobDetails(
             0,
             0,
             PackedJson.EMPTY_OBJECT,
-            status.priority()));
+            status.priority(),
+            null));
   }
 
   public static JobDetails decodeBlob(byte[] content) {

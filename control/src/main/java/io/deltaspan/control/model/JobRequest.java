@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     turns with them
  * @param memoryBytes estimated minimum memory over all nodes, for admission
  * @param diskBytes estimated size of one replica of the output, for admission
+ * @param requestId shared by the attempts of a client's call; none is accepted after its refusal
  */
 public record JobRequest(
     JobKind kind,
@@ -36,7 +37,8 @@ public record JobRequest(
     long memoryBytes,
     long diskBytes,
     PackedJson spec,
-    Priority priority) {
+    Priority priority,
+    @Nullable String requestId) {
 
   /** Version 1 of the log has no priority. */
   public JobRequest {
@@ -72,7 +74,8 @@ public record JobRequest(
         memoryBytes,
         diskBytes,
         spec,
-        Priority.NORMAL);
+        Priority.NORMAL,
+        null);
   }
 
   @JsonIgnore
@@ -97,6 +100,7 @@ public record JobRequest(
         memoryBytes,
         diskBytes,
         spec,
-        priority);
+        priority,
+        null);
   }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.control.model;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +18,15 @@ public record SnapshotRecord(
     long createdAtMillis,
     CommittedStep load,
     @Nullable CommittedStep index,
-    @Nullable String indexJobId) {}
+    @Nullable String indexJobId) {
+  /** Returns this snapshot; fails with {@code NOT_FOUND} if {@code snapshotId} is another's. */
+  public SnapshotRecord requireId(@Nullable Long snapshotId) {
+    if (snapshotId != null && snapshotId != load.artifactId()) {
+      throw new DeltaspanException(
+          ErrorCode.NOT_FOUND,
+          "snapshot %s with the id %d does not exist; the name now belongs to another snapshot"
+              .formatted(name, snapshotId));
+    }
+    return this;
+  }
+}

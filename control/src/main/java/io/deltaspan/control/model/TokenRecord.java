@@ -18,6 +18,13 @@ public record TokenRecord(
     long createdAtMillis,
     @Nullable Role role,
     @Nullable Priority maxPriority) {
+  private static final int ID_LENGTH = 16;
+
+  /** Returns what distinguishes this token from the others that have had its name. */
+  public String deriveId() {
+    return hash.substring(0, Math.min(ID_LENGTH, hash.length()));
+  }
+
   public Priority resolveMaxPriority() {
     return resolveRole() == Role.ADMIN ? Priority.HIGH : Priority.resolve(maxPriority);
   }

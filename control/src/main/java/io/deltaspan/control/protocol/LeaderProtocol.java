@@ -60,6 +60,11 @@ public final class LeaderProtocol {
 
   public static final RpcMethod<Boolean, CatalogTotals> GET_TOTALS =
       RpcMethod.forJson("control.get_totals", Boolean.class, CatalogTotals.class);
+
+  /** Returns the leader's time in milliseconds since the Unix epoch. */
+  public static final RpcMethod<Boolean, Long> GET_TIME =
+      RpcMethod.forJson("control.get_time", Boolean.class, Long.class);
+
   public static final RpcMethod<String, SnapshotRecord> GET_SNAPSHOT =
       RpcMethod.forJson("control.get_snapshot", String.class, SnapshotRecord.class);
 

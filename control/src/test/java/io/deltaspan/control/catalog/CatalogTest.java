@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
+import io.deltaspan.common.Role;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobFilter;
@@ -62,6 +63,49 @@ class CatalogTest {
     Command command =
         new Command.RegisterNode(createRegistration("disk9", "machine9", "address9"), "other", 2);
     assertFails(ErrorCode.CONFLICT, "belongs to cluster other", () -> apply(command));
+  }
+
+  @Test
+  void deletesOnlyTheSnapshotOrTokenWithTheGivenId() {
+    long firstId = loadSnapshot("roads", null).load().artifactId();
+    apply(new Command.DeleteSnapshot("first", "roads", firstId));
+    loadSnapshot("roads", null);
+    Command delayedDeletion = new Command.DeleteSnapshot("delayed", "roads", firstId);
+    assertFails(ErrorCode.NOT_FOUND, "another snapshot", () -> apply(delayedDeletion));
+
+    apply(new Command.IssueToken("ada", "later", Role.ANALYST, false, null));
+    Command delayedRevocation = new Command.RevokeToken("revocation", "ada", "earlier");
+    assertFails(ErrorCode.NOT_FOUND, "another token", () -> apply(delayedRevocation));
+    assertThat(catalog.listTokens()).hasSize(1);
+  }
+
+  @Test
+  void repeatsNeitherAResumptionNorARefusedDrain() {
+    Command resumption = new Command.RunOnce("resumption", new Command.Resume());
+    apply(resumption);
+    catalog.recordPossibleLoss();
+    apply(resumption);
+    assertThat(catalog.getSettings().suspended()).isTrue();
+
+    Command drain = new Command.RunOnce("drain", new Command.StartDrain(1));
+    assertFails(ErrorCode.CONFLICT, "add a machine", () -> apply(drain));
+    registerNode("disk6", "machine6", "address6");
+    assertFails(ErrorCode.CONFLICT, "add a machine", () -> apply(drain));
+    assertThat(catalog.listNodes()).allMatch(NodeEntry::isActive);
+  }
+
+  @Test
+  void keepsAKeyBoundToTheBuildThatItJoined() {
+    SnapshotRecord snapshot = loadSnapshot("roads", null);
+    String buildId = submitJob(createRequest(JobKind.INDEX, snapshot, "first", 7));
+    apply(new Command.JoinBuild("ana", "joined", 9, buildId));
+    completeJob(buildId);
+    assertThat(submitJob(createRequest(JobKind.INDEX, snapshot, "joined", 9))).isEqualTo(buildId);
+    assertFails(
+        ErrorCode.CONFLICT, "another request", () -> catalog.findSubmission("ana", "joined", 7));
+    apply(new Command.DeleteJob("request", buildId));
+    assertFails(
+        ErrorCode.CONFLICT, "has been deleted", () -> catalog.findSubmission("ana", "joined", 9));
   }
 
   @Test

@@ -29,13 +29,13 @@ class TokenTableTest {
   @Test
   void takesDataOnlyFromARevokedNameAndOnlyOnce() {
     assertThat(issueToken("ada", "1", Role.READER, false)).isEmpty();
-    table.revokeToken("ada");
+    table.revokeToken("ada", null);
     assertThat(issueToken("bob", "2", Role.READER, false)).isEmpty();
     assertThat(issueToken("ada", "3", Role.READER, false)).containsExactly("ada to ada~revoked");
     assertThat(issueToken("ada", "3", Role.READER, false)).isEmpty();
     assertThatThrownBy(() -> issueToken("ada", "3", Role.ADMIN, false))
         .hasMessageContaining("with the role reader");
-    table.revokeToken("ada");
+    table.revokeToken("ada", null);
     assertThat(issueToken("ada", "4", Role.READER, true)).containsExactly("ada~revoked to ada");
   }
 
@@ -46,7 +46,7 @@ class TokenTableTest {
     assertThat(table.listTokens())
         .extracting(TokenRecord::resolveRole)
         .containsExactly(Role.ANALYST, Role.ADMIN);
-    table.revokeToken("ada");
+    table.revokeToken("ada", null);
     assertThat(issueToken("ada", "3", Role.ANALYST, false)).containsExactly("ada to ada~revoked");
   }
 }

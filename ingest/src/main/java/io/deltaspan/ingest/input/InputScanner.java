@@ -52,7 +52,7 @@ public final class InputScanner {
     long[] words =
         digests.stream().reduce(new long[ContentDigest.WORD_COUNT], ContentDigest::addWords);
     return LoadFingerprint.create(
-        ContentDigest.formatWords(exchange.allReduce(words, Exchange.Reducer.SUM)), request);
+        ContentDigest.formatWords(exchange.allReduce(words, Exchange.Reducer.SUM)), request, files);
   }
 
   private static List<Integer> findLocalRanks(

@@ -1,30 +1,44 @@
 package io.deltaspan.ingest.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.Json;
 import io.deltaspan.tables.ContentDigest;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a snapshot was loaded from.
  *
  * @param contentDigest see {@link ContentDigest}
  * @param options the fields of the {@link LoadRequest} that differ from their defaults
+ * @param derivation null for a load, and for a derivation by an earlier release
  */
-public record LoadFingerprint(String contentDigest, Map<String, String> options) {
+public record LoadFingerprint(
+    String contentDigest, Map<String, String> options, @Nullable Derivation derivation) {
+  /**
+   * What decides a derivation's content besides its files' bytes and its options.
+   *
+   * @param changes the change of each file, as {@link #describeChanges} formats them
+   */
+  public record Derivation(long baseId, String changes) {}
+
   /** These cannot change the graph that a given content yields. Any new field counts. */
   private static final Set<String> NEUTRAL_FIELDS =
       Set.of(
           "name",
           "files",
+          "base_id",
           "allow_missing_newline",
           "allow_uncommitted_files",
           "all_partitions",
@@ -32,8 +46,35 @@ public record LoadFingerprint(String contentDigest, Map<String, String> options)
 
   private static final int MAX_VALUE_LENGTH = 200;
 
-  static LoadFingerprint create(String contentDigest, LoadRequest request) {
-    return new LoadFingerprint(contentDigest, normalizeOptions(request));
+  static LoadFingerprint create(String contentDigest, LoadRequest request, List<SourceFile> files) {
+    return new LoadFingerprint(
+        contentDigest,
+        normalizeOptions(request),
+        request.baseId() == null
+            ? null
+            : new Derivation(
+                request.baseId(), describeChanges(files.stream().map(SourceFile::change))));
+  }
+
+  /** Describes the changes of a request's files, with each imported directory as its parts. */
+  public static String describeChanges(LoadRequest request, ImportDirectories directories) {
+    return describeChanges(
+        SourceFile.listFiles(request, directories).stream().map(SourceFile::change));
+  }
+
+  /** Returns runs of equal changes, as in "update_weights (2 files), add_edges (1 file)". */
+  public static String describeChanges(Stream<@Nullable Change> changes) {
+    List<String> names =
+        changes.map(change -> String.valueOf(change).toLowerCase(Locale.ROOT)).toList();
+    StringJoiner runs = new StringJoiner(", ");
+    for (int start = 0, end = 1; end <= names.size(); end++) {
+      if (end == names.size() || !names.get(end).equals(names.get(start))) {
+        runs.add(
+            "%s (%d file%s)".formatted(names.get(start), end - start, end - start == 1 ? "" : "s"));
+        start = end;
+      }
+    }
+    return runs.toString();
   }
 
   /** Reads the files of a {@code request} that imports all of them. */

@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.input;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.tables.PartFiles;
@@ -12,7 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A file of a load with its size; {@code uploads} is null if the nodes import it. */
-record SourceFile(String name, long sizeBytes, @Nullable List<UploadedChunk> uploads) {
+record SourceFile(
+    String name, long sizeBytes, @Nullable List<UploadedChunk> uploads, @Nullable Change change) {
   /** Lists the files of {@code request}, replacing each imported directory by its parts. */
   static List<SourceFile> listFiles(LoadRequest request, ImportDirectories importDirectories) {
     List<SourceFile> files = new ArrayList<>();
@@ -22,13 +24,13 @@ record SourceFile(String name, long sizeBytes, @Nullable List<UploadedChunk> upl
       List<UploadedChunk> uploads = file.chunks();
       if (uploads != null) {
         long sizeBytes = uploads.stream().mapToLong(UploadedChunk::sizeBytes).sum();
-        files.add(new SourceFile(file.name(), sizeBytes, uploads));
+        files.add(new SourceFile(file.name(), sizeBytes, uploads, file.change()));
         continue;
       }
       try {
         for (String part : importDirectories.listParts(file.name(), parts)) {
           Path path = importDirectories.resolveFile(part);
-          files.add(new SourceFile(part, Files.size(path), null));
+          files.add(new SourceFile(part, Files.size(path), null, file.change()));
           if (part.equals(file.name())) {
             namedFiles.add(path);
           }

@@ -155,7 +155,7 @@ public final class Authenticator {
     return identity;
   }
 
-  public Token createToken(TokenRequest request, String idempotencyKey) {
+  public Token createToken(ControlPlane boundControl, TokenRequest request, String idempotencyKey) {
     if (request.name() == null || !NAME.matcher(request.name()).matches()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
@@ -180,7 +180,7 @@ public final class Authenticator {
     String secret = signText("secret", request.name() + "\n" + idempotencyKey);
     String token = TOKEN_PREFIX + secret + signText("signature", secret);
     return describeToken(
-        control.createToken(
+        boundControl.createToken(
             request.name(), hashToken(token), role, request.inherit(), request.maxPriority()),
         token);
   }
@@ -189,8 +189,8 @@ public final class Authenticator {
     return control.listTokens().stream().map(record -> describeToken(record, null)).toList();
   }
 
-  public void revokeToken(String name) {
-    control.revokeToken(name);
+  public void revokeToken(ControlPlane boundControl, String name, @Nullable String tokenId) {
+    boundControl.revokeToken(name, tokenId);
     lookupsByHash.clear();
   }
 
@@ -227,6 +227,7 @@ public final class Authenticator {
     String createdAt = Instant.ofEpochMilli(record.createdAtMillis()).toString();
     return new Token(
         record.name(),
+        record.deriveId(),
         record.resolveRole(),
         record.admin(),
         record.resolveMaxPriority(),

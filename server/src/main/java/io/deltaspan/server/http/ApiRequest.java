@@ -3,6 +3,8 @@ package io.deltaspan.server.http;
 import io.deltaspan.api.Identity;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
@@ -10,9 +12,11 @@ import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.stream.Stream;
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a handler sees of one HTTP request. */
 final class ApiRequest implements AutoCloseable {
+  static final String REQUEST_ID_HEADER = "Deltaspan-Request-Id";
+
+  private static final int REQUEST_ID_BYTES = 16;
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_HEADER_LENGTH = 200;
   private static final int MAX_WAIT_MILLIS = 60_000;
@@ -119,7 +126,34 @@ final class ApiRequest implements AutoCloseable {
     return new Caller(
         identity.user(),
         getHeader("Idempotency-Key", UUID.randomUUID().toString()),
+        findRequestId(),
         identity.maxPriority());
+  }
+
+  /** Returns the id of the client's call, scoped by its user, its route and its target. */
+  @Nullable String findRequestId() {
+    if (exchange.getHead().headers().get(REQUEST_ID_HEADER) == null) {
+      return null;
+    }
+    List<Object> scope =
+        List.of(
+            getIdentity().user(),
+            exchange.getHead().method().name(),
+            path.group(),
+            new TreeMap<>(query),
+            getHeader(REQUEST_ID_HEADER, ""));
+    return HexFormat.of().formatHex(Hashing.computeSha256(Json.encode(scope)), 0, REQUEST_ID_BYTES);
+  }
+
+  /** Returns the id that the snapshot of the path must have, if the query states one. */
+  @Nullable Long findSnapshotId() {
+    String text = findQueryParameter("snapshot_id").orElse(null);
+    if (text != null && !text.matches("\\d{1,18}")) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "snapshot_id must be an integer of 1 to 18 digits, not '" + text + "'");
+    }
+    return text == null ? null : Long.valueOf(text);
   }
 
   private String getHeader(String name, String defaultValue) {

@@ -31,6 +31,7 @@ import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
 import io.deltaspan.server.job.LoadComparator;
 import io.deltaspan.server.job.PrunePlanner;
+import io.deltaspan.server.job.ReindexRequest;
 import io.deltaspan.server.upload.UploadService;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,7 @@ public record ApiRoutes(
   public List<Route> listRoutes() {
     ControlPlane control = node.getControlPlane();
     JobDescriber jobs = new JobDescriber(control);
+    MutationRunner mutations = new MutationRunner(control);
     List<Route> routes =
         List.of(
             declare(
@@ -66,8 +68,11 @@ public record ApiRoutes(
                     "Starts to move a node's data and duties to the others.")
                 .serveAction(
                     request ->
-                        control.drainNode(
-                            ApiRequest.parseCount("node id", request.getPathParameter()))),
+                        mutations.runAction(
+                            request,
+                            bound ->
+                                bound.drainNode(
+                                    ApiRequest.parseCount("node id", request.getPathParameter())))),
             declare(
                     ANALYST,
                     "POST /v1/uploads?[copies]&[unpacked_bytes]",
@@ -124,13 +129,19 @@ public record ApiRoutes(
                     "Cancels an unfinished job. For its owner or an administrator.")
                 .withResponse(Job.class)
                 .withConcurrencyLimit(MAX_LISTING_COUNT)
-                .serve(request -> cancelJob(getOwnedJobId(request))),
+                .serve(
+                    request ->
+                        mutations.runIdempotent(
+                            request, bound -> cancelJob(bound, getOwnedJobId(request)))),
             declare(
                     ANALYST,
                     "DELETE /v1/jobs/{job_id}",
                     "deleteJob",
                     "Deletes a finished job and its result. For its owner or an administrator.")
-                .serveAction(request -> control.deleteJob(getOwnedJobId(request))),
+                .serveAction(
+                    request ->
+                        mutations.runAction(
+                            request, bound -> bound.deleteJob(getOwnedJobId(request)))),
             declare(
                     READER,
                     "GET /v1/snapshots?[prefix]&[after]&[limit]",
@@ -143,10 +154,13 @@ public record ApiRoutes(
                         ListQueries.streamSnapshots(request, control)
                             .map(CatalogViews.createDescriber(control))
                             .iterator()),
-            declare(READER, "GET /v1/snapshots/{name}", "getSnapshot", "One snapshot.")
+            declare(
+                    READER,
+                    "GET /v1/snapshots/{name}?[snapshot_id]",
+                    "getSnapshot",
+                    "One snapshot.")
                 .withResponse(Snapshot.class)
-                .serve(
-                    request -> describeSnapshot(control.getSnapshot(request.getPathParameter()))),
+                .serve(request -> describeSnapshot(getSnapshot(request))),
             declare(
                     ANALYST,
                     "POST /v1/snapshots/{name}/compare",
@@ -168,24 +182,20 @@ public record ApiRoutes(
                         PrunePlanner.planPrune(control, request.getIdentity().user(), body)),
             declare(
                     ANALYST,
-                    "POST /v1/snapshots/{name}/reindex?[priority]",
+                    "POST /v1/snapshots/{name}/reindex?[priority]&[snapshot_id]",
                     "reindexSnapshot",
                     "Builds a snapshot's index again, or returns the build that is under way. For its owner or an administrator.")
                 .withResponse(Job.class)
                 .withIdempotencyKey()
-                .serve(
-                    request ->
-                        JobViews.describeJob(
-                            submitter.submitReindex(
-                                request.getCaller(),
-                                getOwnedSnapshotName(request),
-                                request.findPriority()))),
+                .serve(request -> mutations.runIdempotent(request, _ -> reindexSnapshot(request))),
             declare(
                     ANALYST,
-                    "DELETE /v1/snapshots/{name}",
+                    "DELETE /v1/snapshots/{name}?[snapshot_id]",
                     "deleteSnapshot",
                     "Deletes a snapshot that no result pins. For its owner or an administrator.")
-                .serveAction(request -> control.deleteSnapshot(getOwnedSnapshotName(request))));
+                .serveAction(
+                    request ->
+                        mutations.runAction(request, bound -> deleteSnapshot(bound, request))));
     return Stream.concat(routes.stream(), results.listRoutes().stream()).toList();
   }
 
@@ -198,23 +208,40 @@ public record ApiRoutes(
     return jobId;
   }
 
-  private Job cancelJob(String jobId) {
-    return JobViews.describeJob(node.getControlPlane().cancelJob(jobId));
+  private static Job cancelJob(ControlPlane control, String jobId) {
+    return JobViews.describeJob(control.cancelJob(jobId));
   }
 
   private Snapshot compareLoad(ApiRequest request, LoadComparison comparison) {
     SnapshotRecord snapshot = node.getControlPlane().getSnapshot(request.getPathParameter());
-    LoadComparator.requireSameLoad(
-        snapshot, request.getIdentity().user(), comparison, submitter.imports());
+    new LoadComparator(node.getControlPlane(), submitter.imports(), snapshot)
+        .requireSameLoad(request.getIdentity().user(), comparison);
     return describeSnapshot(snapshot);
   }
 
-  private String getOwnedSnapshotName(ApiRequest request) {
-    String name = request.getPathParameter();
-    ControlPlane control = node.getControlPlane();
-    Authenticator.checkOwner(
-        request.getIdentity(), "snapshot " + name, () -> control.getSnapshot(name).user());
-    return name;
+  private SnapshotRecord getSnapshot(ApiRequest request) {
+    Long snapshotId = request.findSnapshotId();
+    return node.getControlPlane().getSnapshot(request.getPathParameter()).requireId(snapshotId);
+  }
+
+  private Job reindexSnapshot(ApiRequest request) {
+    return JobViews.describeJob(
+        submitter.submitReindex(
+            request.getCaller(),
+            new ReindexRequest(
+                request.getPathParameter(), request.findSnapshotId(), request.findPriority()),
+            snapshot -> checkOwner(request, snapshot)));
+  }
+
+  /** The command has the id of the snapshot whose owner was checked. */
+  private void deleteSnapshot(ControlPlane control, ApiRequest request) {
+    SnapshotRecord snapshot = getSnapshot(request);
+    checkOwner(request, snapshot);
+    control.deleteSnapshot(snapshot.name(), snapshot.load().artifactId());
+  }
+
+  private static void checkOwner(ApiRequest request, SnapshotRecord snapshot) {
+    Authenticator.checkOwner(request.getIdentity(), "snapshot " + snapshot.name(), snapshot::user);
   }
 
   private static Route.Builder declareSubmission(String kind, String summary) {
@@ -224,8 +251,11 @@ public record ApiRoutes(
         .withIdempotencyKey();
   }
 
-  private static <T> Route.BodyHandler<T> createHandler(Submission<T> submission) {
-    return (request, body) -> JobViews.describeJob(submission.submitJob(request.getCaller(), body));
+  private <T> Route.BodyHandler<T> createHandler(Submission<T> submission) {
+    MutationRunner mutations = new MutationRunner(node.getControlPlane());
+    return (request, body) ->
+        mutations.runIdempotent(
+            request, _ -> JobViews.describeJob(submission.submitJob(request.getCaller(), body)));
   }
 
   private Snapshot describeSnapshot(SnapshotRecord snapshot) {

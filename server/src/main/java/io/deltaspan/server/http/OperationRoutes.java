@@ -48,6 +48,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
 
   private List<Route> listRoutes() {
     ControlPlane control = node.getControlPlane();
+    MutationRunner mutations = new MutationRunner(control);
     return List.of(
         declarePublic("GET /v1/health", "getHealth", "Succeeds while the process serves.")
             .withResponse(Health.class)
@@ -82,7 +83,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                 "POST /v1/cluster/resume",
                 "resumeCluster",
                 "Lets jobs and garbage collection continue after a rebuild from too few voters.")
-            .serveAction(_ -> control.resumeCluster()),
+            .serveAction(request -> mutations.runAction(request, ControlPlane::resumeCluster)),
         declare(
                 ADMIN,
                 "POST /v1/tokens",
@@ -94,7 +95,11 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                 TokenRequest.class,
                 BodyLimit.SMALL,
                 (request, token) ->
-                    authenticator.createToken(token, request.getCaller().idempotencyKey())),
+                    mutations.runIdempotent(
+                        request,
+                        bound ->
+                            authenticator.createToken(
+                                bound, token, request.getCaller().idempotencyKey()))),
         declare(
                 READER,
                 "POST /v1/dashboard-tokens",
@@ -120,8 +125,20 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                             token -> token.name().compareTo(ListQueries.getAfterName(request)) > 0)
                         .limit(ListQueries.parseLimit(request))
                         .toList()),
-        declare(ADMIN, "DELETE /v1/tokens/{name}", "revokeToken", "Revokes a token within 5 s.")
-            .serveAction(request -> authenticator.revokeToken(request.getPathParameter())),
+        declare(
+                ADMIN,
+                "DELETE /v1/tokens/{name}?[token_id]",
+                "revokeToken",
+                "Revokes a token within 5 s.")
+            .serveAction(
+                request ->
+                    mutations.runAction(
+                        request,
+                        bound ->
+                            authenticator.revokeToken(
+                                bound,
+                                request.getPathParameter(),
+                                request.findQueryParameter("token_id").orElse(null)))),
         declare(
                 READER,
                 "GET /v1/jobs/{job_id}/trace",

@@ -5,8 +5,14 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
 import org.jspecify.annotations.Nullable;
 
-/** Who submits a job, and the key under which a repeated submission returns the same job. */
-public record Caller(String user, String idempotencyKey, Priority maxPriority) {
+/**
+ * Who submits a job.
+ *
+ * @param idempotencyKey a repeated submission with this key returns the same job
+ * @param requestId shared by the attempts of one call of a client
+ */
+public record Caller(
+    String user, String idempotencyKey, @Nullable String requestId, Priority maxPriority) {
   /** Returns the job's priority. The default is lowered to {@code maxPriority}. */
   Priority authorizePriority(@Nullable Priority requested) {
     if (requested == null) {

@@ -39,6 +39,7 @@ public final class CatalogViews {
     WeightFormat format = layout.weightFormat();
     return new Snapshot(
         snapshot.name(),
+        snapshot.load().artifactId(),
         layout.vertexCount(),
         layout.edgeCount(),
         layout.directed(),

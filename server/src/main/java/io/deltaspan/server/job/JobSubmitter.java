@@ -14,7 +14,6 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
-import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -34,9 +33,9 @@ import io.deltaspan.server.record.VerifySpec;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +88,8 @@ public record JobSubmitter(
           footprint.memoryBytes(),
           footprint.diskBytes(),
           PackedJson.pack(spec),
-          priority);
+          priority,
+          caller.requestId());
     }
 
     JobRequest createRequest(
@@ -118,6 +118,9 @@ public record JobSubmitter(
           long inputBytes = LoadRequestValidator.validateRequest(request, imports);
           if (request.base() != null) {
             return prepareDerivation(submission, request, inputBytes);
+          }
+          if (request.baseId() != null) {
+            throw new DeltaspanException(ErrorCode.INVALID_INPUT, "'base_id' needs a 'base'");
           }
           return prepareLoad(
               submission,
@@ -163,25 +166,47 @@ public record JobSubmitter(
         caller, JobKind.VERIFY, request, submission -> prepareVerify(submission, request));
   }
 
-  /** Builds the snapshot's index again, or returns the build that is already under way. */
-  public JobRecord submitReindex(Caller caller, String name, @Nullable Priority priority) {
-    String buildId = control.getSnapshot(name).indexJobId();
-    if (buildId != null && !control.getJobStatus(buildId).state().isTerminal()) {
-      return control.getJob(buildId);
-    }
-    try {
-      return submitOnce(
-          caller, JobKind.INDEX, name, priority, submission -> prepareReindex(submission, name));
-    } catch (DeltaspanException failure) {
-      if (failure.getCode() == ErrorCode.CONFLICT) {
+  /**
+   * Builds the snapshot's index again, or returns the build that is already under way.
+   *
+   * @param ownerCheck throws unless the caller may reindex the snapshot
+   */
+  public JobRecord submitReindex(
+      Caller caller, ReindexRequest request, Consumer<SnapshotRecord> ownerCheck) {
+    Submission submission = createSubmission(caller, JobKind.INDEX, request);
+    return findEarlierJob(submission, request)
+        .orElseGet(
+            () -> {
+              SnapshotRecord snapshot =
+                  control.getSnapshot(request.snapshot()).requireId(request.snapshotId());
+              ownerCheck.accept(snapshot);
+              return startOrJoinBuild(submission, snapshot);
+            });
+  }
+
+  private JobRecord startOrJoinBuild(Submission submission, SnapshotRecord snapshot) {
+    String buildId = snapshot.indexJobId();
+    if (buildId == null || control.getJobStatus(buildId).state().isTerminal()) {
+      try {
+        return control.submitJob(prepareReindex(submission, snapshot));
+      } catch (DeltaspanException failure) {
+        if (failure.getCode() != ErrorCode.CONFLICT) {
+          throw failure;
+        }
         // A concurrent request, or the leader's retry, may have submitted a build since the check.
-        String latestId = control.getSnapshot(name).indexJobId();
-        if (latestId != null && !latestId.equals(buildId)) {
-          return control.getJob(latestId);
+        buildId =
+            control
+                .getSnapshot(snapshot.name())
+                .requireId(snapshot.load().artifactId())
+                .indexJobId();
+        if (buildId == null || buildId.equals(snapshot.indexJobId())) {
+          throw failure;
         }
       }
-      throw failure;
     }
+    Caller caller = submission.caller();
+    return control.joinBuild(
+        caller.user(), caller.idempotencyKey(), submission.requestDigest(), buildId);
   }
 
   private JobRecord submitOnce(
@@ -189,62 +214,29 @@ public record JobSubmitter(
       JobKind kind,
       JobSubmission request,
       Function<Submission, JobRequest> prepare) {
-    return submitOnce(caller, kind, request, request.priority(), prepare);
+    Submission submission = createSubmission(caller, kind, request);
+    return findEarlierJob(submission, request)
+        .orElseGet(() -> control.submitJob(prepare.apply(submission)));
   }
 
-  /** Looks up the key first, so that a repetition succeeds although its input is gone by now. */
-  private JobRecord submitOnce(
-      Caller caller,
-      JobKind kind,
-      Object request,
-      @Nullable Priority priority,
-      Function<Submission, JobRequest> prepare) {
-    Submission submission =
-        new Submission(
-            caller,
-            kind,
-            RequestDigest.digestRequest(kind, request),
-            caller.authorizePriority(priority));
-    JobRecord earlier =
-        control
-            .findSubmission(caller.user(), caller.idempotencyKey(), submission.requestDigest())
-            .orElse(null);
-    if (earlier == null) {
-      return control.submitJob(prepare.apply(submission));
-    }
-    if (earlier.status().requestDigest() == 0
-        && (earlier.status().kind() != kind || !matchesWithoutDigest(earlier, request))) {
-      throw earlier.status().createKeyConflict(caller.idempotencyKey());
-    }
+  private static Submission createSubmission(Caller caller, JobKind kind, JobSubmission request) {
+    return new Submission(
+        caller,
+        kind,
+        RequestDigest.digestRequest(kind, request),
+        caller.authorizePriority(request.priority()));
+  }
+
+  /** Precedes validation, so that a repetition succeeds although its input is gone by now. */
+  private Optional<JobRecord> findEarlierJob(Submission submission, JobSubmission request) {
+    Caller caller = submission.caller();
+    Optional<JobRecord> earlier =
+        control.findSubmission(caller.user(), caller.idempotencyKey(), submission.requestDigest());
+    earlier.ifPresent(
+        job ->
+            new RepetitionChecker(control, resolver, imports, caller, job)
+                .requireSameRequest(submission.kind(), request));
     return earlier;
-  }
-
-  /** Version 1 stored no digest, so its jobs are compared by what they compute. */
-  private boolean matchesWithoutDigest(JobRecord earlier, Object request) {
-    String name = earlier.status().snapshotName();
-    // A failed or cancelled job has no specification left, and no result to mistake.
-    boolean isAbandoned = earlier.state().isTerminal() && earlier.state() != JobState.COMPLETE;
-    Supplier<LoadSpec> loadSpec = () -> earlier.request().spec().unpackStrictly(LoadSpec.class);
-    return switch (request) {
-      case LoadRequest load ->
-          name.equals(load.name()) && (isAbandoned || load.equals(loadSpec.get().files()));
-      case GenerateRequest generate ->
-          name.equals(generate.name())
-              && (isAbandoned || generate.equals(loadSpec.get().generator()));
-      case SsspRequest sssp ->
-          name.equals(sssp.snapshot()) && (isAbandoned || hasSources(earlier, sssp));
-      case MstRequest mst -> name.equals(mst.snapshot());
-      case VerifyRequest verify ->
-          isAbandoned || Objects.equals(verify.jobId(), earlier.request().inputJobId());
-      default -> false;
-    };
-  }
-
-  private boolean hasSources(JobRecord job, SsspRequest request) {
-    SnapshotRecord snapshot = control.getSnapshot(job.status().snapshotName());
-    return SsspSpec.decode(job)
-        .sourceNames()
-        .equals(resolver.resolveVertices(snapshot, "source", listSources(request)).names());
   }
 
   private static JobRequest prepareLoad(
@@ -260,7 +252,8 @@ public record JobSubmitter(
 
   private JobRequest prepareDerivation(
       Submission submission, LoadRequest request, long inputBytes) {
-    SnapshotRecord base = control.getSnapshot(requireField("base", request.base()));
+    SnapshotRecord base =
+        control.getSnapshot(requireField("base", request.base())).requireId(request.baseId());
     SnapshotLayout layout = LoadDetail.decodeLayout(base);
     // A change takes at least two bytes, and rewrites at most two cells.
     double changedShare = Math.min(1, (double) inputBytes / layout.countCells());
@@ -271,7 +264,7 @@ public record JobSubmitter(
         Footprint.estimateLoad(layout.edgeCount() + inputBytes / ESTIMATED_ROW_BYTES)
             .scaleDisk(changedShare),
         Footprint.estimateIndex(layout.edgeCount()).scaleDisk(changedShare),
-        new LoadSpec(request, null));
+        new LoadSpec(request.withField("base_id", base.load().artifactId()), null));
   }
 
   /**
@@ -297,13 +290,12 @@ public record JobSubmitter(
     return submission.createRequest(name, baseId, null, index, false, footprint, spec);
   }
 
-  private JobRequest prepareReindex(Submission submission, String name) {
-    SnapshotRecord snapshot = control.getSnapshot(name);
+  private static JobRequest prepareReindex(Submission submission, SnapshotRecord snapshot) {
     Footprint footprint = Footprint.estimateIndex(LoadDetail.decodeLayout(snapshot).edgeCount());
     return submission.createRequest(snapshot, null, false, footprint, Map.of());
   }
 
-  private static List<String> listSources(SsspRequest request) {
+  static List<String> listSources(SsspRequest request) {
     List<String> sourceNames =
         requireField("sources", request.sources()).stream()
             .distinct()
@@ -319,7 +311,10 @@ public record JobSubmitter(
 
   private JobRequest prepareSssp(Submission submission, SsspRequest request) {
     List<String> sourceNames = listSources(request);
-    SnapshotRecord snapshot = control.getSnapshot(requireField("snapshot", request.snapshot()));
+    SnapshotRecord snapshot =
+        control
+            .getSnapshot(requireField("snapshot", request.snapshot()))
+            .requireId(request.snapshotId());
     SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
     long delta =
         request.delta() == null
@@ -352,7 +347,10 @@ public record JobSubmitter(
   }
 
   private JobRequest prepareMst(Submission submission, MstRequest request) {
-    SnapshotRecord snapshot = control.getSnapshot(requireField("snapshot", request.snapshot()));
+    SnapshotRecord snapshot =
+        control
+            .getSnapshot(requireField("snapshot", request.snapshot()))
+            .requireId(request.snapshotId());
     SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
     Footprint footprint = Footprint.estimateForest(layout);
     return submission.createRequest(

@@ -35,24 +35,36 @@ public final class JobViews {
 
   public static Job describeJob(JobRecord job) {
     byte[] summary = job.status().summary();
+    boolean hasCreatedSnapshot =
+        job.status().kind() == JobKind.LOAD && job.state() == JobState.COMPLETE;
     return createJob(
         job.status(),
+        hasCreatedSnapshot
+            ? Long.valueOf(job.steps().getLast().artifactId())
+            : findInputId(job.status()),
         summary != null ? JobTotals.decode(summary) : JobTotals.sumSteps(job),
         job.state() == JobState.COMPLETE ? summarizeJob(job) : null);
   }
 
   /** Describes an item of a list of jobs. */
   public static Job describeJob(JobStatus job) {
-    return createJob(job, JobTotals.decode(Objects.requireNonNull(job.summary())), null);
+    return createJob(
+        job, findInputId(job), JobTotals.decode(Objects.requireNonNull(job.summary())), null);
   }
 
-  private static Job createJob(JobStatus job, JobTotals totals, Job.@Nullable Summary summary) {
+  private static @Nullable Long findInputId(JobStatus job) {
+    return job.kind() == JobKind.LOAD ? null : job.snapshotArtifactId();
+  }
+
+  private static Job createJob(
+      JobStatus job, @Nullable Long snapshotId, JobTotals totals, Job.@Nullable Summary summary) {
     JobRecord.Failure failure = job.failure();
     return new Job(
         job.jobId(),
         job.kind().name().toLowerCase(Locale.ROOT),
         job.state().name().toLowerCase(Locale.ROOT),
         job.snapshotName(),
+        snapshotId,
         job.user(),
         job.priority(),
         Instant.ofEpochMilli(job.submittedAtMillis()).toString(),

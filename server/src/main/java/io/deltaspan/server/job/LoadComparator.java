@@ -4,35 +4,40 @@ import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.JobFilter;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.input.LoadRequestValidator;
 import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.server.record.LoadSpec;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Decides whether an existing snapshot may stand for a load, as {@code load --if-absent} asks. */
-public final class LoadComparator {
-  private LoadComparator() {}
+public record LoadComparator(
+    ControlPlane control, ImportDirectories imports, SnapshotRecord snapshot) {
 
   /** Throws CONFLICT unless {@code user} loaded {@code snapshot} from equal content and options. */
-  public static void requireSameLoad(
-      SnapshotRecord snapshot, String user, LoadComparison comparison, ImportDirectories imports) {
+  public void requireSameLoad(String user, LoadComparison comparison) {
     LoadRequest request = JobSubmitter.requireField("load", comparison.load());
     LoadDetail detail = LoadDetail.decode(snapshot);
     LoadFingerprint fingerprint = detail.fingerprint();
     long edgeCount = detail.layout().edgeCount();
     if (!snapshot.user().equals(user)) {
-      throw createConflict(snapshot, "belongs to the user " + snapshot.user());
+      throw createConflict("belongs to the user " + snapshot.user());
     }
     if (fingerprint == null) {
       boolean directed = detail.layout().directed();
       if (directed != Objects.requireNonNullElse(request.directed(), directed)) {
-        throw createConflict(snapshot, directed ? "is directed" : "is undirected");
+        throw createConflict(directed ? "is directed" : "is undirected");
       }
       if (edgeCount != Objects.requireNonNullElse(request.expectedEdgeCount(), edgeCount)) {
-        throw createConflict(snapshot, "has " + edgeCount + " edges");
+        throw createConflict("has " + edgeCount + " edges");
       }
       if (Boolean.TRUE.equals(comparison.allowMissingFingerprint())) {
         return;
@@ -45,7 +50,7 @@ public final class LoadComparator {
     List<String> differences = fingerprint.listOptionDifferences(request, edgeCount);
     if (!differences.isEmpty()) {
       throw createConflict(
-          snapshot, "was loaded with other options (" + String.join("; ", differences) + ")");
+          "was loaded with other options (" + String.join("; ", differences) + ")");
     }
     String digest = comparison.contentDigest();
     if (digest == null) {
@@ -57,11 +62,72 @@ public final class LoadComparator {
       digest = LoadFingerprint.digestImports(request, imports);
     }
     if (!digest.equals(fingerprint.contentDigest())) {
-      throw createConflict(snapshot, "was loaded from files with other content");
+      throw createConflict("was loaded from files with other content");
+    }
+    if (request.base() != null) {
+      requireSameDerivation(fingerprint, request.base(), comparison);
     }
   }
 
-  private static DeltaspanException createConflict(SnapshotRecord snapshot, String difference) {
+  /** A base that was deleted is no difference, unless another snapshot has its name. */
+  private void requireSameDerivation(
+      LoadFingerprint fingerprint, String base, LoadComparison comparison) {
+    LoadRequest request = comparison.load();
+    if (JobSubmitter.requireField("files", request.files()).isEmpty()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "to compare a derivation, 'files' must have the name and the change of each file");
+    }
+    LoadFingerprint.Derivation stored =
+        Optional.ofNullable(fingerprint.derivation()).or(this::findDerivationInJob).orElse(null);
+    if (stored == null) {
+      if (Boolean.TRUE.equals(comparison.allowMissingFingerprint())) {
+        return;
+      }
+      throw createConflict(
+          "an earlier release derived it and its job has been deleted, so its base and its kinds of change are unknown");
+    }
+    long baseId =
+        Optional.ofNullable(request.baseId())
+            .or(() -> control.findSnapshotId(base))
+            .orElse(stored.baseId());
+    if (baseId != stored.baseId()) {
+      throw createConflict(
+          "was derived from another base with the name '%s' (its id was %d and is now %d)"
+              .formatted(base, stored.baseId(), baseId));
+    }
+    String changes =
+        comparison.contentDigest() == null
+            ? LoadFingerprint.describeChanges(request, imports)
+            : LoadFingerprint.describeChanges(
+                request.files().stream().map(LoadRequest.InputFile::change));
+    if (!changes.equals(stored.changes())) {
+      throw createConflict(
+          "was derived with other kinds of change: %s instead of %s"
+              .formatted(stored.changes(), changes));
+    }
+  }
+
+  /** Earlier releases kept the base's id and the changes only in the job that made the snapshot. */
+  private Optional<LoadFingerprint.Derivation> findDerivationInJob() {
+    JobFilter latestLoad =
+        new JobFilter(
+            JobState.COMPLETE, JobKind.LOAD, snapshot.name(), null, List.of(), null, null, 1);
+    return control
+        .streamJobs(latestLoad)
+        .findFirst()
+        .map(status -> control.getJob(status.jobId()))
+        .filter(job -> job.steps().getLast().artifactId() == snapshot.load().artifactId())
+        .map(
+            job -> {
+              LoadSpec spec = job.request().spec().unpackStrictly(LoadSpec.class);
+              return new LoadFingerprint.Derivation(
+                  job.status().snapshotArtifactId(),
+                  LoadFingerprint.describeChanges(Objects.requireNonNull(spec.files()), imports));
+            });
+  }
+
+  private DeltaspanException createConflict(String difference) {
     return new DeltaspanException(
         ErrorCode.CONFLICT,
         "snapshot '%s' already exists, but %s; choose another name, or delete the snapshot and its jobs"

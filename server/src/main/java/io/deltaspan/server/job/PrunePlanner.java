@@ -14,6 +14,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -25,7 +26,7 @@ public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
         new PrunePlanner(
             Objects.requireNonNullElse(request.user(), user),
             Objects.requireNonNullElse(request.prefix(), ""),
-            parseTime(JobSubmitter.requireField("created_before", request.createdBefore())));
+            computeCutoff(control, request));
     List<String> jobIds = new ArrayList<>();
     Set<Long> pinnedIds = new HashSet<>();
     control
@@ -41,16 +42,33 @@ public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
             });
     Stream<SnapshotRecord> snapshots =
         Boolean.TRUE.equals(request.snapshots()) ? control.streamSnapshots("") : Stream.empty();
-    return new PrunePlan(
-        jobIds,
+    List<Map.Entry<String, Long>> idsByName =
         snapshots
             .filter(
                 snapshot ->
                     planner.isSelected(
                         snapshot.user(), snapshot.name(), snapshot.createdAtMillis()))
             .filter(snapshot -> !pinnedIds.contains(snapshot.load().artifactId()))
-            .map(SnapshotRecord::name)
-            .toList());
+            .map(snapshot -> Map.entry(snapshot.name(), snapshot.load().artifactId()))
+            .toList();
+    return new PrunePlan(
+        jobIds,
+        idsByName.stream().map(Map.Entry::getKey).toList(),
+        idsByName.stream().map(Map.Entry::getValue).toList());
+  }
+
+  private static Instant computeCutoff(ControlPlane control, PruneRequest request) {
+    Long ageMillis = request.olderThanMillis();
+    if (ageMillis == null && request.createdBefore() != null) {
+      return parseTime(request.createdBefore());
+    }
+    if (ageMillis == null || ageMillis < 0 || request.createdBefore() != null) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "the request needs either 'created_before' or a non-negative 'older_than_millis'");
+    }
+    // An age of 0 includes what was created in the current millisecond.
+    return control.getTime().minusMillis(ageMillis).plusNanos(1);
   }
 
   private boolean isSelected(String user, String snapshotName, long createdAtMillis) {

@@ -1,5 +1,7 @@
 package io.deltaspan.server.job;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobKind;
@@ -14,9 +16,20 @@ import java.util.List;
 final class RequestDigest {
   private RequestDigest() {}
 
+  /** A request means the same with and without these, as long as it is accepted. */
+  private static final List<String> PRECONDITION_FIELDS = List.of("snapshot_id", "base_id");
+
   /** Never returns 0. The order of fields and white space in the user's JSON have no effect. */
   static long digestRequest(JobKind kind, Object request) {
-    return ByteBuffer.wrap(Hashing.computeSha256(Json.encode(List.of(kind, request)))).getLong()
-        | 1;
+    // Stored digests of a reindex without a priority are those of the snapshot's name.
+    JsonNode fields =
+        Json.toTree(
+            request instanceof ReindexRequest reindex && reindex.priority() == null
+                ? reindex.snapshot()
+                : request);
+    if (fields instanceof ObjectNode object) {
+      object.remove(PRECONDITION_FIELDS);
+    }
+    return ByteBuffer.wrap(Hashing.computeSha256(Json.encode(List.of(kind, fields)))).getLong() | 1;
   }
 }

@@ -5,8 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.ControlPlane;
@@ -113,7 +111,7 @@ public final class SnapshotExporter {
             && !Boolean.TRUE.equals(request.nearest()),
         "the export of a snapshot takes only format and verbatim_ids");
     var _ = TableFormat.parse(request.format());
-    Description description = describeSnapshot(control.getSnapshot(name));
+    Description description = findPlanned(name, request);
     Source source = description.source();
     ExportRequest export = request.withSnapshotId(source.artifactId());
     int[] edgeCounts = description.layout().cellEdgeCounts();
@@ -189,35 +187,24 @@ public final class SnapshotExporter {
 
   /** Fails if the name has been given to another snapshot, so that no export mixes two. */
   private Description findPlanned(String name, ExportRequest export) {
-    Description description =
-        export.snapshotId() == null ? null : descriptions.getIfPresent(export.snapshotId());
-    if (description == null) {
-      description = describeSnapshot(control.getSnapshot(name));
-    }
-    if (export.snapshotId() != null && export.snapshotId() != description.source().artifactId()) {
-      throw new DeltaspanException(
-          ErrorCode.NOT_FOUND, "snapshot " + name + " was deleted during its export");
-    }
-    return description;
+    SnapshotRecord snapshot = control.getSnapshot(name).requireId(export.snapshotId());
+    return descriptions.get(snapshot.load().artifactId(), _ -> describeSnapshot(snapshot));
   }
 
-  private Description describeSnapshot(SnapshotRecord snapshot) {
+  private static Description describeSnapshot(SnapshotRecord snapshot) {
     LoadDetail detail = LoadDetail.decode(snapshot);
     Map<ColumnRole, String> columns = Objects.requireNonNullElse(detail.columnNames(), Map.of());
     boolean hasReverseWeights =
         detail.layout().directed()
             && (columns.containsKey(ColumnRole.REVERSE_WEIGHT)
                 || columns.containsKey(ColumnRole.DIRECTION));
-    Description description =
-        new Description(
-            new Source(
-                snapshot.load().artifactId(),
-                detail.layout().weightFormat(),
-                detail.textIds(),
-                hasReverseWeights),
-            detail.layout());
-    descriptions.put(snapshot.load().artifactId(), description);
-    return description;
+    return new Description(
+        new Source(
+            snapshot.load().artifactId(),
+            detail.layout().weightFormat(),
+            detail.textIds(),
+            hasReverseWeights),
+        detail.layout());
   }
 
   private static Request<Task> createRequest(Source source, ExportPiece piece) {

@@ -1,0 +1,96 @@
+"""Objects and calls stay on one snapshot, even if another one takes its name."""
+
+import io
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+import deltaspan
+
+
+def load_edge(client, name, weight):
+    data = io.BytesIO(f"edge_id,source,target,weight\n1,1,2,{weight}\n".encode())
+    return client.load_snapshot(name, data, directed=True, wait_for_index=True)
+
+
+def replace_snapshot(client, name, weight):
+    client.delete_snapshot(name)
+    return load_edge(client, name, weight)
+
+
+def derive_if_absent(client, base, name, change):
+    changes = {change: io.BytesIO(b"edge_id,weight\n1,2\n")}
+    return client.derive_snapshot(base, name, if_absent=True, **changes)
+
+
+def test_object_of_deleted_snapshot_refuses_later_one(client, snapshot_name, tmp_path):
+    snapshot = load_edge(client, snapshot_name, 5)
+    rows = client.select_edges(snapshot_name)
+    later = replace_snapshot(client, snapshot_name, 9)
+    calls = [
+        rows.to_arrow,
+        lambda: rows.export_file(tmp_path / "edges.csv"),
+        lambda: client.export_snapshot(snapshot, tmp_path / "edges.parquet"),
+        lambda: client.submit_sssp(snapshot, [1]),
+        lambda: client.submit_mst(snapshot),
+        lambda: client.submit_reindex(snapshot),
+        lambda: client.wait_for_index(snapshot),
+        lambda: derive_if_absent(client, snapshot, f"{snapshot_name}-derived", "update_weights"),
+        lambda: client.delete_snapshot(snapshot),
+    ]
+    for call in calls:
+        with pytest.raises(deltaspan.NotFoundError, match="another snapshot"):
+            call()
+    job = client.submit_sssp(later, [1], idempotency_key=snapshot_name)
+    assert client.submit_sssp(snapshot_name, [1], idempotency_key=snapshot_name).job_id == job.job_id
+    assert client.get_sssp_result(job).get_distance(1, 2) == 9
+    with pytest.raises(deltaspan.ConflictError, match="another snapshot"):
+        client.submit_sssp(snapshot, [1], idempotency_key=snapshot_name)
+
+
+def test_resumed_export_refuses_later_snapshot(client, snapshot_name, tmp_path, monkeypatch):
+    load_edge(client, snapshot_name, 5)
+    stream_response = client._transport.stream_response
+
+    def replace_and_stream(request):
+        """The request that resumes a cut response is the same as the first."""
+        replace_snapshot(client, snapshot_name, 9)
+        return stream_response(request)
+
+    monkeypatch.setattr(client._transport, "stream_response", replace_and_stream)
+    with pytest.raises(deltaspan.NotFoundError):
+        client.export_snapshot(snapshot_name, tmp_path / "edges.parquet")
+    assert not list(tmp_path.iterdir())
+
+
+def test_if_absent_compares_change_and_base(client, snapshot_name):
+    name = f"{snapshot_name}-derived"
+    base = load_edge(client, snapshot_name, 5)
+    first = derive_if_absent(client, base, name, "update_weights")
+    repeated = derive_if_absent(client, snapshot_name, name, "update_weights")
+    assert repeated.created_at == first.created_at
+    with pytest.raises(deltaspan.ConflictError, match="remove_edges"):
+        derive_if_absent(client, base, name, "remove_edges")
+    later = replace_snapshot(client, snapshot_name, 9)
+    for other_base in (later, snapshot_name):
+        with pytest.raises(deltaspan.ConflictError, match="another base"):
+            derive_if_absent(client, other_base, name, "update_weights")
+
+
+def test_prune_keeps_snapshot_that_took_planned_name(client, snapshot_name, monkeypatch):
+    load_edge(client, snapshot_name, 5)
+    monkeypatch.setattr(client, "delete_job", lambda _: replace_snapshot(client, snapshot_name, 9))
+    assert client.prune("0s", prefix=snapshot_name, snapshots=True).snapshots == []
+    assert client.select_edges(snapshot_name).to_arrow()["weight"].to_pylist() == [9]
+
+
+def test_prune_ignores_clock_of_client(client, snapshot_name, monkeypatch):
+    class FutureDatetime(datetime):
+        @classmethod
+        def now(cls, tz=UTC):
+            return datetime.now(tz) + timedelta(days=365)
+
+    load_edge(client, snapshot_name, 5)
+    monkeypatch.setattr(deltaspan.client, "datetime", FutureDatetime, raising=False)
+    plan = client.prune("30d", prefix=snapshot_name, snapshots=True)
+    assert plan == deltaspan.PrunePlan(jobs=[], snapshots=[])

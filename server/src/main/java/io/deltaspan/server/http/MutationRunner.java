@@ -1,0 +1,53 @@
+package io.deltaspan.server.http;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlPlane;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Runs the requests that change the catalog. An attempt that a client has given up on may still
+ * wait in a paused node, so the outcome of a request id is committed before it is sent, even if it
+ * is a refusal. The delayed attempt then changes nothing.
+ */
+record MutationRunner(ControlPlane control) {
+  /** Runs a change without a response. */
+  void runAction(ApiRequest request, Consumer<ControlPlane> action) {
+    Function<ControlPlane, Object> change =
+        boundControl -> {
+          action.accept(boundControl);
+          return Route.NO_CONTENT;
+        };
+    var _ = runChange(request, change, () -> Route.NO_CONTENT);
+  }
+
+  /** Runs a change whose repetition after a success returns the same response. */
+  <T> T runIdempotent(ApiRequest request, Function<ControlPlane, T> change) {
+    return runChange(request, change, () -> change.apply(bindControl(request)));
+  }
+
+  /** {@code afterSuccess} responds if this attempt is refused, but another one has succeeded. */
+  private <T> T runChange(
+      ApiRequest request, Function<ControlPlane, T> change, Supplier<T> afterSuccess) {
+    String requestId = request.findRequestId();
+    try {
+      return change.apply(bindControl(request));
+    } catch (DeltaspanException refusal) {
+      // Clients retry after these two, under the same request id.
+      if (requestId == null
+          || refusal.getCode() == ErrorCode.UNAVAILABLE
+          || refusal.getCode() == ErrorCode.BUSY) {
+        throw refusal;
+      }
+      control.refuseRequest(requestId, refusal);
+      return afterSuccess.get();
+    }
+  }
+
+  private ControlPlane bindControl(ApiRequest request) {
+    String requestId = request.findRequestId();
+    return requestId == null ? control : control.bindRequest(requestId);
+  }
+}

@@ -1,0 +1,10 @@
+package io.deltaspan.server.job;
+
+import io.deltaspan.api.JobSubmission;
+import io.deltaspan.common.Priority;
+import org.jspecify.annotations.Nullable;
+
+/** The parameters of a reindex, which fails if {@code snapshot} has an id other than the given. */
+public record ReindexRequest(
+    String snapshot, @Nullable Long snapshotId, @Nullable Priority priority)
+    implements JobSubmission {}

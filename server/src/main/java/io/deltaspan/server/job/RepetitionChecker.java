@@ -1,0 +1,115 @@
+package io.deltaspan.server.job;
+
+import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.JobSubmission;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.SsspRequest;
+import io.deltaspan.api.VerifyRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.ingest.input.ImportDirectories;
+import io.deltaspan.server.query.VertexResolver;
+import io.deltaspan.server.record.LoadSpec;
+import io.deltaspan.server.record.SsspSpec;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the job {@code earlier}, which an idempotency key created, answers a request. The
+ * catalog has compared the requests' digests; this compares what their names refer to.
+ */
+record RepetitionChecker(
+    ControlPlane control,
+    VertexResolver resolver,
+    ImportDirectories imports,
+    Caller caller,
+    JobRecord earlier) {
+
+  /** Fails with {@code CONFLICT} unless {@code request} repeats that of the earlier job. */
+  void requireSameRequest(JobKind kind, JobSubmission request) {
+    if (caller.requestId() != null && caller.requestId().equals(earlier.request().requestId())) {
+      return;
+    }
+    if (earlier.status().requestDigest() == 0
+        && (earlier.status().kind() != kind || !matchesWithoutDigest(request))) {
+      throw earlier.status().createKeyConflict(caller.idempotencyKey());
+    }
+    // A result pins its snapshot, so the name in a query can be another's only if it has none.
+    switch (request) {
+      case SsspRequest sssp -> requireSameSnapshot(sssp.snapshot(), sssp.snapshotId());
+      case MstRequest mst -> requireSameSnapshot(mst.snapshot(), mst.snapshotId());
+      case ReindexRequest reindex ->
+          requireSameSnapshot(
+              reindex.snapshot(), resolveId(reindex.snapshot(), reindex.snapshotId()));
+      case LoadRequest load -> {
+        if (load.base() != null) {
+          requireSameSnapshot(load.base(), resolveId(load.base(), load.baseId()));
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private @Nullable Long resolveId(String name, @Nullable Long snapshotId) {
+    return snapshotId != null ? snapshotId : control.findSnapshotId(name).orElse(null);
+  }
+
+  private void requireSameSnapshot(String name, @Nullable Long snapshotId) {
+    if (snapshotId != null && snapshotId != earlier.status().snapshotArtifactId()) {
+      throw createConflict("another snapshot with the name " + name);
+    }
+  }
+
+  private DeltaspanException createConflict(String input) {
+    return new DeltaspanException(
+        ErrorCode.CONFLICT,
+        "idempotency key %s created %s from %s; submit with a new key"
+            .formatted(caller.idempotencyKey(), earlier.jobId(), input));
+  }
+
+  /**
+   * Version 1 stored no digest, so its jobs are compared by what they compute. A build that the
+   * cluster enqueued has none either, but the catalog has that of each request that joined it.
+   */
+  private boolean matchesWithoutDigest(JobSubmission request) {
+    String name = earlier.status().snapshotName();
+    return switch (request) {
+      case LoadRequest load ->
+          name.equals(load.name()) && (isAbandoned() || load.equals(decodeLoadSpec().files()));
+      case GenerateRequest generate ->
+          name.equals(generate.name())
+              && (isAbandoned() || generate.equals(decodeLoadSpec().generator()));
+      case SsspRequest sssp -> name.equals(sssp.snapshot()) && (isAbandoned() || hasSources(sssp));
+      case MstRequest mst -> name.equals(mst.snapshot());
+      case ReindexRequest reindex -> name.equals(reindex.snapshot());
+      case VerifyRequest verify ->
+          isAbandoned() || Objects.equals(verify.jobId(), earlier.request().inputJobId());
+      default -> false;
+    };
+  }
+
+  /** A failed or cancelled job has no specification left, and no result to mistake. */
+  private boolean isAbandoned() {
+    return earlier.state().isTerminal() && earlier.state() != JobState.COMPLETE;
+  }
+
+  private LoadSpec decodeLoadSpec() {
+    return earlier.request().spec().unpackStrictly(LoadSpec.class);
+  }
+
+  private boolean hasSources(SsspRequest request) {
+    SnapshotRecord snapshot = control.getSnapshot(earlier.status().snapshotName());
+    return SsspSpec.decode(earlier)
+        .sourceNames()
+        .equals(
+            resolver
+                .resolveVertices(snapshot, "source", JobSubmitter.listSources(request))
+                .names());
+  }
+}

@@ -1,0 +1,160 @@
+package io.deltaspan.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.Job;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.Token;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A command acts on the object that had the name when it began, and only until it returns. */
+class DelayedRequestTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private final String name = TestCluster.createName() + "-delayed";
+  private InterceptingProxy proxy;
+
+  /** An analyst's requests also pass the checks of ownership. */
+  @BeforeEach
+  void startProxy() throws IOException {
+    proxy = new InterceptingProxy(cluster, createToken(name + "-owner"));
+  }
+
+  @AfterEach
+  void stopProxy() {
+    proxy.close();
+  }
+
+  @Test
+  void delayedDeletionKeepsLaterSnapshot() throws Exception {
+    loadSnapshot(5);
+    proxy.delayRequest("DELETE");
+    proxy.run("snapshot", "delete", name).requireSuccess();
+    loadSnapshot(7);
+    proxy.sendDelayedRequest();
+    assertThat(exportEdges(name)).endsWith("0,1,2,7");
+  }
+
+  @Test
+  void delayedDeletionRepeatsItsRefusal() throws Exception {
+    loadSnapshot(5);
+    String jobId = proxy.run("mst", name, "--json").decodeJson(Job.class).jobId();
+    proxy.delayRequest("DELETE");
+    proxy.run("snapshot", "delete", name).requireFailure(2, "pinned");
+    proxy.run("job", "delete", jobId).requireSuccess();
+    proxy.sendDelayedRequest();
+    assertThat(exportEdges(name)).endsWith("0,1,2,5");
+  }
+
+  @Test
+  void retriedDeletionSucceedsOnlyIfItDeleted() {
+    loadSnapshot(5);
+    String jobId = proxy.run("mst", name, "--json").decodeJson(Job.class).jobId();
+    proxy.dropResponse("DELETE");
+    proxy.run("job", "delete", jobId).requireSuccess();
+    proxy.dropResponse("DELETE");
+    proxy.run("snapshot", "delete", name).requireSuccess();
+    proxy.dropResponse("DELETE");
+    proxy.run("job", "delete", jobId).requireFailure(2, "does not exist");
+    proxy.dropResponse("DELETE");
+    proxy.run("snapshot", "delete", name).requireFailure(2, "does not exist");
+  }
+
+  @Test
+  void delayedSubmissionRepeatsItsRefusal() throws Exception {
+    proxy.delayRequest("POST /v1/jobs/mst");
+    proxy.run("mst", name).requireFailure(2, "does not exist");
+    loadSnapshot(5);
+    proxy.sendDelayedRequest();
+    assertThat(listJobKinds()).containsExactly("load", "index");
+  }
+
+  @Test
+  void delayedTokenRequestsKeepLaterState() throws Exception {
+    try (InterceptingProxy root =
+        new InterceptingProxy(cluster, cluster.getClientConfig().token())) {
+      createToken(name);
+      root.delayRequest("DELETE");
+      root.run("token", "revoke", name).requireSuccess();
+      createToken(name);
+      root.sendDelayedRequest();
+      assertThat(listTokenNames()).contains(name);
+
+      root.delayRequest("POST /v1/tokens");
+      root.run("token", "create", name).requireFailure(2, "already exists");
+      cluster.run("token", "revoke", name).requireSuccess();
+      root.sendDelayedRequest();
+      assertThat(listTokenNames()).doesNotContain(name);
+    }
+  }
+
+  @Test
+  void pruneKeepsSnapshotThatTookPlannedName() {
+    loadSnapshot(5);
+    proxy.runBeforeRequest("DELETE /v1/jobs", () -> replaceSnapshot(7));
+    CommandResult prune = proxy.run("prune", "--older-than=0s", "--snapshots").requireSuccess();
+    assertThat(prune.output()).contains("deleted snapshots: none");
+    assertThat(exportEdges(name)).endsWith("0,1,2,7");
+  }
+
+  @Test
+  void reindexFailsIfItsSnapshotIsReplaced() {
+    loadSnapshot(5);
+    proxy.runBeforeRequest("POST .*/reindex", () -> replaceSnapshot(7));
+    proxy.run("snapshot", "reindex", name).requireFailure(2, "another snapshot");
+    assertThat(listJobKinds()).containsExactly("load", "index", "load", "index");
+  }
+
+  @Test
+  void derivationFailsIfItsBaseIsReplacedDuringUpload() {
+    loadSnapshot(5);
+    proxy.runBeforeRequest("POST /v1/jobs/load", () -> replaceSnapshot(7));
+    Path additions = cluster.writeFile("source,target,weight\n2,3,1\n");
+    proxy
+        .run("snapshot", "derive", name, "--name", name + "-derived", "--add-edges", additions)
+        .requireFailure(2, "another snapshot");
+  }
+
+  @Test
+  void loadNeverReportsLaterSnapshot() {
+    proxy.runBeforeRequest("GET /v1/snapshots/", () -> replaceSnapshot(7));
+    proxy
+        .run("load", cluster.writeFile("1,2,5\n"), "--name", name, "--directed")
+        .requireFailure(2, "another snapshot");
+  }
+
+  private void loadSnapshot(int weight) {
+    Path file = cluster.writeFile("edge_id,source,target,weight\n0,1,2," + weight + "\n");
+    proxy
+        .run("load", file, "--name", name, "--directed", "--wait-for-index", "--json")
+        .decodeJson(Snapshot.class);
+  }
+
+  private void replaceSnapshot(int weight) {
+    proxy.run("snapshot", "delete", name).requireSuccess();
+    loadSnapshot(weight);
+  }
+
+  private List<String> exportEdges(String snapshotName) {
+    return cluster.run("snapshot", "export", snapshotName, "--output=-").listLines();
+  }
+
+  private List<String> listJobKinds() {
+    Job[] jobs = cluster.run("job", "list", "--snapshot", name, "--json").decodeJson(Job[].class);
+    return Stream.of(jobs).map(Job::kind).toList();
+  }
+
+  private String createToken(String user) {
+    return cluster.run("token", "create", user, "--json").decodeJson(Token.class).token();
+  }
+
+  private List<String> listTokenNames() {
+    Token[] tokens = cluster.run("token", "list", "--json").decodeJson(Token[].class);
+    return Stream.of(tokens).map(Token::name).toList();
+  }
+}

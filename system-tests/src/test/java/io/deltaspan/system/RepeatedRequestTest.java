@@ -1,0 +1,120 @@
+package io.deltaspan.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.Json;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code --if-absent} and idempotency keys compare all that decides a snapshot's content. */
+class RepeatedRequestTest {
+  private static final String EDGES = "edge_id,source,target,weight\n1,1,2,5\n2,2,3,5\n3,1,3,20\n";
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private final String name = TestCluster.createName();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifAbsentComparesKindOfEachChange(boolean isServerSide) throws Exception {
+    String base = cluster.loadText(EDGES, "--directed");
+    Path first = writeImport("first", "edge_id,weight\n1,2\n");
+    Path second = writeImport("second", "edge_id,weight\n2,3\n");
+    String updateFirst = "--update-weights=" + first;
+    String updateSecond = "--update-weights=" + second;
+    derive(base, isServerSide, updateFirst, updateSecond).requireSuccess();
+    derive(base, !isServerSide, updateFirst, updateSecond).requireSuccess();
+    derive(base, isServerSide, updateFirst, "--remove-edges=" + second)
+        .requireFailure(2, "update_weights (2 files)", "remove_edges (1 file)");
+    derive(base, isServerSide, "--add-edges=" + first, "--add-edges=" + second)
+        .requireFailure(2, "add_edges (2 files)");
+  }
+
+  @Test
+  void ifAbsentRefusesReplacedBase() {
+    String base = cluster.loadText(EDGES, "--directed");
+    String update = "--update-weights=" + cluster.writeFile("edge_id,weight\n1,2\n");
+    derive(base, false, update).requireSuccess();
+    cluster.run("snapshot", "delete", base).requireSuccess();
+    derive(base, false, update).requireSuccess();
+    loadReplacement(base);
+    derive(base, false, update).requireFailure(2, "another base", base);
+  }
+
+  @Test
+  void keyOfDerivationRefusesReplacedBase() throws Exception {
+    String base = cluster.loadText(EDGES, "--directed");
+    String file = writeImport("update", "edge_id,weight\n1,2\n").toString();
+    Map<String, Object> request =
+        Map.of(
+            "name", name,
+            "base", base,
+            "files", List.of(Map.of("name", file, "change", "update_weights")));
+    String jobId = awaitJob(post("/v1/jobs/derive", request, name));
+    cluster.run("snapshot", "delete", base).requireSuccess();
+    assertThat(post("/v1/jobs/derive", request, name).path("job_id").asText()).isEqualTo(jobId);
+    loadReplacement(base);
+    assertConflict(post("/v1/jobs/derive", request, name), "another snapshot");
+  }
+
+  @Test
+  void keyOfReindexKeepsItsBuild() throws Exception {
+    String snapshot = cluster.loadText(EDGES, "--directed", "--wait-for-index");
+    String path = "/v1/snapshots/" + snapshot + "/reindex";
+    String jobId = awaitJob(post(path, Map.of(), name));
+    assertConflict(post(path + "?priority=low", Map.of(), name), "another request");
+    cluster.run("snapshot", "delete", snapshot).requireSuccess();
+    assertThat(post(path, Map.of(), name).path("job_id").asText()).isEqualTo(jobId);
+    loadReplacement(snapshot);
+    assertConflict(post(path, Map.of(), name), "another snapshot");
+  }
+
+  private CommandResult derive(String base, boolean isServerSide, String... changes) {
+    Stream<String> command =
+        Stream.of(
+            "snapshot",
+            "derive",
+            base,
+            "--name",
+            name,
+            "--if-absent",
+            "--server-side=" + isServerSide);
+    return cluster.run(Stream.concat(command, Stream.of(changes)).toArray());
+  }
+
+  private void loadReplacement(String snapshot) {
+    Path file = cluster.writeFile(EDGES.replace("2,3,5", "2,3,50"));
+    cluster.run("load", file, "--name", snapshot, "--directed").requireSuccess();
+  }
+
+  private Path writeImport(String suffix, String text) throws Exception {
+    return Files.writeString(cluster.getImportDirectory().resolve(name + suffix + ".csv"), text);
+  }
+
+  private JsonNode post(String path, Object body, String idempotencyKey) throws Exception {
+    HttpResponse<byte[]> response =
+        cluster.sendAsRoot(
+            cluster
+                .createRequest("POST", path, Json.toTree(body).toString())
+                .header("Idempotency-Key", idempotencyKey),
+            HttpResponse.BodyHandlers.ofByteArray());
+    return Json.decode(response.body(), JsonNode.class);
+  }
+
+  private String awaitJob(JsonNode job) {
+    assertThat(job.has("job_id")).as("%s", job).isTrue();
+    return cluster.runJob("job", "wait", job.get("job_id").asText()).jobId();
+  }
+
+  private static void assertConflict(JsonNode response, String expectedFragment) {
+    assertThat(response.path("code").asText()).as("%s", response).isEqualTo("CONFLICT");
+    assertThat(response.path("message").asText()).contains(expectedFragment);
+  }
+}
