@@ -130,10 +130,11 @@ public final class PieceService {
   /** Returns a piece that {@link #reservePiece} has checked, as a whole file. */
   public byte[] fetchPiece(String jobId, ExportPiece piece) {
     Workload workload = piece.batch() == null ? Workload.BULK : Workload.TABLE;
-    return TableFormat.parse(piece.export().format())
-        .joinTables(
-            holders.gatherResponses(
-                workload, encoding, cutTasks(results.loadResult(jobId), piece)));
+    return results.readResult(
+        jobId,
+        result ->
+            TableFormat.parse(piece.export().format())
+                .joinTables(holders.gatherResponses(workload, encoding, cutTasks(result, piece))));
   }
 
   /** Streams a whole export, and writes nothing until its first piece is encoded. */

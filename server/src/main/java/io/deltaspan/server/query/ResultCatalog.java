@@ -125,7 +125,7 @@ public final class ResultCatalog {
       ArtifactReader artifacts,
       VertexResolver resolver) {
     this.control = control;
-    checker = new JobChecker(this::checkJob, endpoint::getTimeoutScale);
+    checker = new JobChecker(this::checkJob);
     this.endpoint = endpoint;
     this.locator = locator;
     this.artifacts = artifacts;
@@ -149,10 +149,7 @@ public final class ResultCatalog {
 
   /** Like {@link #openResult}, but runs {@code reader} while the leader answers. */
   <T> T readResult(String jobId, Function<Result, T> reader) {
-    Result cached = results.getIfPresent(jobId);
-    return cached == null
-        ? reader.apply(loadResult(jobId))
-        : checker.runChecked(jobId, () -> reader.apply(cached));
+    return checker.runChecked(jobId, () -> reader.apply(loadResult(jobId)));
   }
 
   private void checkJob(String jobId) {
@@ -215,7 +212,7 @@ public final class ResultCatalog {
     try {
       JobRecord job = control.getJob(jobId);
       Result result = createResult(job, control.getSnapshot(job.request().snapshotName()));
-      // From here on, a read of the result needs no leader.
+      // From here on, a read of the result needs the leader only for its check.
       var _ = locator.exportPlacements(result.listArtifactIds());
       return result;
     } finally {
@@ -246,7 +243,7 @@ public final class ResultCatalog {
         return read.get();
       } catch (DeltaspanException failure) {
         if (failure.getCode() == ErrorCode.DATA_LOST) {
-          var _ = checker.runChecked(reference.jobId(), () -> true);
+          checkJob(reference.jobId());
         }
         throw failure;
       }

@@ -1,42 +1,29 @@
 package io.deltaspan.server.query;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(30)
 class JobCheckerTest {
-  private final CompletableFuture<Void> leaderAnswer = new CompletableFuture<>();
-  private final AtomicInteger checkCount = new AtomicInteger();
-  private final JobChecker checker =
-      new JobChecker(
-          _ -> {
-            checkCount.incrementAndGet();
-            leaderAnswer.join();
-            throw new DeltaspanException(ErrorCode.NOT_FOUND, "the job was deleted");
-          },
-          () -> 1);
-
-  @Test
-  void readsWithoutSilentLeaderUntilItAnswers() {
-    for (int read = 0; read < 100; read++) {
-      assertThat(checker.runChecked("job", () -> "value")).isEqualTo("value");
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_FOUND", "UNAVAILABLE"})
+  void failsEveryReadWhoseCheckFailsAfterIt(ErrorCode code) {
+    CompletableFuture<Void> readEnd = new CompletableFuture<>();
+    JobChecker checker =
+        new JobChecker(
+            _ -> {
+              readEnd.join();
+              throw new DeltaspanException(code, "the check failed");
+            });
+    for (int read = 0; read < 3; read++) {
+      assertThatThrownBy(() -> checker.runChecked("job", () -> readEnd.complete(null)))
+          .hasMessageContaining("the check failed");
     }
-    assertThat(checkCount).hasValueLessThanOrEqualTo(1);
-
-    leaderAnswer.complete(null);
-    assertThatThrownBy(
-            () -> {
-              while (!Thread.interrupted()) {
-                checker.runChecked("job", () -> "value");
-              }
-            })
-        .hasMessageContaining("deleted");
   }
 }
