@@ -42,7 +42,9 @@ def test_object_of_deleted_snapshot_refuses_later_one(client, snapshot_name, tmp
         with pytest.raises(deltaspan.NotFoundError, match="another snapshot"):
             call()
     job = client.submit_sssp(later, [1], idempotency_key=snapshot_name)
-    assert client.submit_sssp(snapshot_name, [1], idempotency_key=snapshot_name).job_id == job.job_id
+    assert (
+        client.submit_sssp(snapshot_name, [1], idempotency_key=snapshot_name).job_id == job.job_id
+    )
     assert client.get_sssp_result(job).get_distance(1, 2) == 9
     with pytest.raises(deltaspan.ConflictError, match="another snapshot"):
         client.submit_sssp(snapshot, [1], idempotency_key=snapshot_name)

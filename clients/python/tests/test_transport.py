@@ -132,6 +132,36 @@ def test_resumes_truncated_export(server, tmp_path):
     assert is_identical
 
 
+def test_repeats_request_whose_response_is_cut_at_any_byte(server):
+    whole = format_response(200, SNAPSHOT)
+    for size in range(whole.index(b"{") + 2):
+        client = create_client(server, whole[:size], whole)
+        assert client.get_snapshot("roads").edge_count == 1
+
+
+@pytest.mark.parametrize("file_name", ["rows.csv", "rows.parquet"])
+def test_export_survives_cut_within_headers(server, tmp_path, file_name):
+    content = b"vertex\n1\n"
+    responses = [b"HTTP/1.1 200 OK\r\nCache-Co", format_stream(content, True)]
+    if file_name.endswith(".csv"):
+        cells = [{"cell": 0, "piece_count": 1, "http_addresses": []}]
+        plan = {"export": {}, "cells": cells, "piece_size_bytes": 1, "notes": []}
+        responses.insert(0, format_response(200, plan))
+    rows = create_result(server, *responses).select_rows()
+    assert rows.export_file(tmp_path / file_name).read_bytes() == content
+
+
+def test_refuses_malformed_token_without_quoting_it(server):
+    server.responses = [format_response(200, [])]
+    config = deltaspan.ClientConfig(addresses=[f"127.0.0.1:{server.server_port}"], token="secret\n")
+    with pytest.raises(deltaspan.InvalidInputError, match="line break") as raised:
+        deltaspan.Client(config).list_snapshots()
+    assert "secret" not in str(raised.value)
+    with pytest.raises(ValueError, match="addresses") as raised:
+        deltaspan.ClientConfig(token="secret")
+    assert "secret" not in str(raised.value)
+
+
 def test_failed_export_keeps_existing_file(server, tmp_path):
     path = tmp_path / "rows.parquet"
     path.write_text("previous")

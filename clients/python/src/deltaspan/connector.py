@@ -13,10 +13,11 @@ import threading
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from typing import Any, TypeVar
 
 import urllib3
-from urllib3.exceptions import HTTPError
+from urllib3.exceptions import HTTPError, ProtocolError
 
 from deltaspan.config import ClientConfig
 from deltaspan.errors import InvalidInputError
@@ -40,6 +41,12 @@ class Request:
 
 class NodeConnector:
     def __init__(self, config: ClientConfig) -> None:
+        # The HTTP library's own refusal would quote the token.
+        if not re.fullmatch("[ -~\xa0-\xff]*", config.token):
+            raise InvalidInputError(
+                '"token" of the client configuration has a line break or another character that an'
+                " HTTP header cannot hold"
+            )
         self._headers = {"Authorization": f"Bearer {config.token}", **_create_user_header()}
         self._scheme = "http" if config.certificate is None else "https"
         self._pool_options: dict[str, Any] = {"maxsize": MAX_CONNECTION_COUNT}
@@ -87,7 +94,7 @@ class NodeConnector:
         return future.result()
 
     def _send(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:
-        return self._get_pools().urlopen(
+        response = self._get_pools().urlopen(
             request.method,
             f"{self._scheme}://{address}{request.path}",
             body=request.body,
@@ -97,6 +104,19 @@ class NodeConnector:
             redirect=False,
             preload_content=not request.streamed,
         )
+        if not _has_framing(response):
+            response.close()
+            raise ProtocolError("the response has no Content-Length, so it may have been cut off")
+        return response
+
+
+def _has_framing(response: urllib3.BaseHTTPResponse) -> bool:
+    """``http.client`` takes a connection closed within the headers for an empty response."""
+    return (
+        response.status == HTTPStatus.NO_CONTENT
+        or response.chunked
+        or response.headers.get("Content-Length", "").isdigit()
+    )
 
 
 def _create_user_header() -> dict[str, str]:

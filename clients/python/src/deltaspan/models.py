@@ -12,7 +12,8 @@ JobState = Literal["queued", "running", "complete", "failed", "cancelled"]
 
 
 class Model(BaseModel):
-    model_config = ConfigDict(frozen=True, defer_build=True)
+    # The input of a configuration or a token has a secret.
+    model_config = ConfigDict(frozen=True, defer_build=True, hide_input_in_errors=True)
 
 
 class ErrorResponse(Model):

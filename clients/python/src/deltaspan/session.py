@@ -51,7 +51,7 @@ class Session:
         return self._log_notes(Job.model_validate_json(self.transport.send_request(request)))
 
     def fetch_snapshot(self, name: str, snapshot_id: int | None) -> Snapshot:
-        """Raise ``NotFoundError`` if ``snapshot_id`` is given, and another snapshot has the name."""
+        """With ``snapshot_id``, raise ``NotFoundError`` if another snapshot has the name."""
         path = format_path("snapshots", name, snapshot_id=snapshot_id)
         return Snapshot.model_validate_json(self.transport.fetch_path(path))
 

@@ -19,4 +19,9 @@ public record Token(
   public Token withoutSecret() {
     return new Token(name, tokenId, role, admin, maxPriority, createdAt, null);
   }
+
+  @Override
+  public String toString() {
+    return "Token[name=%s, tokenId=%s, role=%s]".formatted(name, tokenId, role);
+  }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.client;
 
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
@@ -7,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,13 @@ public record ClientConfig(List<String> addresses, String token, @Nullable Strin
     ClientConfig config;
     try {
       config = Json.MAPPER.readValue(Files.readAllBytes(file), ClientConfig.class);
+    } catch (JsonProcessingException failure) {
+      // The parser's message may quote the token.
+      JsonLocation location = Objects.requireNonNullElse(failure.getLocation(), JsonLocation.NA);
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "cannot read the client configuration %s: it must be a JSON object with \"addresses\" and \"token\", but is malformed at line %d, column %d"
+              .formatted(file, location.getLineNr(), location.getColumnNr()));
     } catch (IOException failure) {
       throw LocalFiles.describeFailure("cannot read the client configuration " + file, failure);
     }

@@ -54,6 +54,12 @@ final class NodeConnector {
   NodeConnector(ClientConfig config, String userName) {
     this.userName = userName.replaceAll("[^!-~]", "_");
     token = config.token();
+    // HttpURLConnection's own refusal would quote the token.
+    if (!token.matches("[ -~\\xa0-\\xff]*")) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "\"token\" of the client configuration has a line break or another character that an HTTP header cannot hold");
+    }
     socketFactory = config.certificate() == null ? null : pinCertificate(config.certificate());
   }
 
