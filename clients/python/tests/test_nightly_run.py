@@ -2,9 +2,14 @@
 
 import io
 import json
+import os
 import random
+import re
+import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from pathlib import Path
 
 import pandas as pd
 import pytest
@@ -12,6 +17,45 @@ import pytest
 import deltaspan
 
 COLUMNS = {"weight": "km", "source": "u"}
+REPOSITORY = Path(__file__).parents[3]
+
+
+def test_documented_script_refuses_wrong_input(cluster, client, tmp_path):
+    script = re.search("```sh\n(.*?)```", (REPOSITORY / "docs/nightly-run.md").read_text(), re.S)[1]
+    shutil.copy(cluster.config_path, tmp_path / "nightly.json")
+    (tmp_path / "date").write_text("#!/bin/sh\necho 2026-01-31\n")
+    (tmp_path / "date").chmod(0o700)
+    (tmp_path / "closures.txt").write_text("")
+    (tmp_path / "depots.txt").write_text("1\n")
+    search_path = os.pathsep.join([str(tmp_path), str(REPOSITORY / "bin"), os.environ["PATH"]])
+    environment = {**os.environ, "HOME": str(tmp_path), "PATH": search_path}
+
+    def run_script(times, expected_error=None):
+        (tmp_path / "times.csv").write_text(times)
+        process = subprocess.run(
+            ["sh", "-c", script], cwd=tmp_path, env=environment, capture_output=True, text=True
+        )
+        assert process.returncode == (2 if expected_error else 0), process.stderr
+        assert (expected_error or "") in process.stderr
+
+    def load_base(weight):
+        edges = f"edge_id,source,target,weight\n1,1,2,5\n2,2,3,{weight}\n"
+        client.load_snapshot("network", io.BytesIO(edges.encode()), directed=False)
+
+    times = "edge_id,weight\n1,125\n"
+    load_base(5)
+    run_script("", "header")
+    run_script(times[:-2], "may be cut")
+    run_script(times)
+    assert sorted(pd.read_parquet(tmp_path / "nearest-2026-01-31.parquet").distance) == [
+        0,
+        125,
+        130,
+    ]
+    run_script(times.replace("125", "126"), "other content")
+    client.delete_snapshot("network")
+    load_base(50)
+    run_script(times, "another base")
 
 
 def test_compares_content_across_interfaces(cluster, client, snapshot_name):
