@@ -7,6 +7,7 @@ from datetime import datetime
 from typing import Any, Literal
 
 from deltaspan.connector import Request
+from deltaspan.errors import NotFoundError
 from deltaspan.models import Model
 from deltaspan.transport import Transport, format_path
 
@@ -78,4 +79,9 @@ class ExportMethods:
 
     def cancel_server_export(self, name: str) -> None:
         """Stop an unfinished export, and delete its parts."""
-        self._transport.send_request(Request("DELETE", format_path("server-exports", name)))
+        exports = json.loads(self._transport.fetch_path("/v1/server-exports"))
+        started_at = next((item["started_at"] for item in exports if item["name"] == name), None)
+        if started_at is None:
+            raise NotFoundError(f"no unfinished export has the name '{name}'")
+        path = format_path("server-exports", name, started_at=started_at)
+        self._transport.send_request(Request("DELETE", path))

@@ -356,7 +356,17 @@ public final class DeltaspanClient {
 
   /** Stops an unfinished server-side export, and deletes its parts. */
   public void cancelServerExport(String name) {
-    sendWithoutResponse("DELETE", "/v1/server-exports/" + encode(name));
+    UnfinishedExport export =
+        listServerExports().stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new DeltaspanException(
+                        ErrorCode.NOT_FOUND, "no unfinished export has the name '" + name + "'"));
+    sendWithoutResponse(
+        "DELETE",
+        "/v1/server-exports/" + encode(name) + "?started_at=" + encode(export.startedAt()));
   }
 
   private ExportDownloader createDownloader(String path) {

@@ -8,6 +8,7 @@ import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
+import io.deltaspan.control.model.TokenRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -120,10 +121,21 @@ public sealed interface Command {
    * Responds with the token; a repetition with the same {@code hash} changes nothing.
    *
    * @param inherit whether the token owns the data of revoked tokens of its name
+   * @param storedInherit the value of {@link TokenRecord#inherit}
    */
   record IssueToken(
-      String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority)
-      implements Command {}
+      String name,
+      String hash,
+      Role role,
+      boolean inherit,
+      @Nullable Priority maxPriority,
+      @Nullable Boolean storedInherit)
+      implements Command {
+    public IssueToken(
+        String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority) {
+      this(name, hash, role, inherit, maxPriority, inherit ? Boolean.TRUE : null);
+    }
+  }
 
   /**
    * A repeated {@code requestId} gets the first response and changes nothing.

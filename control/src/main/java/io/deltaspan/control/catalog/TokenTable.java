@@ -23,9 +23,6 @@ final class TokenTable {
 
   static final int MAX_TOKEN_COUNT = 10_000;
 
-  /** Marks the owner of a revoked user's data. No token's name has the character. */
-  private static final String REVOKED_SUFFIX = "~revoked";
-
   private final Map<String, TokenRecord> tokens = new TreeMap<>();
 
   /** Keeps a delayed retry of a creation from restoring a revoked token. */
@@ -36,7 +33,8 @@ final class TokenTable {
 
   TokenRecord createToken(Command.CreateToken command, long nowMillis) {
     return addToken(
-        new TokenRecord(command.name(), command.hash(), command.admin(), nowMillis, null, null));
+        new TokenRecord(
+            command.name(), command.hash(), command.admin(), nowMillis, null, null, null));
   }
 
   /** Adds a token, and has {@code userRenamer} take from or give to it what its name has owned. */
@@ -52,7 +50,8 @@ final class TokenTable {
                 command.role() == Role.ADMIN,
                 nowMillis,
                 command.role(),
-                command.maxPriority()));
+                command.maxPriority(),
+                command.storedInherit()));
     if (isRepeated) {
       if (token.resolveRole() != command.role() || token.maxPriority() != command.maxPriority()) {
         throw createConflict(
@@ -64,10 +63,10 @@ final class TokenTable {
                 + token.resolveMaxPriority());
       }
     } else if (command.inherit()) {
-      userRenamer.accept(name + REVOKED_SUFFIX, name);
+      userRenamer.accept(name + TokenRecord.REVOKED_SUFFIX, name);
     } else if (revokedNames.containsValue(name) || revokedNames.size() < revokedHashes.size()) {
       // A revoked token whose name is unknown may have had this one.
-      userRenamer.accept(name, name + REVOKED_SUFFIX);
+      userRenamer.accept(name, name + TokenRecord.REVOKED_SUFFIX);
     }
     return token;
   }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hash the SHA-256 of the token, in hexadecimal; the token itself is stored nowhere
  * @param role null in a token from before roles
+ * @param inherit true if the token owns the data of revoked tokens of its name; else, or if an
+ *     earlier release created it, null
  */
 public record TokenRecord(
     String name,
@@ -17,7 +19,11 @@ public record TokenRecord(
     boolean admin,
     long createdAtMillis,
     @Nullable Role role,
-    @Nullable Priority maxPriority) {
+    @Nullable Priority maxPriority,
+    @Nullable Boolean inherit) {
+  /** Marks the owner of a revoked user's data. No token's name has the character. */
+  public static final String REVOKED_SUFFIX = "~revoked";
+
   private static final int ID_LENGTH = 16;
 
   /** Returns what distinguishes this token from the others that have had its name. */

@@ -10,6 +10,7 @@ import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
+import io.deltaspan.server.query.ServerExports;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -128,6 +129,11 @@ final class ApiRequest implements AutoCloseable {
         getHeader("Idempotency-Key", UUID.randomUUID().toString()),
         findRequestId(),
         identity.maxPriority());
+  }
+
+  ServerExports.Requester getRequester() {
+    return new ServerExports.Requester(
+        getIdentity(), () -> authenticator.findRecord(getToken()), findRequestId());
   }
 
   /** Returns the id of the client's call, scoped by its user, its route and its target. */

@@ -95,7 +95,7 @@ public record ResultRoutes(
                     serverExports.awaitExport(
                         request.getPathParameter(),
                         export,
-                        request.getIdentity().user(),
+                        request.getRequester(),
                         request.getWaitTimeout())),
         declare(
                 READER,
@@ -131,12 +131,15 @@ public record ResultRoutes(
             .serve(_ -> serverExports.listExports()),
         declare(
                 ANALYST,
-                "DELETE /v1/server-exports/{name}",
+                "DELETE /v1/server-exports/{name}?[started_at]",
                 "cancelServerExport",
                 "Stops an unfinished server-side export, and deletes its parts.")
             .serve(
                 request -> {
-                  serverExports.cancelExport(request.getPathParameter(), request.getIdentity());
+                  serverExports.cancelExport(
+                      request.getPathParameter(),
+                      request.findQueryParameter("started_at").orElse(null),
+                      request.getRequester());
                   return Route.NO_CONTENT;
                 }));
   }

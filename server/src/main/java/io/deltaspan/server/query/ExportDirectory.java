@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -24,9 +25,9 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one server-side export. Parts are written in a hidden staging directory, which gets
@@ -46,7 +47,10 @@ record ExportDirectory(Path root, String name, String fingerprint) {
       Pattern.compile(
           "\\.(?<name>"
               + NAME.pattern()
-              + ")\\.(?<fingerprint>[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})(\\.v\\d+)?\\.partial");
+              + ")\\.(?<fingerprint>[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})(?<suffix>(\\.v\\d+)?\\.partial|\\.cancelled)");
+  private static final String CANCELLATION_SUFFIX = ".cancelled";
+  private static final Pattern TEMPORARY_NAME =
+      Pattern.compile("\\.[0-9a-f-]{36}" + Pattern.quote(DurableFiles.TEMPORARY_SUFFIX));
 
   /** Changes with the cuts or the bytes of parts, so that a release never resumes another's. */
   private static final String STAGING_SUFFIX = ".v3.partial";
@@ -60,8 +64,24 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   /** An export that has written nothing for this long is listed as interrupted. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(1);
 
-  /** The content of {@code _origin.json}, which only the staging directory has. */
-  record Origin(String jobId, String user, long startedAtMillis, int partCount) {}
+  /**
+   * The content of {@code _origin.json}, which only the staging directory has, and of the marker of
+   * a cancelled export.
+   *
+   * @param tokenId that of the user's token; null for the root token
+   * @param requestId that of the request that started the export
+   */
+  record Origin(
+      String jobId,
+      String user,
+      long startedAtMillis,
+      int partCount,
+      @Nullable String tokenId,
+      @Nullable String requestId) {
+    String formatStartTime() {
+      return Instant.ofEpochMilli(startedAtMillis).toString();
+    }
+  }
 
   record Part(String name, long sizeBytes) {}
 
@@ -87,6 +107,15 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     return root.resolve("." + name + "." + fingerprint + STAGING_SUFFIX);
   }
 
+  private Path getCancellationPath() {
+    return root.resolve("." + name + "." + fingerprint + CANCELLATION_SUFFIX);
+  }
+
+  /** Returns a path that expires like a staging directory, and that no list shows. */
+  private static Path createUnlistedPath(Path root) {
+    return root.resolve(".unlisted." + UUID.randomUUID() + ".partial");
+  }
+
   /** Returns the manifest if this export is complete; {@code CONFLICT} if the name is another's. */
   Optional<Manifest> findManifest() throws IOException {
     if (!Files.exists(getPath(), LinkOption.NOFOLLOW_LINKS)) {
@@ -96,6 +125,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     if (Files.isDirectory(getPath(), LinkOption.NOFOLLOW_LINKS) && Files.isRegularFile(file)) {
       Manifest manifest = Json.decode(Files.readAllBytes(file), Manifest.class);
       if (fingerprint.equals(manifest.fingerprint()) && hasParts(getPath(), manifest.parts())) {
+        deleteWorkingFiles();
         return Optional.of(manifest);
       }
     }
@@ -108,35 +138,127 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     return Files.isDirectory(getStagingPath());
   }
 
-  /** Keeps the origin of an export that is resumed. */
+  /**
+   * Keeps the origin of an export that is resumed. Fails with {@code CONFLICT} if an unfinished
+   * export has the name; of two that start at once, at least one sees the other.
+   */
   void createStaging(Origin origin) throws IOException {
-    boolean hasRoot = Files.isDirectory(root);
-    DurableFiles.createDirectories(getStagingPath());
-    FileModes.applyInheritedUmask(getStagingPath());
-    if (!hasRoot) {
+    if (isStaged()) {
+      return;
+    }
+    if (!Files.isDirectory(root)) {
+      DurableFiles.createDirectories(root);
       FileModes.applyInheritedUmask(root);
     }
-    var _ = writePart(ORIGIN_NAME, output -> output.write(Json.encode(origin)));
+    requireUnusedName();
+    Path directory = Files.createDirectory(createUnlistedPath(root));
+    try {
+      FileModes.applyInheritedUmask(directory);
+      writeFile(directory, ORIGIN_NAME, output -> output.write(Json.encode(origin)));
+      Files.move(directory, getStagingPath(), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      deleteStaging(root, directory);
+      // Another node may have started the same export.
+      if (!isStaged()) {
+        throw failure;
+      }
+    }
+    DurableFiles.syncDirectory(root);
+    try {
+      requireUnusedName();
+    } catch (DeltaspanException conflict) {
+      deleteStaging();
+      throw conflict;
+    }
+    Files.deleteIfExists(getCancellationPath());
+  }
+
+  private void requireUnusedName() throws IOException {
+    for (ExportDirectory other : listStaged(root)) {
+      if (other.name.equals(name) && !equals(other) && other.findOrigin().isPresent()) {
+        throw new DeltaspanException(
+            ErrorCode.CONFLICT,
+            "an unfinished export of other rows has the name '%s'; cancel it, or choose another name"
+                .formatted(name));
+      }
+    }
+    var _ = findManifest();
   }
 
   /** Returns the exports in {@code root} that have a staging directory, by name. */
   static List<ExportDirectory> listStaged(Path root) throws IOException {
-    return listFiles(root).stream()
-        .map(staging -> staging.toFile().getName())
-        .filter(fileName -> fileName.endsWith(STAGING_SUFFIX))
-        .sorted()
-        .map(STAGING_NAME::matcher)
-        .filter(Matcher::matches)
-        .map(match -> new ExportDirectory(root, match.group("name"), match.group("fingerprint")))
-        .toList();
+    return listExports(root, STAGING_SUFFIX);
   }
 
-  /** Returns nothing if the export is being started, committed or deleted. */
-  Optional<UnfinishedExport> describeStaging() throws IOException {
+  static List<ExportDirectory> listCancelled(Path root) throws IOException {
+    return listExports(root, CANCELLATION_SUFFIX);
+  }
+
+  private static List<ExportDirectory> listExports(Path root, String suffix) throws IOException {
+    return (Files.isDirectory(root) ? listFiles(root) : List.<Path>of())
+        .stream()
+            .map(file -> file.toFile().getName())
+            .sorted()
+            .map(STAGING_NAME::matcher)
+            .filter(match -> match.matches() && match.group("suffix").equals(suffix))
+            .map(
+                match -> new ExportDirectory(root, match.group("name"), match.group("fingerprint")))
+            .toList();
+  }
+
+  /** Returns nothing unless the export is staged. */
+  Optional<Origin> findOrigin() throws IOException {
+    return readOrigin(getStagingPath().resolve(ORIGIN_NAME));
+  }
+
+  /** Returns the origin of the export if it was cancelled, and has not been started again. */
+  Optional<Origin> findCancellation() throws IOException {
+    return readOrigin(getCancellationPath());
+  }
+
+  private static Optional<Origin> readOrigin(Path file) throws IOException {
     try {
-      Path staging = getStagingPath();
-      Origin origin = Json.decode(Files.readAllBytes(staging.resolve(ORIGIN_NAME)), Origin.class);
-      Instant updatedAt = Files.getLastModifiedTime(staging).toInstant();
+      return Optional.of(Json.decode(Files.readAllBytes(file), Origin.class));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Deletes the staged parts, and keeps the origin as a marker for the nodes that get later polls.
+   * It needs no free space. Returns false if the export was committed or cancelled first.
+   */
+  boolean cancelStaging() throws IOException {
+    Path origin = getStagingPath().resolve(ORIGIN_NAME);
+    try {
+      Files.setLastModifiedTime(origin, FileTime.from(Instant.now()));
+      Files.move(origin, getCancellationPath(), StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+    if (!deleteStaging(root, getStagingPath()) && Files.exists(getPath())) {
+      Files.deleteIfExists(getCancellationPath());
+      return false;
+    }
+    DurableFiles.syncDirectory(root);
+    return true;
+  }
+
+  /** Deletes the parts that an interrupted {@link #cancelStaging} has left. */
+  void finishCancellation() throws IOException {
+    if (isStaged() && findOrigin().isEmpty() && findCancellation().isPresent()) {
+      deleteStaging();
+    }
+  }
+
+  /** Returns nothing if the export is being committed or deleted. */
+  Optional<UnfinishedExport> describeStaging() throws IOException {
+    Origin origin = findOrigin().orElse(null);
+    if (origin == null) {
+      return Optional.empty();
+    }
+    try {
+      Instant updatedAt = Files.getLastModifiedTime(getStagingPath()).toInstant();
       LongSummaryStatistics sizes = measureStagedParts();
       return Optional.of(
           new UnfinishedExport(
@@ -144,7 +266,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
               updatedAt.plus(MAX_IDLE_TIME).isAfter(Instant.now()) ? "running" : "interrupted",
               origin.jobId(),
               origin.user(),
-              Instant.ofEpochMilli(origin.startedAtMillis()).toString(),
+              origin.formatStartTime(),
               origin.partCount(),
               (int) sizes.getCount(),
               sizes.getSum()));
@@ -176,16 +298,19 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   }
 
   /**
-   * Deletes the staging directories in {@code root} that were last written more than {@link
-   * #STAGING_RETENTION} ago. Any number of nodes may do so at once.
+   * Deletes the staging directories and markers of cancellations in {@code root} that were last
+   * written more than {@link #STAGING_RETENTION} ago. Any number of nodes may do so at once.
    */
   static void deleteAbandonedStaging(Path root) throws IOException {
     long expiryMillis = Instant.now().minus(STAGING_RETENTION).toEpochMilli();
     for (Path staging : listFiles(root)) {
       if (STAGING_NAME.matcher(staging.toFile().getName()).matches()
-          && Files.isDirectory(staging, LinkOption.NOFOLLOW_LINKS)
           && staging.toFile().lastModified() < expiryMillis) {
-        deleteStaging(root, staging);
+        if (Files.isDirectory(staging, LinkOption.NOFOLLOW_LINKS)) {
+          deleteStaging(root, staging);
+        } else if (staging.toString().endsWith(CANCELLATION_SUFFIX)) {
+          Files.deleteIfExists(staging);
+        }
       }
     }
   }
@@ -193,16 +318,17 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   /**
    * Renames {@code staging} first, so that a concurrent commit fails rather than publishes a
    * directory that is losing parts. If this is interrupted, the new name expires in its turn.
+   * Returns false if another node has deleted or committed it.
    */
-  private static void deleteStaging(Path root, Path staging) throws IOException {
-    Path renamed =
-        new ExportDirectory(root, "deleted", UUID.randomUUID().toString()).getStagingPath();
+  private static boolean deleteStaging(Path root, Path staging) throws IOException {
+    Path renamed = createUnlistedPath(root);
     try {
       Files.move(staging, renamed, StandardCopyOption.ATOMIC_MOVE);
       deleteFiles(renamed, _ -> true);
       Files.delete(renamed);
+      return true;
     } catch (NoSuchFileException _) {
-      // Another node has deleted or committed it.
+      return false;
     }
   }
 
@@ -220,7 +346,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     requireStaged();
     Path file = getStagingPath().resolve(partName);
     if (!Files.exists(file)) {
-      writeFile(partName, writer);
+      writeFile(getStagingPath(), partName, writer);
     }
     return new Part(partName, Files.size(file));
   }
@@ -237,19 +363,27 @@ record ExportDirectory(Path root, String name, String fingerprint) {
           ErrorCode.UNAVAILABLE, "a part that a node has written is missing in " + staging);
     }
     byte[] manifest = Json.encode(new Manifest(FORMAT_VERSION, jobId, fingerprint, parts));
-    writeFile(MANIFEST_NAME, output -> output.write(manifest));
-    writeFile(MARKER_NAME, _ -> {});
-    deleteFiles(staging, file -> file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX));
-    Files.deleteIfExists(staging.resolve(ORIGIN_NAME));
+    writeFile(staging, MANIFEST_NAME, output -> output.write(manifest));
+    writeFile(staging, MARKER_NAME, _ -> {});
     DurableFiles.syncDirectory(staging);
     Files.move(staging, getPath(), StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncDirectory(root);
+    deleteWorkingFiles();
+  }
+
+  /** Only after the rename can no other run of the export add a temporary file. */
+  private void deleteWorkingFiles() throws IOException {
+    deleteFiles(
+        getPath(),
+        file ->
+            file.endsWith(ORIGIN_NAME)
+                || TEMPORARY_NAME.matcher(file.toFile().getName()).matches());
   }
 
   /** Unlike a node's own files, it gets the permissions of the umask, since analysts read it. */
-  private void writeFile(String fileName, ContentWriter writer) throws IOException {
-    Path temporary =
-        getStagingPath().resolve("." + UUID.randomUUID() + DurableFiles.TEMPORARY_SUFFIX);
+  private static void writeFile(Path directory, String fileName, ContentWriter writer)
+      throws IOException {
+    Path temporary = directory.resolve("." + UUID.randomUUID() + DurableFiles.TEMPORARY_SUFFIX);
     try {
       try (FileChannel channel =
           FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
@@ -257,7 +391,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
         writer.writeContent(Channels.newOutputStream(channel));
         channel.force(false);
       }
-      Files.move(temporary, getStagingPath().resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(temporary, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporary);
     }

@@ -11,6 +11,7 @@ import io.deltaspan.common.Json;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.SingleFlight;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.query.ExportRun.PartCall;
 import io.deltaspan.tables.TableFormat;
@@ -45,6 +46,15 @@ import org.slf4j.LoggerFactory;
  * lists and cancels an export.
  */
 public final class ServerExports {
+  /**
+   * Who sends a request.
+   *
+   * @param token returns the catalog's record of the token, which the root token lacks
+   * @param requestId shared by the attempts of one call of a client
+   */
+  public record Requester(
+      Identity identity, Supplier<Optional<TokenRecord>> token, @Nullable String requestId) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerExports.class);
   private static final long DEFAULT_MAX_SIZE_BYTES = 256L << 30;
 
@@ -104,32 +114,70 @@ public final class ServerExports {
     return exports;
   }
 
-  /** Stops the unfinished exports with this name, and deletes their parts. */
-  public void cancelExport(String name, Identity identity) throws IOException {
-    boolean isFound = false;
+  /**
+   * Stops the unfinished export with this name, and deletes its parts.
+   *
+   * @param startedAt selects the export that the list showed with this time; the request then also
+   *     succeeds if that export has been cancelled
+   */
+  public void cancelExport(String name, @Nullable String startedAt, Requester requester)
+      throws IOException {
     for (ExportDirectory directory : listStaged()) {
-      Optional<UnfinishedExport> export =
-          directory.name().equals(name) ? directory.describeStaging() : Optional.empty();
-      if (export.isPresent()) {
-        Authenticator.checkOwner(identity, "the export " + name, export.get()::user);
-        directory.deleteStaging();
-        LOG.info("{} cancelled the export to {}", identity.user(), directory.getPath());
-        isFound = true;
+      ExportDirectory.Origin origin =
+          directory.name().equals(name) ? directory.findOrigin().orElse(null) : null;
+      if (origin != null && (startedAt == null || startedAt.equals(origin.formatStartTime()))) {
+        Authenticator.checkOwner(
+            requester.identity(), "the export " + name, () -> resolveOwner(origin, requester));
+        if (directory.cancelStaging()) {
+          LOG.info(
+              "{} cancelled the export to {}", requester.identity().user(), directory.getPath());
+          return;
+        }
       }
     }
-    if (!isFound) {
+    if (startedAt == null || !wasCancelled(name, startedAt)) {
       throw new DeltaspanException(
-          ErrorCode.NOT_FOUND, "no unfinished export has the name '" + name + "'");
+          ErrorCode.NOT_FOUND,
+          "no unfinished export has the name '%s'%s"
+              .formatted(name, startedAt == null ? "" : " and the start time " + startedAt));
     }
   }
 
+  /** A later token of the user's name owns the export only if it was created to inherit. */
+  private static String resolveOwner(ExportDirectory.Origin origin, Requester requester) {
+    boolean isOfRevokedToken =
+        origin.tokenId() != null
+            && requester
+                .token()
+                .get()
+                .filter(token -> token.name().equals(origin.user()))
+                .filter(token -> !token.deriveId().equals(origin.tokenId()))
+                .filter(token -> !Boolean.TRUE.equals(token.inherit()))
+                .isPresent();
+    return isOfRevokedToken ? origin.user() + TokenRecord.REVOKED_SUFFIX : origin.user();
+  }
+
+  private boolean wasCancelled(String name, String startedAt) throws IOException {
+    for (ExportDirectory directory :
+        root == null ? List.<ExportDirectory>of() : ExportDirectory.listCancelled(root)) {
+      if (directory.name().equals(name)
+          && directory
+              .findCancellation()
+              .filter(origin -> startedAt.equals(origin.formatStartTime()))
+              .isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private List<ExportDirectory> listStaged() throws IOException {
-    return root != null && Files.isDirectory(root) ? ExportDirectory.listStaged(root) : List.of();
+    return root != null ? ExportDirectory.listStaged(root) : List.of();
   }
 
   /** Starts or resumes the export unless it is running, and waits for at most {@code timeout}. */
   public ServerExport awaitExport(
-      String jobId, ServerExportRequest request, String user, Duration timeout) {
+      String jobId, ServerExportRequest request, Requester requester, Duration timeout) {
     ResultCatalog.Result result = results.openResult(jobId);
     ExportRequest export =
         Objects.requireNonNullElse(request.export(), new ExportRequest(null, null, null, null));
@@ -141,21 +189,22 @@ public final class ServerExports {
     try {
       // In this order, an export that another thread starts or commits never looks cancelled.
       ExportRun earlier = runs.get(directory);
+      directory.finishCancellation();
       boolean isStaged = directory.isStaged();
       Optional<ExportDirectory.Manifest> manifest = directory.findManifest();
       List<String> notes = List.of();
       if (manifest.isEmpty()) {
-        boolean wasDeleted = earlier != null && earlier.completion.state() == Future.State.SUCCESS;
-        boolean wasCancelled = earlier != null && !isStaged && !wasDeleted;
-        if (wasDeleted || wasCancelled) {
+        if (earlier != null && (!isStaged || earlier.completion.state() == Future.State.SUCCESS)) {
           runs.remove(directory, earlier);
         }
-        if (!isStaged && !Objects.requireNonNullElse(request.start(), !wasCancelled)) {
+        if (!isStaged && !mayStart(request, requester, directory)) {
           throw describeCancellation(directory);
         }
         ExportRun run =
             starts.getOrLoad(
-                runs, directory, () -> startRun(result, export, directory, user, maxSizeBytes));
+                runs,
+                directory,
+                () -> startRun(result, export, directory, requester, isStaged, maxSizeBytes));
         notes = run.describeProgress().notes();
         if (!awaitRun(directory, run, timeout)) {
           return run.describeProgress();
@@ -169,6 +218,18 @@ public final class ServerExports {
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
     }
+  }
+
+  /** Only a new request with {@code start} starts a cancelled export again. */
+  private static boolean mayStart(
+      ServerExportRequest request, Requester requester, ExportDirectory directory)
+      throws IOException {
+    ExportDirectory.Origin cancelled = directory.findCancellation().orElse(null);
+    if (cancelled == null) {
+      return !Boolean.FALSE.equals(request.start());
+    }
+    return Boolean.TRUE.equals(request.start())
+        && (cancelled.requestId() == null || !cancelled.requestId().equals(requester.requestId()));
   }
 
   /** Returns whether the export is complete. A failure is thrown once; the next request resumes. */
@@ -196,7 +257,8 @@ public final class ServerExports {
       ResultCatalog.Result result,
       ExportRequest export,
       ExportDirectory directory,
-      String user,
+      Requester requester,
+      boolean isResumed,
       long maxSizeBytes) {
     ExportRun run =
         new ExportRun(
@@ -207,9 +269,17 @@ public final class ServerExports {
             maxSizeBytes);
     try {
       run.checkEstimatedSize(pieces);
-      directory.createStaging(
-          new ExportDirectory.Origin(
-              result.job().jobId(), user, System.currentTimeMillis(), run.countParts()));
+      // A run that resumes fails if the export has been cancelled or committed meanwhile.
+      if (!isResumed) {
+        directory.createStaging(
+            new ExportDirectory.Origin(
+                result.job().jobId(),
+                requester.identity().user(),
+                System.currentTimeMillis(),
+                run.countParts(),
+                requester.token().get().map(TokenRecord::deriveId).orElse(null),
+                requester.requestId()));
+      }
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
     }
@@ -277,7 +347,9 @@ public final class ServerExports {
 
   private static DeltaspanException describeCancellation(ExportDirectory directory) {
     return new DeltaspanException(
-        ErrorCode.CANCELLED, "the export " + directory.name() + " was cancelled");
+        ErrorCode.CANCELLED,
+        "the export %s was cancelled; a new command, or a request with \"start\": true, starts it again"
+            .formatted(directory.name()));
   }
 
   private static DeltaspanException describeFailure(

@@ -21,7 +21,7 @@ class ExportDirectoryTest {
 
   private static ExportDirectory.Part writePart(ExportDirectory directory, String name)
       throws IOException {
-    directory.createStaging(new ExportDirectory.Origin("job", "ada", 0, 2));
+    directory.createStaging(new ExportDirectory.Origin("job", "ada", 0, 2, null, null));
     return directory.writePart(name, output -> output.write(new byte[10]));
   }
 
@@ -77,6 +77,31 @@ class ExportDirectoryTest {
         .hasMessageContaining("already exists");
     Files.delete(root.resolve("monday/part-0"));
     assertThatThrownBy(directory::findManifest).hasMessageContaining("already exists");
+  }
+
+  @Test
+  void refusesNameOfUnfinishedExportUntilItIsCancelled() throws IOException {
+    ExportDirectory first = new ExportDirectory(root, "monday", new UUID(1, 2).toString());
+    ExportDirectory second = new ExportDirectory(root, "monday", new UUID(3, 4).toString());
+    writePart(first, "part-0");
+    assertThatThrownBy(() -> writePart(second, "part-0")).hasMessageContaining("unfinished export");
+    assertThat(ExportDirectory.listStaged(root)).containsExactly(first);
+    assertThat(first.cancelStaging()).isTrue();
+    second.commitParts("job", List.of(writePart(second, "part-0")));
+    assertThat(second.cancelStaging()).isFalse();
+    assertThat(ExportDirectory.listCancelled(root)).containsExactly(first);
+  }
+
+  @Test
+  void removesWorkingFilesOfInterruptedCommit() throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "monday", "a");
+    directory.commitParts("job", List.of(writePart(directory, "part-0")));
+    for (String name : List.of("." + new UUID(1, 2) + ".tmp", "_origin.json", "notes.tmp")) {
+      Files.createFile(directory.getPath().resolve(name));
+    }
+    assertThat(directory.findManifest()).isPresent();
+    assertThat(directory.getPath().toFile().list())
+        .containsExactlyInAnyOrder("part-0", "_manifest.json", "_SUCCESS", "notes.tmp");
   }
 
   @Test

@@ -1,0 +1,117 @@
+package io.deltaspan.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.UnfinishedExport;
+import io.deltaspan.common.Json;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The name, the owner and the cancellation of an unfinished server-side export. */
+class ServerExportCancellationTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private final String name = TestCluster.createName() + "-export";
+  private String jobId;
+
+  @BeforeEach
+  void computeResult() {
+    jobId = cluster.runJob("mst", cluster.loadText("0,1,2\n", "--undirected")).jobId();
+  }
+
+  @Test
+  void refusesOtherExportWithItsName() throws Exception {
+    createInterruptedExport(1, "");
+    cluster
+        .run("export", jobId, "--server-output", name, "--format=parquet")
+        .requireFailure(2, "unfinished export");
+    cluster.run("server-export", "cancel", name).requireSuccess();
+  }
+
+  @Test
+  void staysCancelledOnEveryNode() throws Exception {
+    createInterruptedExport(1, "");
+    cluster.run("server-export", "cancel", name).requireSuccess();
+    for (String address : cluster.getClientConfig().addresses()) {
+      assertThat(pollExport(address, Map.of("name", name)).path("code").asText())
+          .isEqualTo("CANCELLED");
+    }
+    String address = cluster.getClientConfig().addresses().getFirst();
+    assertThat(pollExport(address, Map.of("name", name, "start", true)).path("state").asText())
+        .isEqualTo("complete");
+  }
+
+  @Test
+  void delayedCancellationKeepsLaterExport() throws Exception {
+    try (InterceptingProxy proxy =
+        new InterceptingProxy(cluster, cluster.getClientConfig().token())) {
+      createInterruptedExport(1, "");
+      proxy.delayRequest("DELETE");
+      proxy.run("server-export", "cancel", name).requireSuccess();
+      createInterruptedExport(2, "");
+      proxy.sendDelayedRequest();
+      assertThat(listExportNames()).contains(name);
+      proxy.dropResponse("DELETE");
+      proxy.run("server-export", "cancel", name).requireSuccess();
+      assertThat(listExportNames()).doesNotContain(name);
+    }
+  }
+
+  @Test
+  void laterTokenOwnsExportOnlyIfItInherits() throws Exception {
+    JsonNode first = cluster.run("token", "create", name, "--json").decodeJson(JsonNode.class);
+    createInterruptedExport(1, first.path("token_id").asText());
+    cancelWithNewToken(false).requireFailure(2, name + "~revoked");
+    cancelWithNewToken(true).requireSuccess();
+  }
+
+  private CommandResult cancelWithNewToken(boolean inherit) {
+    Path config = cluster.getImportDirectory().resolveSibling(TestCluster.createName() + ".json");
+    cluster.run("token", "revoke", name).requireSuccess();
+    cluster
+        .run("token", "create", name, "--inherit=" + inherit, "--output", config)
+        .requireSuccess();
+    return CommandResult.runCommand("server-export", "cancel", name, "--config", config);
+  }
+
+  /** Turns a finished export into one of the user {@code name} that stopped before its commit. */
+  private void createInterruptedExport(long startedAtMillis, String tokenId) throws Exception {
+    String address = cluster.getClientConfig().addresses().getFirst();
+    JsonNode response = pollExport(address, Map.of("name", name, "start", true));
+    Path directory = Path.of(Json.fromTree(response, ServerExport.class).directory());
+    JsonNode manifest = Json.MAPPER.readTree(directory.resolve("_manifest.json").toFile());
+    Files.write(
+        directory.resolve("_origin.json"),
+        Json.encode(
+            Map.of(
+                "job_id", jobId,
+                "user", name,
+                "started_at_millis", startedAtMillis,
+                "token_id", tokenId)));
+    String stagingName = ".%s.%s.v3.partial".formatted(name, manifest.get("fingerprint").asText());
+    Files.move(directory, directory.resolveSibling(stagingName));
+  }
+
+  private JsonNode pollExport(String address, Map<String, Object> request) throws Exception {
+    String path = "/v1/jobs/" + jobId + "/server-export?wait_millis=60000";
+    HttpResponse<byte[]> response =
+        cluster.sendAsRoot(
+            TestCluster.createRequest(address, "POST", path, Json.toTree(request).toString()),
+            HttpResponse.BodyHandlers.ofByteArray());
+    return Json.decode(response.body(), JsonNode.class);
+  }
+
+  private List<String> listExportNames() {
+    return Stream.of(
+            cluster.run("server-export", "list", "--json").decodeJson(UnfinishedExport[].class))
+        .map(UnfinishedExport::name)
+        .toList();
+  }
+}
