@@ -171,11 +171,11 @@ final class StepAttempt {
 
   /** Returns whether the workers have gone on with the next stage. */
   private boolean runNewStage() {
-    List<Long> inputIds =
-        services.planner().getInputs(getJob()).artifacts().stream()
-            .map(ArtifactRecord::artifactId)
-            .toList();
-    StepAssignment draft = createAssignment(0, StagePlan.createStep(inputIds));
+    // Read once: an index that a build commits meanwhile would be used without being pinned.
+    StepPlanner.Inputs inputs = services.planner().getInputs(getJob());
+    List<Long> inputIds = inputs.artifacts().stream().map(ArtifactRecord::artifactId).toList();
+    StepAssignment draft =
+        createAssignment(0, StagePlan.createStep(inputIds), inputs.snapshot(), findInputJob());
     StagePlan stage =
         callDriver(() -> services.driver().planStage(draft)).withMemoryShare(memoryShare);
     needsCollective = memoryShare == 0 && stage.execution() == StagePlan.Execution.COLLECTIVE;
@@ -255,10 +255,11 @@ final class StepAttempt {
 
   private StepAssignment createAssignment(long outputId, StagePlan stage) {
     return createAssignment(
-        outputId,
-        stage,
-        services.planner().getInputs(getJob()).snapshot(),
-        request.inputJobId() == null ? null : services.control().getJob(request.inputJobId()));
+        outputId, stage, services.planner().getInputs(getJob()).snapshot(), findInputJob());
+  }
+
+  private @Nullable JobRecord findInputJob() {
+    return request.inputJobId() == null ? null : services.control().getJob(request.inputJobId());
   }
 
   private StepAssignment createAssignment(
