@@ -80,11 +80,18 @@ public final class MovePlanner {
     boolean hasLiveHolder;
     boolean hasException;
 
+    /**
+     * Whether a copy must be restored or leave its node, which an exception alone does not need.
+     */
+    boolean needsRepair;
+
     Defect(PlacementTable table, int groupIndex, ReplicaView view) {
       this.table = table;
       group = new Move.Group(table.id(), groupIndex);
       copyCount = view.getReplicaCount();
       addPlacement(getHolderIds(), view);
+      int[] registeredIds = view.selectNodes(getHolderIds(), _ -> true);
+      needsRepair |= view.sharesMachine(registeredIds) || view.sharesZone(registeredIds);
     }
 
     int[] getHolderIds() {
@@ -105,6 +112,9 @@ public final class MovePlanner {
           view.selectNodes(liveIds, node -> node.hasMissingCopy(table, group.index()));
       Arrays.stream(damagedIds).forEach(lackingIds::set);
       hasLiveHolder |= liveIds.length > 0;
+      needsRepair |=
+          damagedIds.length > 0
+              || view.selectNodes(nodeIds, MovePlanner::isRetained).length < view.getReplicaCount();
       copyCount = Math.min(copyCount, liveIds.length - damagedIds.length);
     }
   }
@@ -186,11 +196,12 @@ public final class MovePlanner {
         : Optional.empty();
   }
 
+  /** An excluded holder receives no copy, so a move that kept it would wait for its return. */
   private static boolean isUnable(NodeStatus holder, Defect defect) {
     return holder.live()
         && defect.lackingIds.get(holder.getId())
         && (holder.usableBytes() == 0
-            || (holder.excluded() && holder.hasMissingCopy(defect.table, defect.group.index()))
+            || (holder.excluded() && defect.needsRepair)
             || holder.failureCount() >= MAX_FAILURE_COUNT);
   }
 

@@ -50,6 +50,7 @@ final class ModelCluster {
             Comparator.comparingLong(BlobId::artifactId).thenComparingInt(BlobId::partIndex));
     boolean live = true;
     boolean mayReturn;
+    boolean excluded;
     long diskBytes = 1L << 30;
   }
 
@@ -140,7 +141,7 @@ final class ModelCluster {
               node.live,
               entry.isActive(),
               !node.live && !node.mayReturn,
-              false,
+              node.excluded,
               usableBytes,
               0,
               node.live

@@ -11,6 +11,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MovePlannerTest {
   private ModelCluster cluster = new ModelCluster(6);
@@ -95,6 +97,23 @@ class MovePlannerTest {
     assertThat(cluster.nodes.get(2).blobs).isEmpty();
     assertThat(cluster.catalog.getPlacements().artifacts())
         .allMatch(each -> each.exceptions().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsWithoutAnExcludedHolderThatLacksAResult(boolean losesSubstitute) {
+    SnapshotRecord snapshot = loadWithResult(1, _ -> new int[] {1, 2, 3});
+    cluster.nodes.get(1).excluded = true;
+    ModelCluster.Step step = cluster.writeResult(snapshot, 1);
+    cluster.commitStep(step);
+    assertThat(cluster.planMoves(Set.of()))
+        .as("moves while no copy is lost")
+        .allMatch(move -> move.holderIds()[0] == 1);
+
+    int substituteId = IntStream.of(step.parts().getFirst().nodeIds()).max().orElseThrow();
+    cluster.nodes.get(losesSubstitute ? substituteId : 2).live = false;
+    cluster.reconcileGroups();
+    assertThat(cluster.countParts()).isEqualTo(new ReplicaHealth(0, 0, 0));
   }
 
   @Test
