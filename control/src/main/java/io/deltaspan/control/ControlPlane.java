@@ -104,6 +104,12 @@ public interface ControlPlane {
 
   ClusterView getClusterView();
 
+  /**
+   * Like {@link #getClusterView}, but a node that has been silent for 4 s is down, even where the
+   * failure timeout is longer. May take a second more.
+   */
+  ClusterView confirmClusterView();
+
   /** Starts to move the node's blobs and vote elsewhere; it becomes {@code DRAINED} when done. */
   void drainNode(int nodeId);
 

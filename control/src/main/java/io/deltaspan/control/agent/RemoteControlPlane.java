@@ -194,6 +194,11 @@ public final class RemoteControlPlane implements ControlPlane {
 
   @Override
   public ClusterView getClusterView() {
+    return leader.callLeader(LeaderProtocol.GET_CLUSTER_VIEW, false);
+  }
+
+  @Override
+  public ClusterView confirmClusterView() {
     return leader.callLeader(LeaderProtocol.GET_CLUSTER_VIEW, true);
   }
 

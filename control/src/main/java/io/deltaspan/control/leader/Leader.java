@@ -29,6 +29,9 @@ final class Leader implements AutoCloseable {
   /** How long a new leader, or a status request, waits for nodes that have not reported yet. */
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
+  /** With {@link #REPORT_TIMEOUT}, the silence after which a status shows a node as down. */
+  private static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(3);
+
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(125);
 
   private final LeaderContext context;
@@ -184,11 +187,14 @@ final class Leader implements AutoCloseable {
     return membership.getNodeRecords().toArray(NodeRecord[]::new);
   }
 
-  ClusterView getClusterView() {
+  ClusterView getClusterView(boolean confirmsNodes) {
     awaitReady();
     context.confirmLeadership();
     inventories.awaitValid(REPORT_TIMEOUT);
-    Map<Integer, Member> members = membership.getMembers();
+    Map<Integer, Member> members =
+        confirmsNodes
+            ? membership.confirmMembers(MAX_ANSWER_AGE, REPORT_TIMEOUT)
+            : membership.getMembers();
     ClusterSettings settings = catalog.getSettings();
     List<String> voterAddresses = VoterManager.listReportedVoters(context, members.values());
     return readCatalog(

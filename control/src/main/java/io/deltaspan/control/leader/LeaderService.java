@@ -68,7 +68,9 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(LeaderProtocol.COMMIT_COMMAND, command -> getLeader().commitCommand(command));
     endpoint.register(LeaderProtocol.GET_JOB, query -> getLeader().awaitJob(query));
 
-    endpoint.register(LeaderProtocol.GET_CLUSTER_VIEW, _ -> getLeader().getClusterView());
+    endpoint.register(
+        LeaderProtocol.GET_CLUSTER_VIEW,
+        confirmsNodes -> getLeader().getClusterView(confirmsNodes));
     endpoint.register(LeaderProtocol.LOCATE_UPLOAD, chunk -> getLeader().locateUpload(chunk));
     endpoint.register(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
     registerRead(LeaderProtocol.GET_TIME, _ -> System.currentTimeMillis());

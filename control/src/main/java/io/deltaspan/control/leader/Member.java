@@ -36,6 +36,10 @@ record Member(
     return entry.getAddress();
   }
 
+  Member markDown() {
+    return new Member(entry, false, overdue, exclusion, liveSinceNanos, freeBytes, lossCount);
+  }
+
   boolean isFaulty() {
     return exclusion != null;
   }

@@ -86,6 +86,7 @@ final class Membership {
   private final Suspects suspects = new Suspects();
   private final Exclusions exclusions;
   private final Signal probeRequests = new Signal();
+  private final Signal probeAnswers = new Signal();
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private volatile Map<Integer, Member> members = Map.of();
   private volatile boolean decided;
@@ -112,6 +113,34 @@ final class Membership {
   /** Returns the nodes that were not replaced, by ascending id. */
   Map<Integer, Member> getMembers() {
     return members;
+  }
+
+  /**
+   * Like {@link #getMembers}, but a node is live only if it has answered a probe of the last {@code
+   * maxAge}, whatever the timeout scale. Probes the others, and waits up to {@code timeout} for
+   * them.
+   */
+  Map<Integer, Member> confirmMembers(Duration maxAge, Duration timeout) {
+    long sinceNanos;
+    synchronized (this) {
+      sinceNanos = clockNanos - maxAge.toNanos();
+      listUnconfirmed(sinceNanos).forEach(peer -> peer.nextProbeNanos = 0);
+    }
+    if (!listUnconfirmed(sinceNanos).isEmpty()) {
+      probeRequests.notifyChange();
+      probeAnswers.waitUntil(() -> listUnconfirmed(sinceNanos).isEmpty(), timeout);
+    }
+    Map<Integer, Member> confirmed = new LinkedHashMap<>(members);
+    for (Peer peer : listUnconfirmed(sinceNanos)) {
+      confirmed.computeIfPresent(peer.entry.id(), (_, member) -> member.markDown());
+    }
+    return confirmed;
+  }
+
+  private synchronized List<Peer> listUnconfirmed(long sinceNanos) {
+    return peers.values().stream()
+        .filter(peer -> peer.detector.isLive() && peer.answeredProbeNanos < sinceNanos)
+        .toList();
   }
 
   Optional<Member> findMember(String address) {
@@ -387,6 +416,7 @@ final class Membership {
         peer.answeredProbeNanos = sentAtNanos;
       }
       peer.detector.recordAnswer(clockNanos);
+      probeAnswers.notifyChange();
       recordSuspicions(peer, heartbeat.suspicions());
       peer.unansweredSinceNanos = peer.probing ? peer.sentProbeNanos : Long.MAX_VALUE;
       if (!wasLive) {

@@ -74,8 +74,11 @@ public final class LeaderProtocol {
 
   public static final RpcMethod<Long[], ArtifactRecord[]> GET_ARTIFACTS =
       RpcMethod.forJson("control.get_artifacts", Long[].class, ArtifactRecord[].class);
+
+  /** The request is whether a node that has not answered lately is to be shown as down. */
   public static final RpcMethod<Boolean, ClusterView> GET_CLUSTER_VIEW =
       RpcMethod.forJson("control.get_cluster_view", Boolean.class, ClusterView.class);
+
   public static final RpcMethod<Boolean, TokenRecord[]> LIST_TOKENS =
       RpcMethod.forJson("control.list_tokens", Boolean.class, TokenRecord[].class);
 

@@ -60,7 +60,7 @@ public record ApiRoutes(
                     "The nodes and the health of the replicas.")
                 .withResponse(ClusterStatus.class)
                 .withConcurrencyLimit(4 * MAX_LISTING_COUNT)
-                .serve(_ -> CatalogViews.describeCluster(control.getClusterView())),
+                .serve(_ -> CatalogViews.describeCluster(control.confirmClusterView())),
             declare(
                     ADMIN,
                     "POST /v1/nodes/{node_id}/drain",

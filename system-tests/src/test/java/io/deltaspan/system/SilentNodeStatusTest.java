@@ -1,0 +1,30 @@
+package io.deltaspan.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.cli.launcher.LocalNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class SilentNodeStatusTest {
+  /** Six workers per processor make the failure timeout at least 12 s. */
+  @Test
+  @Timeout(300)
+  void clusterWaitFailsAfterALossAlthoughTheFailureTimeoutIsLong() {
+    int threadCount = 6 * Runtime.getRuntime().availableProcessors();
+    try (TestCluster cluster =
+        new TestCluster("silent-node", "--nodes=6", "--threads-per-node=" + threadCount)) {
+      cluster.run("cluster", "wait").requireSuccess();
+      LocalNode follower =
+          cluster.getStatus().nodes().stream()
+              .filter(node -> !node.voter())
+              .map(cluster.getLauncher()::findNode)
+              .toList()
+              .getLast();
+      follower.setPaused(true);
+      assertThat(cluster.run("cluster", "wait", "--timeout=8s", "--machine", follower.getMachine()).exitCode()).isEqualTo(1);
+      follower.setPaused(false);
+      cluster.run("cluster", "wait").requireSuccess();
+    }
+  }
+}
