@@ -22,7 +22,11 @@ class SilentNodeStatusTest {
               .toList()
               .getLast();
       follower.setPaused(true);
-      assertThat(cluster.run("cluster", "wait", "--timeout=8s", "--machine", follower.getMachine()).exitCode()).isEqualTo(1);
+      assertThat(
+              cluster
+                  .run("cluster", "wait", "--timeout=8s", "--machine", follower.getMachine())
+                  .exitCode())
+          .isEqualTo(1);
       follower.setPaused(false);
       cluster.run("cluster", "wait").requireSuccess();
     }

@@ -40,27 +40,26 @@ final class IndexProgram implements StepProgram {
   private final AssignedSnapshot snapshot;
   private final AssignedSnapshot interleavedSnapshot;
   private final StepContext context;
-  private final BaseIndex base;
 
   IndexProgram(StepContext context, WarmUpMarkers warmUps) {
     snapshot = context.assignSnapshot();
     warmUps.startWarmUp(snapshot.layout(), context.getReadableNodes().size());
     interleavedSnapshot = context.assignSnapshot(CellAssigner.Order.INTERLEAVED);
     this.context = context;
-    // The second input is the index of the snapshot's base, which has no parts if none was worth
-    // building.
-    base =
-        context.listInputs().stream()
-            .skip(1)
-            .filter(_ -> context.listCheckpoints().isEmpty())
-            .filter(index -> index.partCount() > 0)
-            .findFirst()
-            .map(
-                index ->
-                    new BaseIndex(
-                        context.getReader().openArtifact(index.artifactId()),
-                        part -> context.sharePart(index, part)))
-            .orElse(BaseIndex.NONE);
+  }
+
+  /** The second input is the index of the base, which has no parts if none was worth building. */
+  private BaseIndex openBaseIndex(Worker worker) {
+    return context.listInputs().stream()
+        .skip(1)
+        .filter(index -> index.partCount() > 0)
+        .findFirst()
+        .map(
+            index ->
+                new BaseIndex(
+                    context.getReader().openArtifact(index.artifactId()),
+                    part -> context.sharePart(worker, index, part)))
+        .orElse(BaseIndex.NONE);
   }
 
   /** Returns whether the job's next stage contracts its cells. */
@@ -138,7 +137,7 @@ final class IndexProgram implements StepProgram {
   private Optional<IndexOutput> buildIndex(Worker worker) {
     IndexCache cache = context.getOutputCache();
     if (context.listCheckpoints().isEmpty()) {
-      return IndexBuilder.buildIndexIfWorthwhile(worker, snapshot, base, cache);
+      return IndexBuilder.buildIndexIfWorthwhile(worker, snapshot, openBaseIndex(worker), cache);
     }
     if (context.listCheckpoints().size() == 1) {
       return Optional.empty();
@@ -147,6 +146,6 @@ final class IndexProgram implements StepProgram {
     PartSource cellParts = context.getReader().openArtifact(cells.artifactId());
     return Optional.of(
         IndexBuilder.finishIndex(
-            worker, snapshot, cellParts, cell -> context.sharePart(cells, cell), cache));
+            worker, snapshot, cellParts, cell -> context.sharePart(worker, cells, cell), cache));
   }
 }

@@ -17,7 +17,6 @@ import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.tables.edges.ColumnRole;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,17 +85,7 @@ final class LoadProgram implements StepProgram {
     Exchange exchange = worker.getExchange();
     result.sharedParts().stream()
         .filter(part -> part % exchange.getWorkerCount() == exchange.getRank())
-        .forEach(
-            part -> {
-              // A new snapshot must survive as many losses as a loaded one, even before the base is
-              // repaired.
-              if (Arrays.stream(artifact.findHolderIds(part))
-                  .allMatch(context.getReadableNodes()::containsKey)) {
-                context.sharePart(artifact, part);
-              } else {
-                worker.writePart(part, base.parts().readPart(part));
-              }
-            });
+        .forEach(part -> context.sharePart(worker, artifact, part));
     Map<ColumnRole, String> columnNames = new TreeMap<>(result.columnNames());
     columnNames.putAll(Objects.requireNonNullElse(detail.columnNames(), Map.of()));
     return new Outcome(

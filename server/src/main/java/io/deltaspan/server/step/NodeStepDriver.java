@@ -45,6 +45,7 @@ public final class NodeStepDriver implements StepDriver {
   private final ExchangeService exchanges;
   private final BlobClient blobs;
   private final PartCache cache;
+  private final CopyVerifier verifier;
   private final LoadInputs loadInputs;
   private final NodeMetrics metrics;
   private final WarmUpMarkers warmUps;
@@ -73,6 +74,7 @@ public final class NodeStepDriver implements StepDriver {
     this.blobs = blobs;
     this.metrics = metrics;
     this.cache = cache;
+    verifier = new CopyVerifier(endpoint, blobs);
     this.loadInputs = loadInputs;
     warmUps = new WarmUpMarkers(config.dataDirectory());
     warmUps.resumeWarmUps();
@@ -90,7 +92,8 @@ public final class NodeStepDriver implements StepDriver {
   @Override
   public StagePlan planStage(StepAssignment draft) {
     return switch (draft.job().request().kind()) {
-      case SSSP -> IndexedWaveProgram.planStage(new StepContext(draft, blobs, cache), draft);
+      case SSSP ->
+          IndexedWaveProgram.planStage(new StepContext(draft, blobs, cache, verifier), draft);
       case INDEX -> IndexProgram.planStage(draft);
       case LOAD -> ResumableLoad.planStage(draft);
       case MST, VERIFY -> draft.plan();
@@ -100,7 +103,7 @@ public final class NodeStepDriver implements StepDriver {
   @Override
   public TaskProgram openTasks(StepAssignment assignment) {
     retireStaleConnections(assignment.participants());
-    StepContext context = new StepContext(assignment, blobs, cache);
+    StepContext context = new StepContext(assignment, blobs, cache, verifier);
     return assignment.job().request().kind() == JobKind.INDEX
         ? new CellContractionProgram(context)
         : new IndexedWaveProgram(context, assignment.plan());
@@ -110,7 +113,7 @@ public final class NodeStepDriver implements StepDriver {
   public RunningStep startStep(StepAssignment assignment) {
     NodeRecord self = assignment.getParticipant(address);
     retireStaleConnections(assignment.participants());
-    StepContext context = new StepContext(assignment, blobs, cache);
+    StepContext context = new StepContext(assignment, blobs, cache, verifier);
     List<GroupMember> members =
         assignment.participants().stream()
             .map(record -> new GroupMember(record.node().address(), record.threadCount()))

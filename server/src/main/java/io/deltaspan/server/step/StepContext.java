@@ -11,6 +11,7 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.server.artifact.ReplicaLocator;
@@ -18,6 +19,7 @@ import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,9 +40,16 @@ final class StepContext {
   private final Map<Integer, StorageNode> readableNodes;
   private final List<StorageNode> participants;
   private final ArtifactReader reader;
+  private final CopyVerifier verifier;
+
+  /** Holders that have failed to confirm a copy, and are not asked again. */
+  private final Set<StorageNode> unconfirmedNodes = ConcurrentHashMap.newKeySet();
+
   private final Queue<PartPlacement> sharedParts = new ConcurrentLinkedQueue<>();
 
-  StepContext(StepAssignment assignment, BlobClient client, PartCache cache) {
+  StepContext(
+      StepAssignment assignment, BlobClient client, PartCache cache, CopyVerifier verifier) {
+    this.verifier = verifier;
     this.assignment = assignment;
     artifacts =
         assignment.artifacts().stream()
@@ -73,9 +84,29 @@ final class StepContext {
     return assignment.artifacts();
   }
 
-  /** Makes a part of {@code input} the output's part of the same index, without a copy. */
-  void sharePart(ArtifactRecord input, int partIndex) {
-    sharedParts.add(PartPlacement.shareBlob(input.resolveBlob(partIndex)));
+  /**
+   * Makes a part of {@code input} the output's part of the same index. It must survive as many
+   * losses as a new part, so it is written again unless f + 1 participants confirm their copies.
+   */
+  void sharePart(Worker worker, ArtifactRecord input, int partIndex) {
+    worker.getExchange().checkAborted();
+    BlobId blob = input.resolveBlob(partIndex);
+    int[] holderIds = input.findHolderIds(partIndex);
+    List<StorageNode> holders =
+        participants.stream()
+            .filter(node -> PlacementTable.containsNode(holderIds, node.id()))
+            .filter(node -> !unconfirmedNodes.contains(node))
+            .toList();
+    if (holders.stream().map(StorageNode::machine).distinct().count()
+        >= assignment.replicaCount()) {
+      List<StorageNode> unconfirmed = verifier.listUnconfirmed(blob, holders);
+      if (unconfirmed.isEmpty()) {
+        sharedParts.add(PartPlacement.shareBlob(blob));
+        return;
+      }
+      unconfirmedNodes.addAll(unconfirmed);
+    }
+    worker.writePart(partIndex, reader.openArtifact(input.artifactId()).readPart(partIndex));
   }
 
   List<PartPlacement> listSharedParts() {
