@@ -56,9 +56,13 @@ public final class Json {
     try {
       return mapper.readValue(content, type);
     } catch (IOException failure) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "malformed JSON: " + failure.getMessage(), failure);
+      throw describeMalformed(failure);
     }
+  }
+
+  static DeltaspanException describeMalformed(IOException failure) {
+    return new DeltaspanException(
+        ErrorCode.INVALID_INPUT, "malformed JSON: " + failure.getMessage(), failure);
   }
 
   public static JsonNode toTree(Object value) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +30,7 @@ public final class PackedJson {
   public static final PackedJson EMPTY_OBJECT = pack(Map.of());
 
   private final byte[] deflated;
+  private volatile long jsonBytes;
 
   private PackedJson(byte[] deflated) {
     this.deflated = deflated;
@@ -45,12 +47,24 @@ public final class PackedJson {
 
   /** Ignores unknown fields. */
   public <T> T unpack(Class<T> type) {
-    return Json.decode(inflate(), type);
+    return parseWith(Json.MAPPER, type);
   }
 
   /** Fails with {@code INVALID_INPUT} at a field that {@code type} lacks. */
   public <T> T unpackStrictly(Class<T> type) {
-    return Json.decodeStrictly(inflate(), type);
+    return parseWith(Json.STRICT_MAPPER, type);
+  }
+
+  /** Returns the size of the inflated text. */
+  public long countJsonBytes() {
+    if (jsonBytes == 0) {
+      try (InputStream input = openJson()) {
+        jsonBytes = input.transferTo(OutputStream.nullOutputStream());
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+    return jsonBytes;
   }
 
   public int getSizeBytes() {
@@ -84,12 +98,17 @@ public final class PackedJson {
     return new PackedJson(bytes.toByteArray());
   }
 
-  private byte[] inflate() {
-    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
-      return input.readAllBytes();
+  /** Streams the text, so that a field that {@code type} ignores takes no memory. */
+  private <T> T parseWith(ObjectMapper mapper, Class<T> type) {
+    try (InputStream input = openJson()) {
+      return mapper.readValue(input, type);
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw Json.describeMalformed(failure);
     }
+  }
+
+  private InputStream openJson() {
+    return new InflaterInputStream(new ByteArrayInputStream(deflated));
   }
 
   static final class Deserializer extends JsonDeserializer<PackedJson> {

@@ -90,6 +90,10 @@ public final class RemoteControlPlane implements ControlPlane {
 
   @Override
   public JobRecord submitJob(JobRequest request) {
+    LeaderProtocol.SpecReservation spec = LeaderProtocol.SpecReservation.fromRequest(request);
+    if (LeaderProtocol.SpecReservation.isNeeded(spec.sizeBytes())) {
+      leader.callLeader(LeaderProtocol.RESERVE_SPEC, spec);
+    }
     LeaderProtocol.Submission submission = leader.callLeader(LeaderProtocol.SUBMIT_JOB, request);
     if (submission.refusal() != null) {
       throw submission.refusal().toException();

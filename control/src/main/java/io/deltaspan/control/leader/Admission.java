@@ -19,13 +19,15 @@ final class Admission {
 
   /** Any node may become a voter, so the catalog gets 40% of the smallest memory budget. */
   static long computeCatalogLimit(Collection<Member> members) {
-    long memoryBytes =
-        members.stream()
-            .filter(member -> member.entry().isActive())
-            .mapToLong(member -> member.entry().registration().memoryBytes())
-            .min()
-            .orElse(0);
-    return Math.max(MIN_CATALOG_LIMIT_BYTES, memoryBytes / 5 * 2);
+    return Math.max(MIN_CATALOG_LIMIT_BYTES, findMinMemoryBytes(members) / 5 * 2);
+  }
+
+  static long findMinMemoryBytes(Collection<Member> members) {
+    return members.stream()
+        .filter(member -> member.entry().isActive())
+        .mapToLong(member -> member.entry().registration().memoryBytes())
+        .min()
+        .orElse(0);
   }
 
   /** Fails if the catalog has no room for another job. */

@@ -42,6 +42,7 @@ final class Leader implements AutoCloseable {
   private final InventoryCollector inventories;
   private final Reconciler reconciler;
   private final UploadReconciler uploads;
+  private final SpecBudget specs;
   private final StepPlanner planner;
   private final Scheduler scheduler;
   private final JobReader jobReader;
@@ -60,6 +61,7 @@ final class Leader implements AutoCloseable {
     ArtifactPublisher publisher =
         new ArtifactPublisher(context, node.blobs(), inventories, reconciler);
     uploads = new UploadReconciler(context, membership, node.driver());
+    specs = new SpecBudget(context, membership);
     planner = new StepPlanner(catalog, membership, inventories);
     scheduler =
         new Scheduler(
@@ -128,7 +130,28 @@ final class Leader implements AutoCloseable {
     return new LeaderProtocol.Enrollment(catalog.getSettings().clusterId(), nodeId);
   }
 
+  /** The repetition of a committed submission needs no memory. */
+  boolean reserveSpec(LeaderProtocol.SpecReservation spec) {
+    awaitReady();
+    context.confirmLeadership();
+    LeaderProtocol.KeyQuery key = spec.key();
+    if (readCatalog(
+            () -> catalog.findSubmission(key.user(), key.idempotencyKey(), key.requestDigest()))
+        .isEmpty()) {
+      specs.reserveBytes(spec);
+    }
+    return true;
+  }
+
   LeaderProtocol.Submission submitJob(JobRequest request) {
+    try {
+      return admitJob(request);
+    } finally {
+      specs.releaseBytes(LeaderProtocol.SpecReservation.fromRequest(request));
+    }
+  }
+
+  private LeaderProtocol.Submission admitJob(JobRequest request) {
     awaitReady();
     LeaderProtocol.Submission answer = answerWithoutCommit(request);
     if (answer != null) {
@@ -241,6 +264,7 @@ final class Leader implements AutoCloseable {
                       scheduler.sumPendingDiskBytes());
                   Admission.checkCatalogSize(
                       catalog.estimateSize(), membership.getMembers().values());
+                  specs.reserveBytes(LeaderProtocol.SpecReservation.fromRequest(request));
                 }
                 return earlier.map(job -> new LeaderProtocol.Submission(job, null));
               } catch (DeltaspanException refusal) {

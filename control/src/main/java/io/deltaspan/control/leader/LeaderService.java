@@ -64,6 +64,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
   public synchronized void start(ReplicatedLog startedLog) {
     log = startedLog;
     endpoint.register(LeaderProtocol.REGISTER_NODE, command -> getLeader().registerNode(command));
+    endpoint.register(LeaderProtocol.RESERVE_SPEC, spec -> getLeader().reserveSpec(spec));
     endpoint.register(LeaderProtocol.SUBMIT_JOB, request -> getLeader().submitJob(request));
     endpoint.register(LeaderProtocol.COMMIT_COMMAND, command -> getLeader().commitCommand(command));
     endpoint.register(LeaderProtocol.GET_JOB, query -> getLeader().awaitJob(query));

@@ -139,7 +139,7 @@ final class StepAttempt {
       return Optional.empty();
     } catch (NodeFailure failure) {
       return Optional.of(JobRecord.Failure.fromThrowable(failure));
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | OutOfMemoryError failure) {
       // Most failures here mean that the job was cancelled, or the log or a holder is unavailable.
       DeltaspanException cause = DeltaspanException.from(failure);
       boolean permanent =

@@ -36,10 +36,28 @@ public final class LeaderProtocol {
   /** An idempotency key, and the digest of the request that it comes with. */
   public record KeyQuery(String user, String idempotencyKey, long requestDigest) {}
 
+  /** Memory for the specification of a submission, which is reserved before it is sent. */
+  public record SpecReservation(KeyQuery key, long sizeBytes) {
+    /** The length of the queue bounds the shorter specifications. */
+    private static final int MAX_UNRESERVED_BYTES = 32 << 10;
+
+    public static SpecReservation fromRequest(JobRequest request) {
+      return new SpecReservation(
+          new KeyQuery(request.user(), request.idempotencyKey(), request.requestDigest()),
+          request.spec().countJsonBytes());
+    }
+
+    public static boolean isNeeded(long sizeBytes) {
+      return sizeBytes > MAX_UNRESERVED_BYTES;
+    }
+  }
+
   public static final int SNAPSHOT_PAGE_SIZE = 64;
 
   public static final RpcMethod<Command.RegisterNode, Enrollment> REGISTER_NODE =
       RpcMethod.forJson("control.register_node", Command.RegisterNode.class, Enrollment.class);
+  public static final RpcMethod<SpecReservation, Boolean> RESERVE_SPEC =
+      RpcMethod.forJson("control.reserve_spec", SpecReservation.class, Boolean.class);
   public static final RpcMethod<JobRequest, Submission> SUBMIT_JOB =
       RpcMethod.forJson("control.submit_job", JobRequest.class, Submission.class);
 

@@ -48,7 +48,8 @@ public record JobTotals(
     WorkCounters counters =
         outputs.stream().map(StepOutput::counters).reduce(WorkCounters.ZERO, WorkCounters::add);
     boolean hasSpec = job.state() == JobState.COMPLETE || !job.state().isTerminal();
-    SsspSpec spec = hasSpec && job.request().kind() == JobKind.SSSP ? SsspSpec.decode(job) : null;
+    SsspSpec.Search spec =
+        hasSpec && job.request().kind() == JobKind.SSSP ? SsspSpec.Search.decode(job) : null;
     List<SsspDetail> waves =
         spec == null
             ? List.of()
@@ -64,13 +65,14 @@ public record JobTotals(
         counters.receiveImbalance(),
         outputs.size(),
         outputs.stream().mapToLong(StepOutput::sizeBytes).sum(),
-        spec == null ? 0 : spec.sourceIds().length,
+        spec == null ? 0 : spec.sourceAddresses().length,
         waves.stream().mapToInt(wave -> wave.wave().sources().size()).sum(),
         spec == null ? IndexUse.NOT_APPLICABLE : findIndexUse(job, spec, waves),
         spec == null ? null : waves.isEmpty() ? spec.plan() : waves.getLast().plan());
   }
 
-  private static IndexUse findIndexUse(JobRecord job, SsspSpec spec, List<SsspDetail> waves) {
+  private static IndexUse findIndexUse(
+      JobRecord job, SsspSpec.Search spec, List<SsspDetail> waves) {
     if (waves.isEmpty() ? spec.indexMissing() : waves.stream().anyMatch(SsspDetail::indexMissing)) {
       return IndexUse.MISSING;
     }

@@ -1,5 +1,6 @@
 package io.deltaspan.server.record;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.format.WeightFormat;
 import java.util.List;
@@ -23,6 +24,19 @@ public record SsspSpec(
     boolean noIndex,
     boolean indexMissing,
     @Nullable SearchPlan plan) {
+  /** What stages and lists of jobs need: everything but the names, which can take megabytes. */
+  @JsonIgnoreProperties({"weight_format", "source_names", "source_ids"})
+  public record Search(
+      long[] sourceAddresses,
+      long delta,
+      boolean noIndex,
+      boolean indexMissing,
+      @Nullable SearchPlan plan) {
+    public static Search decode(JobRecord job) {
+      return job.request().spec().unpackStrictly(Search.class);
+    }
+  }
+
   public static SsspSpec decode(JobRecord job) {
     return job.request().spec().unpackStrictly(SsspSpec.class);
   }

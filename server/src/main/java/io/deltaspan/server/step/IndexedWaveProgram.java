@@ -39,7 +39,7 @@ final class IndexedWaveProgram implements TaskStageProgram {
   /** Keeps the draft's collective step if the job has no index, or its top graph is too large. */
   static StagePlan planStage(StepContext context, StepAssignment draft) {
     long indexArtifactId =
-        SsspSpec.decode(draft.job()).noIndex()
+        SsspSpec.Search.decode(draft.job()).noIndex()
             ? 0
             : IndexState.findUsableIndex(context.getSnapshot());
     if (indexArtifactId == 0) {
@@ -75,7 +75,7 @@ final class IndexedWaveProgram implements TaskStageProgram {
                     context.getSnapshot(),
                     false,
                     false,
-                    SsspSpec.decode(draft.job()).sourceAddresses().length,
+                    SsspSpec.Search.decode(draft.job()).sourceAddresses().length,
                     workerCount))));
   }
 

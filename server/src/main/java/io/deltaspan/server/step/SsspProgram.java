@@ -25,7 +25,7 @@ import java.util.Optional;
  * whose top graph is too large for the {@link IndexedWaveProgram}.
  */
 final class SsspProgram implements StepProgram {
-  private final SsspSpec spec;
+  private final SsspSpec.Search spec;
   private final SnapshotRecord record;
   private final AssignedSnapshot snapshot;
   private final AssignedSnapshot interleavedSnapshot;
@@ -37,7 +37,7 @@ final class SsspProgram implements StepProgram {
 
   SsspProgram(StepContext context) {
     JobRecord job = context.getJob();
-    spec = SsspSpec.decode(job);
+    spec = SsspSpec.Search.decode(job);
     record = context.getSnapshot();
     snapshot = context.assignSnapshot();
     artifacts = context.getReader();
@@ -67,7 +67,7 @@ final class SsspProgram implements StepProgram {
   }
 
   static long[] listRemainingSources(JobRecord job) {
-    long[] addresses = SsspSpec.decode(job).sourceAddresses();
+    long[] addresses = SsspSpec.Search.decode(job).sourceAddresses();
     return Arrays.copyOfRange(addresses, SsspDetail.listSourceTotals(job).size(), addresses.length);
   }
 
