@@ -223,6 +223,29 @@ class ScriptTest {
   }
 
   @Test
+  void keepsTheSettingsThatAReinstallationDoesNotName() throws IOException {
+    Path credentials = directory.resolve("reinstalled.json");
+    ClusterCredentials.generate().write(credentials);
+    String join = "--join 127.0.0.1:" + LoopbackPorts.findFreeRange(2);
+    String options =
+        " --listen=127.0.0.1:%d --machine a --memory 512m --no-tls"
+            .formatted(LoopbackPorts.findFreeRange(2));
+    installNode("reinstalled", "--credentials " + credentials + " " + join + options, "")
+        .requireSuccess();
+    Path settings = directory.resolve("reinstalled/etc/deltaspan/node.env");
+    String ownSetting = "DELTASPAN_NODE_JAVA_OPTIONS=-Xss2m";
+    Files.writeString(settings, Files.readString(settings) + ownSetting + "\n");
+
+    installNode("reinstalled", join + " --memory=1g", "").requireSuccess();
+    installNode("reinstalled", "--tls --zone z", "").requireSuccess();
+    assertThat(settings)
+        .content()
+        .contains(
+            join, "--listen=127.0.0.1:", "--machine a", "--memory=1g", "--tls --zone z", ownSetting)
+        .doesNotContain("512m", "--no-tls", "0.0.0.0");
+  }
+
+  @Test
   void createsUserAndStartsService() throws IOException {
     int port = LoopbackPorts.findFreeRange(2);
     String options =
