@@ -12,7 +12,7 @@ import {
   formatTime,
   sumValues,
 } from "./format.js";
-import { hasWorkCounters, isUnfinished, renderProgress } from "./jobs.js";
+import { hasWorkCounters, renderProgress } from "./jobs.js";
 import { renderPlots } from "./plots.js";
 
 /** Above these ratios, a counter is shown as a warning. */
@@ -39,6 +39,10 @@ function describeSearch({ method, reason, expected_seconds }) {
 }
 
 function renderHeading(job) {
+  const overviewLink = createElement("a", { href: "#/" }, "← Cluster");
+  if (job === null) {
+    return overviewLink;
+  }
   const facts = [
     `${job.kind} on ${job.snapshot}`,
     describeSummary(job.summary),
@@ -46,7 +50,7 @@ function renderHeading(job) {
     formatTime(job.submitted_at),
   ];
   return [
-    createElement("a", { href: "#/" }, "← Cluster"),
+    overviewLink,
     createElement("h1", {}, job.job_id, createBadge(job.state), renderProgress(job)),
     createNote(facts.filter((fact) => fact !== null).join(" · ")),
     ...(job.search ? [createNote(describeSearch(job.search))] : []),
@@ -66,7 +70,7 @@ function createWorkTiles({ kind, metrics }) {
       "busiest worker / mean",
     ),
   ];
-  if (kind === "sssp") {
+  if (kind === "sssp" && metrics.superstep_count > 0) {
     const ratio = metrics.relaxations_per_arc;
     tiles.push(
       createRatioTile("Relaxations per arc", ratio, MAX_RELAXATIONS_PER_ARC, "1 is no repetition"),
@@ -93,11 +97,13 @@ function renderCounters(job, intervals) {
       `${formatQuantity(metrics.step_count, "step")}, ${formatQuantity(restartCount, "restart")}`,
     ),
     ...(hasWorkCounters(job) ? createWorkTiles(job) : []),
-    createTile(
-      "Barrier wait",
-      formatShare(waitSeconds, waitSeconds + busySeconds),
-      `over ${formatCount(metrics.superstep_count)} supersteps`,
-    ),
+    metrics.superstep_count > 0
+      ? createTile(
+          "Barrier wait",
+          formatShare(waitSeconds, waitSeconds + busySeconds),
+          `over ${formatCount(metrics.superstep_count)} supersteps`,
+        )
+      : null,
     createTile("Sent", formatBytes(metrics.bytes_sent), `${formatBytes(frameBytes)} per frame`),
     createTile("Stored", formatBytes(metrics.result_bytes), "per replica"),
   ];
@@ -111,10 +117,15 @@ export function createJobPage(jobId) {
   let trace = null;
 
   async function refresh() {
-    if (job && !isUnfinished(job)) {
-      return;
-    }
-    const latest = await fetchJson(`jobs/${jobId}`);
+    // A finished job is read again too, since it can be deleted.
+    const latest = await fetchJson(`jobs/${jobId}`).catch((error) => {
+      if (error.code === "NOT_FOUND") {
+        heading.update(null);
+        counters.element.remove();
+        plots.element.remove();
+      }
+      throw error;
+    });
     if (latest.metrics.step_count !== job?.metrics.step_count) {
       trace = await fetchJson(`jobs/${jobId}/trace`);
     }

@@ -1,10 +1,15 @@
 // Signs in, selects the page that the URL's fragment names, and refreshes it.
 
-import { fetchJson, hasToken, removeToken, storeToken } from "./api.js";
+import { describeOutage, fetchJson, hasToken, removeToken, storeToken } from "./api.js";
 import { createJobPage } from "./job-page.js";
 import { createOverviewPage } from "./overview-page.js";
 
 const MIN_REFRESH_MILLIS = 1500;
+const MAX_REFRESH_MILLIS = 5000;
+
+/** After this time without an answer, the page is marked as out of date. */
+const SLOW_REFRESH_MILLIS = 3000;
+const SLOW_MESSAGE = "The cluster answers slowly, so this page may be out of date.";
 
 /** A slow cluster is asked less often: at most one part in this many of the time. */
 const REFRESH_DELAY_FACTOR = 10;
@@ -19,29 +24,48 @@ let currentPage = null;
 function showError(message) {
   errorMessage.textContent = message;
   errorMessage.hidden = message === "";
+  pageContainer.classList.toggle("stale", message !== "");
+}
+
+/** Refreshes `page`, warns while that is slow, and returns the failure or null. */
+async function loadPage(page) {
+  let isPending = true;
+  const timer = setInterval(async () => {
+    const outage = await describeOutage();
+    if (isPending && page === currentPage) {
+      showError(outage ?? SLOW_MESSAGE);
+    }
+  }, SLOW_REFRESH_MILLIS);
+  try {
+    await Promise.all([page.refresh(), showIdentity()]);
+    return null;
+  } catch (error) {
+    const outage = error.code === "UNAVAILABLE" ? await describeOutage() : null;
+    return outage ? new Error(outage) : error;
+  } finally {
+    isPending = false;
+    clearInterval(timer);
+  }
 }
 
 async function refreshPage(page) {
-  const startMillis = performance.now();
-  let failure = null;
-  try {
-    if (!document.hidden) {
-      await Promise.all([page.refresh(), showIdentity()]);
+  let delayMillis = 0;
+  // A hidden tab sends no request, and keeps its warning.
+  if (!document.hidden) {
+    const startMillis = performance.now();
+    const failure = await loadPage(page);
+    if (page !== currentPage) {
+      return;
     }
-  } catch (error) {
-    failure = error;
+    if (failure?.code === "UNAUTHORIZED") {
+      signOut();
+    }
+    showError(failure?.message ?? "");
+    delayMillis = failure ? 0 : REFRESH_DELAY_FACTOR * (performance.now() - startMillis);
   }
-  if (page !== currentPage) {
-    return;
-  }
-  if (failure?.code === "UNAUTHORIZED") {
-    signOut();
-  }
-  showError(failure?.message ?? "");
-  const delayMillis = failure ? 0 : REFRESH_DELAY_FACTOR * (performance.now() - startMillis);
   setTimeout(
     () => page === currentPage && refreshPage(page),
-    Math.max(MIN_REFRESH_MILLIS, Math.min(delayMillis, 30_000)),
+    Math.max(MIN_REFRESH_MILLIS, Math.min(delayMillis, MAX_REFRESH_MILLIS)),
   );
 }
 

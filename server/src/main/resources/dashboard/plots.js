@@ -33,11 +33,24 @@ function createSuperstepPlotter(intervals) {
     });
 }
 
-function plotWorkers(groups, hasWork) {
+/** The totals of the workers leave out the steps with another worker count than the last. */
+function describeTotals(intervals) {
+  const last = intervals.at(-1);
+  const countSteps = (selected) => new Set(selected.map((interval) => interval.step_index)).size;
+  const includedCount = countSteps(
+    intervals.filter((interval) => interval.worker_count === last.worker_count),
+  );
+  const stepCount = countSteps(intervals);
+  return includedCount === stepCount
+    ? "Totals over the job"
+    : `Totals over ${includedCount} of the job's ${stepCount} steps; the others had another number of workers`;
+}
+
+function plotWorkers(groups, intervals, hasWork) {
   const isGrouped = groups.some((group) => group.last_rank > group.first_rank);
   return createChart({
     title: hasWork ? "Work per worker" : "Compute time per worker",
-    caption: `Totals over the job${isGrouped ? "; a bar is the busiest of its workers" : ""}.`,
+    caption: `${describeTotals(intervals)}${isGrouped ? "; a bar is the busiest of its workers" : ""}.`,
     formatValue: hasWork ? formatCompact : formatDuration,
     axisLabel: "worker",
     hasGaps: true,
@@ -60,8 +73,16 @@ export function renderPlots({ intervals, worker_groups: groups }, kind) {
   if (intervals.length === 0) {
     return createNote("Plots appear when the job has committed its first step.");
   }
-  const plotSupersteps = createSuperstepPlotter(intervals);
   const hasWork = intervals.some((interval) => interval.work > 0);
+  const workerPlot = plotWorkers(groups, intervals, hasWork);
+  const collectiveIntervals = intervals.filter((interval) => interval.superstep_count > 0);
+  if (collectiveIntervals.length === 0) {
+    return [
+      workerPlot,
+      createNote("This job ran as independent tasks, so the plots of supersteps do not apply."),
+    ];
+  }
+  const plotSupersteps = createSuperstepPlotter(collectiveIntervals);
   const workPlot = plotSupersteps(
     "Work per superstep",
     `${kind === "mst" ? "Edges and labels" : "Arcs"} handled. A gap means uneven work.`,
@@ -75,7 +96,7 @@ export function renderPlots({ intervals, worker_groups: groups }, kind) {
     { scanned: (interval) => interval.work, repeated: (interval) => interval.repeated_work },
   );
   return [
-    plotWorkers(groups, hasWork),
+    workerPlot,
     hasWork ? workPlot : null,
     plotSupersteps("Barrier wait", "The mean worker's time in a superstep.", formatDuration, {
       computing: getMean("busy_seconds"),

@@ -2,11 +2,16 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.JobTrace;
 import io.deltaspan.api.MstRequest;
+import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.common.Json;
 import io.deltaspan.testing.RandomGraphs;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -116,6 +121,104 @@ class DashboardTest {
 
     browser.driver.get(origin + "/#/jobs/job-999999");
     browser.waitForText("job job-999999 does not exist");
+  }
+
+  @Test
+  void showsOnlyThePlotsOfAnIndexedRunAndThenItsDeletion() {
+    String name = TestCluster.createName();
+    cluster
+        .run("generate", "transport", "--scale=12", "--name", name, "--wait-for-index")
+        .requireSuccess();
+    Job job = cluster.runJob("sssp", name, "--source", 0);
+    assertThat(job.indexed()).isTrue();
+    browser.driver.get(url);
+    browser.driver.get(origin + "/#/jobs/" + job.jobId());
+    browser.waitForText("do not apply");
+    assertThat(browser.countElements(".chart")).isEqualTo(1);
+    assertThat(browser.readText()).doesNotContain("NaN", "0.00×", "Barrier wait");
+
+    cluster.run("job", "delete", job.jobId()).requireSuccess();
+    browser.waitForText("job " + job.jobId() + " does not exist");
+    assertThat(browser.readText()).doesNotContain("complete", "Elapsed");
+  }
+
+  @Test
+  void tracesTheTotalsOfEveryKindOfJob() throws Exception {
+    String name = TestCluster.createName();
+    cluster
+        .run("generate", "transport", "--scale=16", "--name", name, "--wait-for-index")
+        .requireSuccess();
+    cluster.runJob("sssp", name, "--source", 0);
+    cluster.runJob("sssp", name, "--source", 0, "--no-index");
+    cluster.runJob("verify", cluster.runJob("mst", name).jobId());
+    Job[] jobs = cluster.run("job", "list", "--snapshot", name, "--json").decodeJson(Job[].class);
+    assertThat(jobs).hasSize(6);
+    for (Job job : jobs) {
+      byte[] body =
+          cluster
+              .sendAsRoot(
+                  cluster.createRequest("GET", "/v1/jobs/" + job.jobId() + "/trace", ""),
+                  HttpResponse.BodyHandlers.ofByteArray())
+              .body();
+      List<JobTrace.Interval> intervals = Json.decode(body, JobTrace.class).intervals();
+      assertThat(
+              List.of(
+                  intervals.stream().mapToLong(JobTrace.Interval::superstepCount).sum(),
+                  intervals.stream().mapToLong(JobTrace.Interval::bytesSent).sum()))
+          .as(job.kind())
+          .containsExactly(job.metrics().superstepCount(), job.metrics().bytesSent());
+    }
+  }
+
+  @Test
+  void namesTheStepsThatTheTotalsOfTheWorkersCover() {
+    browser.driver.get(origin);
+    browser.driver.executeScript(
+        """
+        const { renderPlots } = await import("/dashboard/plots.js");
+        const intervals = [5, 5, 4].map((worker_count, step_index) => ({
+          step_index, worker_count, superstep_count: 0, work: 1,
+        }));
+        const worker_groups = [{ first_rank: 0, last_rank: 3, work: 1 }];
+        document.getElementById("page").append(...renderPlots({ intervals, worker_groups }, "sssp"));
+        """);
+    assertThat(browser.readText()).contains("Totals over 1 of the job's 3 steps");
+  }
+
+  @Test
+  void marksThePageAsStaleWithoutALeaderOrAnAnswer() throws Exception {
+    try (TestCluster own =
+        new TestCluster(
+            "dashboard-outage", "--nodes=3", "--fault-tolerance=1", "--memory-per-node=192m")) {
+      String ownUrl = own.run("dashboard").listLines().getFirst();
+      browser.driver.get(ownUrl);
+      browser.waitForText("3 of 3");
+      ClusterStatus.Node serving =
+          own.getStatus().nodes().stream()
+              .filter(node -> ownUrl.contains(node.httpAddress()))
+              .findFirst()
+              .orElseThrow();
+      LocalNode servingNode = own.getLauncher().findNode(serving);
+      own.getLauncher().getNodes().stream()
+          .filter(node -> !node.getDataDirectory().equals(servingNode.getDataDirectory()))
+          .forEach(LocalNode::kill);
+      browser.waitForText("The cluster has no leader");
+      assertThat(browser.countElements("#page.stale")).isEqualTo(1);
+      assertThat(browser.readText()).doesNotContain("Exception");
+      // The manual's alert for a lost leader depends on a failing scrape.
+      assertThat(
+              own.sendAsRoot(
+                      TestCluster.createRequest(
+                          serving.httpAddress(), "GET", "/v1/metrics/cluster", ""),
+                      HttpResponse.BodyHandlers.discarding())
+                  .statusCode())
+          .isEqualTo(503);
+
+      assertThat(new ProcessBuilder("kill", "-STOP", "" + serving.pid()).start().waitFor())
+          .isZero();
+      browser.waitForText("does not answer");
+      assertThat(browser.countElements("#page.stale")).isEqualTo(1);
+    }
   }
 
   @Test

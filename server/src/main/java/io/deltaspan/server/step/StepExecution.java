@@ -111,7 +111,7 @@ final class StepExecution implements StepDriver.RunningStep {
           worker.exchange.getRank() == 0
               ? StepOutput.encode(
                   sizeBytes + program.countInheritedBytes(),
-                  outcome.counters(),
+                  trace.replaceTraffic(outcome.counters()),
                   trace.encode(),
                   outcome.detail())
               : PackedJson.EMPTY_OBJECT;

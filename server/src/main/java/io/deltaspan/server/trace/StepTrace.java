@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.control.TaskProgram;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.WorkCounters;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +53,23 @@ public record StepTrace(int workerCount, List<long[]> rows, long[] groupMaxima) 
       }
     }
     return new StepTrace(workerCount, List.of(row), groupMaxima);
+  }
+
+  /** Returns {@code counters} with this trace's traffic, which includes the final reductions. */
+  public WorkCounters replaceTraffic(WorkCounters counters) {
+    return new WorkCounters(
+        sumColumn(TraceField.SUPERSTEP_COUNT),
+        sumColumn(TraceField.BYTES_SENT),
+        sumColumn(TraceField.FRAME_COUNT),
+        counters.busiestWork(),
+        counters.meanWork(),
+        counters.relaxationCount(),
+        counters.reachedArcCount(),
+        counters.receiveImbalance());
+  }
+
+  private long sumColumn(TraceField field) {
+    return rows.stream().mapToLong(row -> row[field.getColumn()]).sum();
   }
 
   public byte[] encode() {
