@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +26,12 @@ public record Event(
 
   /** What an event records. Each comment lists the subject, the request and the reply. */
   public enum Operation {
-    /** Snapshot name, {@link GraphSpec}, the complete load job. */
+    /** Snapshot name, {@link GraphSpec}, the complete job of a load or a derivation. */
     LOAD,
     /** Snapshot name, nothing, the snapshot. */
     GET_SNAPSHOT,
+    /** Snapshot name, nothing, the index job. */
+    REINDEX,
     DELETE_SNAPSHOT,
     /** Idempotency key, {@link Query}, the job. */
     SUBMIT,
@@ -43,6 +46,12 @@ public record Event(
     GET_DISTANCE,
     /** Job id, the selected sources, {@link ExportDigest}. */
     EXPORT,
+    /** Job id, source and vertex, the route. */
+    GET_PATH,
+    /** Job id, the targets, the {@link ExportDigest} of their table. */
+    EXPORT_TABLE,
+    /** Job id, the targets, the {@link ExportDigest} of their nearest sources. */
+    EXPORT_NEAREST,
     /** Fault kind, a description, nothing. */
     FAULT,
     /** What a timed fault did at its moment, to which machines, nothing. */
@@ -56,7 +65,12 @@ public record Event(
   }
 
   /** Shortest paths from {@code sources} or, if there are none, a spanning forest. */
-  public record Query(String snapshot, List<String> sources, boolean noIndex) {}
+  public record Query(
+      String snapshot, List<String> sources, boolean noIndex, @Nullable Priority priority) {
+    Query(String snapshot, List<String> sources, boolean noIndex) {
+      this(snapshot, sources, noIndex, null);
+    }
+  }
 
   boolean hasSucceeded() {
     return error == null;

@@ -73,6 +73,8 @@ record FaultCampaign(
     RecordingClient waveClient = createClient.apply("waves", "waves");
     SplittableRandom waveRandom = random.split();
     tasks.add(() -> workload.runMultiWaveClient(waveClient, waveRandom));
+    RecordingClient derivingClient = createClient.apply("deriver", "deriver");
+    tasks.add(() -> workload.runDerivingClient(derivingClient, new SplittableRandom(~seed)));
     RecordingClient burstClient = createClient.apply("burst", "burst");
     tasks.add(() -> workload.runBurst(burstClient));
     RecordingClient keeper = createClient.apply("keeper", "keeper");

@@ -2,18 +2,22 @@ package io.deltaspan.faults;
 
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SequentialKruskal;
+import io.deltaspan.testing.SequentialPaths;
 import io.deltaspan.testing.TestGraph;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The expected replies about one graph, from sequential Dijkstra and Kruskal. */
 public final class GraphOracle {
@@ -76,6 +80,49 @@ public final class GraphOracle {
             Arrays.binarySearch(dijkstra.getVertexIds(), Long.parseLong(vertex))];
     return new Distance(
         source, vertex, distance == WeightFormat.UNREACHABLE ? null : format.format(distance));
+  }
+
+  ShortestPath computePath(String source, String vertex) {
+    String distance = computeDistance(source, vertex).distance();
+    List<SequentialPaths.Step> steps =
+        distance == null
+            ? List.of()
+            : new SequentialPaths(graph, Long.parseLong(source)).listSteps(Long.parseLong(vertex));
+    return new ShortestPath(
+        source,
+        vertex,
+        distance,
+        steps.stream()
+            .map(
+                step ->
+                    new ShortestPath.Edge(
+                        Long.toString(step.edgeId()),
+                        Long.toString(step.source()),
+                        Long.toString(step.target()),
+                        format.format(step.weight()),
+                        format.format(step.distance())))
+            .toList());
+  }
+
+  /** Returns the digest of a table of {@code targets}, with all sources or only the nearest. */
+  ExportDigest computeTable(List<String> sources, List<String> targets, boolean nearest) {
+    List<String> lines = new ArrayList<>(List.of("source,vertex,distance"));
+    for (String target : targets) {
+      List<Distance> rows =
+          sources.stream().map(source -> computeDistance(source, target)).toList();
+      if (nearest) {
+        rows =
+            List.of(
+                rows.stream()
+                    .filter(row -> row.distance() != null)
+                    .min(Comparator.comparing(row -> new BigDecimal(row.distance())))
+                    .orElse(new Distance("", target, null)));
+      }
+      for (Distance row : rows) {
+        lines.add(row.source() + "," + target + "," + Objects.toString(row.distance(), ""));
+      }
+    }
+    return ExportDigest.digestLines(lines);
   }
 
   /** Returns the digest of the rows of {@code sources}, or of the forest if there are none. */

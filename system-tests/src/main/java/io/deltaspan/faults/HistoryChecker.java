@@ -2,6 +2,7 @@ package io.deltaspan.faults;
 
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.faults.Event.Operation;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks a history against the promises of docs/guarantees.md, using nothing but the history and
@@ -39,14 +41,19 @@ final class HistoryChecker {
   record Violation(Promise promise, String description, Event event) {}
 
   private static final Set<Operation> SNAPSHOT_OPERATIONS =
-      Set.of(Operation.LOAD, Operation.GET_SNAPSHOT, Operation.DELETE_SNAPSHOT);
-  private static final Set<Operation> JOB_OPERATIONS =
+      Set.of(Operation.LOAD, Operation.GET_SNAPSHOT, Operation.REINDEX, Operation.DELETE_SNAPSHOT);
+  private static final Set<Operation> RESULT_READS =
       Set.of(
-          Operation.GET_JOB,
-          Operation.CANCEL_JOB,
-          Operation.DELETE_JOB,
           Operation.GET_DISTANCE,
-          Operation.EXPORT);
+          Operation.GET_PATH,
+          Operation.EXPORT,
+          Operation.EXPORT_TABLE,
+          Operation.EXPORT_NEAREST);
+  private static final Set<Operation> JOB_OPERATIONS =
+      Stream.concat(
+              Stream.of(Operation.GET_JOB, Operation.CANCEL_JOB, Operation.DELETE_JOB),
+              RESULT_READS.stream())
+          .collect(Collectors.toSet());
 
   private final List<Event> events;
   private final long auditNanos;
@@ -171,6 +178,7 @@ final class HistoryChecker {
     }
     checkResults(
         jobEvents,
+        query,
         oracle,
         completeViews.isEmpty() ? Long.MAX_VALUE : completeViews.getFirst().endNanos());
     if (submission.endNanos() > excessLossNanos) {
@@ -234,8 +242,9 @@ final class HistoryChecker {
     }
   }
 
-  private void checkResults(List<Event> jobEvents, GraphOracle oracle, long completeNanos) {
-    Map<List<String>, ExportDigest> firstDigests = new HashMap<>();
+  private void checkResults(
+      List<Event> jobEvents, Query query, GraphOracle oracle, long completeNanos) {
+    Map<List<Object>, ExportDigest> firstDigests = new HashMap<>();
     for (Event read : jobEvents.stream().filter(HistoryChecker::isResultRead).toList()) {
       List<String> arguments = List.of(read.decodeRequest(String[].class));
       if (!read.hasSucceeded()) {
@@ -251,9 +260,21 @@ final class HistoryChecker {
             Promise.P3,
             "expected " + expected,
             read);
+      } else if (read.operation() == Operation.GET_PATH) {
+        checkPromise(
+            oracle
+                .computePath(arguments.getFirst(), arguments.getLast())
+                .equals(read.decodeReply(ShortestPath.class)),
+            Promise.P3,
+            "the route differs from the oracle's",
+            read);
       } else {
         ExportDigest digest = read.decodeReply(ExportDigest.class);
-        ExportDigest expected = oracle.computeExport(arguments);
+        ExportDigest expected =
+            read.operation() == Operation.EXPORT
+                ? oracle.computeExport(arguments)
+                : oracle.computeTable(
+                    query.sources(), arguments, read.operation() == Operation.EXPORT_NEAREST);
         checkPromise(
             digest.lineCount() == expected.lineCount()
                 && digest.lineSetHash() == expected.lineSetHash(),
@@ -261,7 +282,8 @@ final class HistoryChecker {
             "the export differs from the oracle's " + expected.lineCount() + " lines",
             read);
         checkPromise(
-            digest.equals(firstDigests.computeIfAbsent(arguments, _ -> digest)),
+            digest.equals(
+                firstDigests.computeIfAbsent(List.of(read.operation(), arguments), _ -> digest)),
             Promise.P4,
             "the export differs from an earlier one",
             read);
@@ -286,7 +308,9 @@ final class HistoryChecker {
             event);
       } else {
         checkPromise(
-            event.hasError(ErrorCode.CONFLICT) || isExcused(event),
+            event.hasError(ErrorCode.CONFLICT)
+                || (event.operation() == Operation.REINDEX && event.hasError(ErrorCode.BUSY))
+                || isExcused(event),
             isResultRead(event) ? Promise.P4 : promise,
             "unexpected error",
             event);
@@ -317,9 +341,11 @@ final class HistoryChecker {
     }
   }
 
-  /** Any call may be unavailable; data may be lost only beyond the fault tolerance. */
+  /**
+   * A call may be unavailable only during faults; data may be lost only beyond the fault tolerance.
+   */
   private boolean isExcused(Event event) {
-    return event.hasError(ErrorCode.UNAVAILABLE)
+    return (event.hasError(ErrorCode.UNAVAILABLE) && !isInAudit(event))
         || (event.hasError(ErrorCode.DATA_LOST) && event.endNanos() > excessLossNanos);
   }
 
@@ -363,7 +389,7 @@ final class HistoryChecker {
   }
 
   private static boolean isResultRead(Event event) {
-    return event.operation() == Operation.EXPORT || event.operation() == Operation.GET_DISTANCE;
+    return RESULT_READS.contains(event.operation());
   }
 
   private static String getState(Event view) {

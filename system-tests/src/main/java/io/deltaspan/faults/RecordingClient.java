@@ -1,5 +1,6 @@
 package io.deltaspan.faults;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.MstRequest;
@@ -12,18 +13,25 @@ import io.deltaspan.faults.Event.Operation;
 import io.deltaspan.faults.Event.Query;
 import io.deltaspan.testing.TestGraph;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 
 /** The product's client, with every call recorded in a history. Thread-safe. */
 final class RecordingClient {
   /** A job that is unfinished for this long counts as stalled. */
   private static final Duration JOB_TIMEOUT = Duration.ofMinutes(5);
+
+  private interface InputWriter {
+    void writeFile(Path file) throws IOException;
+  }
 
   private final String actor;
   private final DeltaspanClient client;
@@ -46,6 +54,27 @@ final class RecordingClient {
     TestGraph graph = spec.createGraph();
     String weightType = graph.weightFormat().float64() ? "float64" : "auto";
     LoadOptions options = new LoadOptions(name, graph.directed()).withWeightType(weightType);
+    return recordLoad(
+        name,
+        spec,
+        graph::writeCsv,
+        files -> client.loadFiles(files, options, ProgressListener.NONE));
+  }
+
+  /** Derives the graph of {@code spec} from {@code base}, which has fewer zeroed rows. */
+  Event deriveGraph(String name, String base, GraphSpec spec) {
+    LoadOptions options = new LoadOptions(name, null);
+    return recordLoad(
+        name,
+        spec,
+        file -> Files.writeString(file, spec.formatUpdates()),
+        files ->
+            client.deriveSnapshot(
+                base, Map.of(Change.UPDATE_WEIGHTS, files), options, ProgressListener.NONE));
+  }
+
+  private Event recordLoad(
+      String name, GraphSpec spec, InputWriter writer, Function<List<Path>, Job> load) {
     Path file = inputDirectory.resolve(name + ".csv");
     return history.recordCall(
         actor,
@@ -53,13 +82,17 @@ final class RecordingClient {
         name,
         spec,
         () -> {
-          graph.writeCsv(file);
+          writer.writeFile(file);
           try {
-            return client.loadFiles(List.of(file), options, ProgressListener.NONE);
+            return load.apply(List.of(file));
           } finally {
             Files.delete(file);
           }
         });
+  }
+
+  void submitReindex(String name) {
+    history.recordCall(actor, Operation.REINDEX, name, "", () -> client.submitReindex(name, null));
   }
 
   Event getSnapshot(String name) {
@@ -87,7 +120,8 @@ final class RecordingClient {
                 ? client.submitJob("mst", new MstRequest(query.snapshot()), key)
                 : client.submitJob(
                     "sssp",
-                    new SsspRequest(query.snapshot(), query.sources(), null, query.noIndex()),
+                    new SsspRequest(
+                        query.snapshot(), query.sources(), null, query.noIndex(), query.priority()),
                     key));
   }
 
@@ -148,14 +182,36 @@ final class RecordingClient {
         () -> client.getDistance(jobId, source, vertex));
   }
 
+  void readPath(String jobId, String source, String vertex) {
+    history.recordCall(
+        actor,
+        Operation.GET_PATH,
+        jobId,
+        List.of(source, vertex),
+        () -> client.getPath(jobId, source, vertex));
+  }
+
+  void exportTargets(String jobId, List<String> targets, boolean nearest) {
+    recordExport(
+        nearest ? Operation.EXPORT_NEAREST : Operation.EXPORT_TABLE,
+        jobId,
+        targets,
+        new ExportRequest(null, targets, null, nearest, null, null));
+  }
+
   /** Exports the rows of {@code sources}, or the forest if there are none. */
   void exportResult(String jobId, List<String> sources) {
     ExportRequest request = new ExportRequest(sources.isEmpty() ? null : sources, null, null, null);
+    recordExport(Operation.EXPORT, jobId, sources, request);
+  }
+
+  private void recordExport(
+      Operation operation, String jobId, List<String> arguments, ExportRequest request) {
     history.recordCall(
         actor,
-        Operation.EXPORT,
+        operation,
         jobId,
-        sources,
+        arguments,
         () -> {
           ByteArrayOutputStream output = new ByteArrayOutputStream();
           client.exportResult(jobId, request, output, ProgressListener.NONE);

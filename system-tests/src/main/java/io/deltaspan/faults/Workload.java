@@ -3,6 +3,7 @@ package io.deltaspan.faults;
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.Polling;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Priority;
 import io.deltaspan.faults.Event.Query;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,6 +126,43 @@ final class Workload {
           .filter(job -> client.awaitCompletion(job.jobId()))
           .ifPresent(job -> readResult(client, job, random));
       previousJobs.forEach(job -> deleteJob(client, job));
+    }
+  }
+
+  /**
+   * Extends a chain of derived snapshots until {@link #stopClients} is called. It searches each at
+   * some priority, often beside a reindex, reads routes and tables, and deletes the base.
+   */
+  void runDerivingClient(RecordingClient client, SplittableRandom random) {
+    long seed = random.nextLong();
+    LoadedGraph base = loadGraph(client, new GraphSpec(seed, 5000), random).orElse(null);
+    for (int rowCount = 1;
+        base != null && pauseClient(random.nextLong(4L * BASE_PAUSE_MILLIS));
+        rowCount++) {
+      String name = createName("graph");
+      if (!client
+          .deriveGraph(name, base.name(), new GraphSpec(seed, 5000, rowCount))
+          .hasSucceeded()) {
+        continue;
+      }
+      List<String> vertexIds = base.sampleVertexIds();
+      LoadedGraph graph = new LoadedGraph(name, vertexIds, base.vertexCount());
+      liveGraphs.add(graph);
+      Priority priority = chooseSkewed(List.of(Priority.LOW, Priority.HIGH), random);
+      Query query = new Query(name, vertexIds.stream().limit(4).toList(), false, priority);
+      Optional<SubmittedJob> job = submitJob(client, createName("key"), query, graph);
+      if (random.nextBoolean()) {
+        client.submitReindex(name);
+      }
+      deleteGraph(client, base);
+      if (job.isPresent() && client.awaitCompletion(job.get().jobId())) {
+        String jobId = job.get().jobId();
+        client.readPath(jobId, vertexIds.getFirst(), chooseSkewed(vertexIds, random));
+        List<String> targets = vertexIds.reversed().stream().limit(20).toList();
+        client.exportTargets(jobId, targets, false);
+        client.exportTargets(jobId, targets, true);
+      }
+      base = graph;
     }
   }
 

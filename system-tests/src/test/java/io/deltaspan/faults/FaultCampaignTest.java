@@ -35,6 +35,10 @@ class FaultCampaignTest {
         .filteredOn(event -> event.operation() == Operation.FAULT)
         .hasSize(6 * roundCount);
     assertThat(events)
+        .filteredOn(Event::hasSucceeded)
+        .extracting(Event::operation)
+        .contains(Operation.GET_PATH, Operation.EXPORT_TABLE, Operation.EXPORT_NEAREST);
+    assertThat(events)
         .as("an export that fails because more than two machines are lost")
         .anyMatch(
             event ->

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
@@ -67,6 +68,29 @@ class HistoryCheckerTest {
   void detectsUnrestoredRedundancy() {
     addEvent(Operation.RECOVERY, "", "", ErrorCode.INTERNAL);
     assertViolation(Promise.P1, "redundancy");
+  }
+
+  @Test
+  void detectsUnavailabilityWithoutAFault() {
+    addEvent(Operation.GET_JOB, "1", "", ErrorCode.UNAVAILABLE);
+    assertViolation(Promise.P2, "unexpected error");
+  }
+
+  @Test
+  void detectsWrongRoute() {
+    List<String> endpoints = List.of(SOURCE, SOURCE);
+    addEvent(Operation.GET_PATH, "1", endpoints, ORACLE.computePath(SOURCE, SOURCE));
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+    addEvent(Operation.GET_PATH, "1", endpoints, new ShortestPath(SOURCE, SOURCE, null, List.of()));
+    assertViolation(Promise.P3, "route");
+  }
+
+  @Test
+  void detectsWrongTable() {
+    addEvent(Operation.EXPORT_TABLE, "1", SOURCES, ORACLE.computeTable(SOURCES, SOURCES, false));
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+    addEvent(Operation.EXPORT_NEAREST, "1", SOURCES, ORACLE.computeTable(SOURCES, List.of(), true));
+    assertViolation(Promise.P3, "export differs");
   }
 
   @Test
