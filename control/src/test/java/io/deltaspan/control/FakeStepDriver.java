@@ -31,6 +31,9 @@ final class FakeStepDriver implements StepDriver {
   /** Runs on each participant before it reads. It may throw, or block until it is aborted. */
   interface Hook {
     void interceptStep(StepAssignment assignment, int rank, BooleanSupplier isAborted);
+
+    /** Runs on the leader before it opens the stage. It may throw. */
+    default void interceptPlanning() {}
   }
 
   static final int PART_COUNT = 7;
@@ -62,6 +65,7 @@ final class FakeStepDriver implements StepDriver {
 
   @Override
   public StagePlan planStage(StepAssignment draft) {
+    hook.get().interceptPlanning();
     StagePlan step = draft.plan();
     return draft.job().request().user().equals(FakeTasks.USER)
         ? new StagePlan(

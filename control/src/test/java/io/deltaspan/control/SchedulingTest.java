@@ -4,12 +4,11 @@ import static io.deltaspan.control.TestRequests.assertFails;
 import static io.deltaspan.control.TestRequests.createIndexBuild;
 import static io.deltaspan.control.TestRequests.createLoad;
 import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.control.TestRequests.withPriority;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.JobKind;
@@ -227,11 +226,6 @@ class SchedulingTest {
     assertThat(job.failure().code()).isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
     assertThat(job.failure().message()).contains("at the size of its first results");
     assertThat(gate.getAssignments()).hasSize(1);
-  }
-
-  private static JobRequest withPriority(JobRequest request, Priority priority) {
-    ObjectNode fields = Json.MAPPER.valueToTree(request);
-    return Json.fromTree(fields.put("priority", priority.toString()), JobRequest.class);
   }
 
   @Test

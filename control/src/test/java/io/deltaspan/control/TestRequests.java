@@ -3,9 +3,12 @@ package io.deltaspan.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
+import io.deltaspan.common.Priority;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
@@ -76,6 +79,11 @@ public final class TestRequests {
         memoryBytes,
         diskBytes,
         PackedJson.pack(stepCount));
+  }
+
+  public static JobRequest withPriority(JobRequest request, Priority priority) {
+    ObjectNode fields = Json.MAPPER.valueToTree(request);
+    return Json.fromTree(fields.put("priority", priority.toString()), JobRequest.class);
   }
 
   public static void assertFails(ErrorCode expectedCode, String expectedText, Runnable action) {

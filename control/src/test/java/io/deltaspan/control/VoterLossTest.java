@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Role;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +88,30 @@ class VoterLossTest {
       control.resumeCluster();
       assertThat(cluster.awaitJob(job).state()).isEqualTo(JobState.COMPLETE);
       waitUntil("the first result is deleted", () -> listBlobs(cluster, resultId).isEmpty());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the revoked token")
+  void refusesARevokedTokenAfterARebuildFromAnOlderLog() throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+      cluster.getControlPlane().createToken("ana", "hash", Role.ANALYST, false, null);
+      // This commit needs node 2, which then has the token too.
+      cluster.killNode(1);
+      cluster.getControlPlane().createToken("bo", "other", Role.ANALYST, false, null);
+      cluster.startNode(1);
+      cluster.waitUntilHealthy();
+      cluster.killNode(2);
+      cluster.getControlPlane().revokeToken("ana", null);
+      for (int index = 0; index < 2; index++) {
+        cluster.killNode(index);
+        cluster.wipeNode(index);
+      }
+      IntStream.range(0, 3).forEach(cluster::startNode);
+      ControlNode survivor = cluster.getNode(2).control();
+      waitUntil("the log is found", () -> countLogs(survivor) == 1);
+      assertThat(survivor.rebuildCatalog(false).complete()).isFalse();
+      assertThat(survivor.getControlPlane().findToken("hash")).as("the revoked token").isEmpty();
     }
   }
 

@@ -7,6 +7,7 @@ import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
+import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
@@ -67,6 +68,17 @@ class ScaleFailureTest {
             PartitionOptions.AUTOMATIC,
             WORKER_COUNT);
     assertThat(getRelaxationsPerArc(scenario.runSearch(0))).isLessThan(1.3);
+  }
+
+  /** On a large cluster, the memory holds far fewer sources than there are workers. */
+  @Test
+  @ExpectedFailure("work imbalance")
+  void balancesFewSourcesOnManyWorkers() {
+    GraphGenerator generator = GraphGenerator.create("transport", 16, 3);
+    TestGraph graph = TestJobs.generateGraph(generator);
+    WorkCounters counters =
+        createScenario(graph, generator.drawDepots(3), PartitionOptions.AUTOMATIC, 64).runSearch(0);
+    assertThat(getImbalance(counters)).as("work imbalance").isLessThan(1.5);
   }
 
   @Test

@@ -39,6 +39,11 @@ class WaveSearchTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesDijkstraFromVirtualSource(long randomSeed) {
+    verifySearch(randomSeed, true);
+    verifySearch(randomSeed, false);
+  }
+
+  private static void verifySearch(long randomSeed, boolean usesRowTable) {
     SplittableRandom random = new SplittableRandom(~randomSeed);
     int maxVertexCount = randomSeed % 5 == 0 ? 1500 : 150;
     TestGraph graph =
@@ -70,7 +75,7 @@ class WaveSearchTest {
           List<SearchGraph> own = Arrays.stream(ownCells).mapToObj(cells::get).toList();
           SearchOptions options = SearchOptions.withInitialDelta(0);
           WaveSearch search =
-              randomSeed % 2 == 0
+              usesRowTable
                   ? new RowTable(
                       exchange,
                       ranks,

@@ -2,6 +2,7 @@ package io.deltaspan.engine.path;
 
 import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.engine.TestSnapshots;
@@ -11,6 +12,7 @@ import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SequentialPaths;
@@ -245,9 +247,24 @@ class PathTracerTest {
   }
 
   @Test
+  @ExpectedFailure("a route of 198 edges")
+  void findsShortRouteInZeroWeightRegionBeyondMemoryLimit() {
+    OracleCells cells = createCells(createZeroWeightGrid(100), 40, NO_HUBS, 0, 0);
+    assertThatCode(() -> cells.traceSteps(9999, 500))
+        .as("a route of 198 edges")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void crossesZeroWeightRegionWithManyTimesTheArcLimit() {
     // The search visits all 39,600 arcs of a grid.
     int side = 100;
+    TestGraph graph = createZeroWeightGrid(side);
+    assertThat(createCells(graph, 40, NO_HUBS, 0, 0).traceSteps(side * side - 1, 1000))
+        .isEqualTo(new SequentialPaths(graph, 0).listSteps(side * side - 1));
+  }
+
+  private static TestGraph createZeroWeightGrid(int side) {
     LongStream.Builder triples = LongStream.builder();
     for (int vertex = 0; vertex < side * side; vertex++) {
       if (vertex % side + 1 < side) {
@@ -257,9 +274,7 @@ class PathTracerTest {
         triples.add(vertex).add(vertex + side).add(0);
       }
     }
-    TestGraph graph = TestGraph.fromTriples(false, triples.build().toArray());
-    assertThat(createCells(graph, 40, NO_HUBS, 0, 0).traceSteps(side * side - 1, 1000))
-        .isEqualTo(new SequentialPaths(graph, 0).listSteps(side * side - 1));
+    return TestGraph.fromTriples(false, triples.build().toArray());
   }
 
   @Test

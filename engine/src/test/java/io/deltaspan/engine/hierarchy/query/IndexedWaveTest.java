@@ -10,6 +10,7 @@ import static io.deltaspan.engine.hierarchy.IndexedJobs.buildIndex;
 import static io.deltaspan.format.WeightFormat.OVERFLOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
@@ -18,6 +19,7 @@ import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.IndexedJobs;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
@@ -130,22 +132,54 @@ class IndexedWaveTest {
     assertThat(detectedCount).isGreaterThan(500);
   }
 
-  @Test
-  void narrowsWaveToMemoryBudget() {
+  /** Returns a function that runs the first wave of 500 sources within a memory budget. */
+  private static LongFunction<List<SourceTotals>> createWaveRunner() {
     SplittableRandom random = new SplittableRandom(4);
     TestGraph graph = createGrid(30, false, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 8, NO_HUBS, 0);
     IndexedJobs jobs = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES);
     IndexSummary summary = IndexSummary.load(jobs.index(), snapshot.layout().countCells());
     long[] sources = findAddresses(snapshot, graph.drawVertexIds(500, random));
-    LongFunction<List<SourceTotals>> runWave =
-        budgetBytes ->
-            jobs.runTasks(
-                    WavePlan.create(snapshot.layout(), summary, sources, 1, budgetBytes),
-                    1,
-                    0,
-                    new MemoryArtifact())
-                .sources();
+    return budgetBytes ->
+        jobs.runTasks(
+                WavePlan.create(snapshot.layout(), summary, sources, 1, budgetBytes),
+                1,
+                0,
+                new MemoryArtifact())
+            .sources();
+  }
+
+  /** A wave that runs beyond its budget can exhaust the heap. */
+  @Test
+  @ExpectedFailure("the refusal")
+  void refusesWaveWhoseFirstSourceExceedsMemoryBudget() {
+    LongFunction<List<SourceTotals>> runWave = createWaveRunner();
+    assertThat(runWave.apply(1 << 14)).isNotEmpty();
+    assertThat(catchThrowable(() -> runWave.apply(1000)))
+        .as("the refusal")
+        .isNotNull()
+        .hasMessageContaining("memory budget");
+  }
+
+  /** A wave holds the upward searches of all its sources, which become its part. */
+  @Test
+  @ExpectedFailure("bytes of the wave")
+  void narrowsWaveWhoseUpwardSearchesExceedMemoryBudget() {
+    SplittableRandom random = new SplittableRandom(4);
+    TestGraph graph = createGrid(100, false, random);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, NO_HUBS, 0);
+    IndexedJobs jobs = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES);
+    IndexSummary summary = IndexSummary.load(jobs.index(), 1);
+    long[] sources = findAddresses(snapshot, graph.drawVertexIds(1024, random));
+    int budgetBytes = 1 << 17;
+    MemoryArtifact wave = new MemoryArtifact();
+    jobs.runTasks(WavePlan.create(snapshot.layout(), summary, sources, 1, budgetBytes), 1, 0, wave);
+    assertThat(wave.readPart(0).length).as("bytes of the wave").isLessThan(budgetBytes);
+  }
+
+  @Test
+  void narrowsWaveToMemoryBudget() {
+    LongFunction<List<SourceTotals>> runWave = createWaveRunner();
     List<SourceTotals> narrowWave = runWave.apply(1 << 14);
     assertThat(narrowWave).hasSizeBetween(1, 499);
     assertThat(runWave.apply(1 << 30))

@@ -1,0 +1,156 @@
+package io.deltaspan.control;
+
+import static io.deltaspan.control.TestCluster.TIMINGS;
+import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.TestRequests.createIndexBuild;
+import static io.deltaspan.control.TestRequests.createLoad;
+import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.control.TestRequests.withPriority;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Priority;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.testing.ExpectedFailure;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An accepted job gets its turn, shows why it waits, and ends. */
+class JobProgressTest {
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
+  private TestCluster cluster;
+  private ControlPlane control;
+  private SnapshotRecord snapshot;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    control = cluster.getControlPlane();
+    snapshot = cluster.loadSnapshot("roads");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  /** Each attempt makes progress before its fault, and the faults then end. */
+  @Test
+  @ExpectedFailure("state after the faults")
+  void completesAStageThatIsLongerThanTheTimeBetweenFaults() {
+    AtomicInteger faultCount = new AtomicInteger();
+    cluster.setHook(
+        (_, _, _) -> {
+          if (faultCount.incrementAndGet() <= MAX_ATTEMPT_COUNT) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "a participant restarted");
+          }
+        });
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
+    assertThat(faultCount).hasValueGreaterThanOrEqualTo(MAX_ATTEMPT_COUNT);
+    assertThat(job.state()).as("state after the faults").isEqualTo(JobState.COMPLETE);
+  }
+
+  @Test
+  @ExpectedFailure("state after the last attempt")
+  void boundsTheAttemptsThatFailBeforeTheStageOpens() {
+    AtomicInteger failureCount = new AtomicInteger();
+    cluster.setHook(
+        new FakeStepDriver.Hook() {
+          @Override
+          public void interceptStep(StepAssignment step, int rank, BooleanSupplier isAborted) {}
+
+          @Override
+          public void interceptPlanning() {
+            failureCount.incrementAndGet();
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the input is unreadable");
+          }
+        });
+    String jobId = control.submitJob(createQuery("ana", snapshot, 1)).jobId();
+    waitUntil(
+        "the job has ended or exceeded the bound",
+        () -> failureCount.get() > MAX_ATTEMPT_COUNT || control.getJob(jobId).state().isTerminal());
+    assertThat(control.getJob(jobId).state())
+        .as("state after the last attempt")
+        .isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  @ExpectedFailure("users of the first collective stages")
+  void givesALargeJobItsTurnBesideSmallJobsOfItsUser() {
+    CompletableFuture<Boolean> submitted = new CompletableFuture<>();
+    List<String> users = new CopyOnWriteArrayList<>();
+    cluster.setHook(
+        (assignment, _, _) -> {
+          JobRequest request = assignment.job().request();
+          if (!request.interactive()) {
+            submitted.join();
+            users.add(request.user());
+            for (int count = 0; count < 2; count++) {
+              cluster.runJob(createQuery("ana", snapshot, 1, true, 0, 0));
+            }
+          }
+        });
+    List<JobRecord> jobs =
+        Stream.of("bo", "cy", "ana")
+            .map(user -> control.submitJob(createQuery(user, snapshot, 3)))
+            .toList();
+    submitted.complete(true);
+    jobs.forEach(cluster::awaitJob);
+    assertThat(users.subList(0, 4)).as("users of the first collective stages").contains("ana");
+  }
+
+  @Test
+  @ExpectedFailure("state of the urgent job")
+  void runsAnUrgentJobBeforeAnUnrelatedLoadOfLowPriority() {
+    JobRequest request = createQuery("bo", loadWithQueuedIndex(), 1);
+    String jobId = control.submitJob(withPriority(request, Priority.HIGH)).jobId();
+    assertThat(control.awaitJob(jobId, Duration.ofSeconds(3)).state())
+        .as("state of the urgent job")
+        .isNotEqualTo(JobState.QUEUED);
+  }
+
+  @Test
+  @ExpectedFailure("progress of the queued job")
+  void showsWhyAJobWaitsBeforeItsFirstStage() {
+    JobRequest request = createQuery("bo", loadWithQueuedIndex(), 1);
+    String jobId = control.submitJob(withPriority(request, Priority.LOW)).jobId();
+    assertThat(control.awaitJob(jobId, Duration.ofSeconds(1)).state()).isEqualTo(JobState.QUEUED);
+    JobRecord.Progress progress = control.getJobStatus(jobId).progress();
+    assertThat(progress).as("progress of the queued job").isNotNull();
+    assertThat(progress.phase()).startsWith(JobRecord.Progress.WAITING_PREFIX);
+  }
+
+  /** Returns a snapshot whose index build waits for another load, which never ends. */
+  private SnapshotRecord loadWithQueuedIndex() {
+    StepGate first = new StepGate(_ -> true);
+    cluster.setHook(first);
+    JobRequest build = withPriority(createIndexBuild(), Priority.LOW);
+    JobRecord load = control.submitJob(withPriority(createLoad("small", build), Priority.LOW));
+    first.waitUntilHeld(1);
+    control.submitJob(withPriority(createLoad("large", null), Priority.LOW));
+    StepGate second = new StepGate(step -> step.job().request().kind() == JobKind.LOAD);
+    cluster.setHook(second);
+    first.openGate();
+    second.waitUntilHeld(1);
+    assertThat(cluster.awaitJob(load).state()).isEqualTo(JobState.COMPLETE);
+    assertThat(control.getSnapshot("small").index()).isNull();
+    return control.getSnapshot("small");
+  }
+}

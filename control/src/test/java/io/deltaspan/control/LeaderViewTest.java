@@ -1,0 +1,147 @@
+package io.deltaspan.control;
+
+import static io.deltaspan.control.TestCluster.TIMINGS;
+import static io.deltaspan.control.TestCluster.getAddress;
+import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.TestRequests.createQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.testing.ExpectedFailure;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the leader and the nodes know of each other when probes are late or the leader changes. */
+class LeaderViewTest {
+  private static final String PROBE = "control.probe";
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void reportsOneLateNodeButNotALateCluster() {
+    cluster = TestCluster.start(directory, 5, 1, TIMINGS);
+    Duration delay = Duration.ofMillis(200);
+    // Twelve late probes in a row make a node slow.
+    delayProbes(delay, 5 * 20, _ -> true, cluster.network::setDeliveryHook);
+    assertThat(listSlowAddresses()).isEmpty();
+    String address = getAddress((cluster.getLeaderIndex() + 1) % 5);
+    delayProbes(delay, 1, address::equals, cluster.network::setDeliveryHook);
+    waitUntil("the late node is slow", () -> listSlowAddresses().contains(address));
+  }
+
+  /** The node answers every other request at once. */
+  @Test
+  @ExpectedFailure("states of the nodes")
+  void keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued() {
+    cluster = TestCluster.start(directory, 3, 1, TIMINGS);
+    int leader = cluster.getLeaderIndex();
+    ControlPlane control = cluster.getNode(leader).control().getControlPlane();
+    String address = getAddress((leader + 1) % 3);
+    delayProbes(TestCluster.TIMEOUT, 1, address::equals, cluster.network::setDeliveryHook);
+    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos() / 2;
+    waitUntil(
+        "the probes have been late for many timeouts",
+        () -> {
+          assertThat(control.getClusterView().nodes())
+              .extracting(NodeRecord::state)
+              .as("states of the nodes")
+              .doesNotContain(NodeRecord.State.DOWN);
+          return System.nanoTime() - deadlineNanos > 0;
+        });
+  }
+
+  @Test
+  @ExpectedFailure("state after the bound")
+  void keepsTheWaitingTimeOfAJobUnderANewLeader() {
+    Duration bound = Duration.ofHours(3);
+    AtomicLong offsetNanos = new AtomicLong();
+    ControlTimings timings =
+        new ControlTimings(
+            TIMINGS.probeInterval(),
+            TIMINGS.probeTimeout(),
+            TIMINGS.replacementDelay(),
+            TIMINGS.callTimeout(),
+            bound,
+            TIMINGS.stallTimeout(),
+            TIMINGS.maxRetryDelay(),
+            TIMINGS.exclusionDuration(),
+            TIMINGS.inventoryInterval(),
+            () -> System.nanoTime() + offsetNanos.get());
+    cluster = TestCluster.start(directory, 2, 0, timings);
+    SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+    StepGate gate = new StepGate(_ -> true);
+    cluster.setHook(gate);
+    long memoryBytes = 2 * TestCluster.NODE_MEMORY_BYTES;
+    String jobId =
+        cluster
+            .getControlPlane()
+            .submitJob(createQuery("ana", snapshot, 1, memoryBytes, 0))
+            .jobId();
+    gate.waitUntilHeld(2);
+    cluster.killNode(1);
+    waitUntil("the job is blocked", () -> isBlockedOrFinished(jobId));
+    offsetNanos.addAndGet(bound.toNanos() * 2 / 3);
+    cluster.killNode(0);
+    cluster.startNode(0);
+    waitUntil("the job is blocked again", () -> isBlockedOrFinished(jobId));
+    offsetNanos.addAndGet(bound.toNanos() * 2 / 3);
+    JobState state = cluster.getControlPlane().awaitJob(jobId, Duration.ofSeconds(2)).state();
+
+    offsetNanos.addAndGet(bound.toNanos());
+    assertThat(cluster.getControlPlane().awaitJob(jobId, TestCluster.TIMEOUT).state())
+        .isEqualTo(JobState.FAILED);
+    assertThat(state).as("state after the bound").isEqualTo(JobState.FAILED);
+  }
+
+  private boolean isBlockedOrFinished(String jobId) {
+    JobStatus status = cluster.getControlPlane().getJobStatus(jobId);
+    return status.state().isTerminal()
+        || (status.progress() != null
+            && status.progress().phase().startsWith(JobRecord.Progress.WAITING_PREFIX));
+  }
+
+  private List<String> listSlowAddresses() {
+    return cluster.getControlPlane().getClusterView().faults().values().stream()
+        .filter(fault -> fault.kind() == NodeFault.Kind.SLOW_NODE)
+        .map(NodeFault::address)
+        .toList();
+  }
+
+  /** Delays all further probes of the selected addresses, and waits for {@code probeCount}. */
+  private static void delayProbes(
+      Duration delay,
+      int probeCount,
+      Predicate<String> addressFilter,
+      Consumer<BiConsumer<String, String>> hookSetter) {
+    AtomicInteger seenCount = new AtomicInteger();
+    hookSetter.accept(
+        (destination, method) -> {
+          if (method.equals(PROBE) && addressFilter.test(destination)) {
+            seenCount.incrementAndGet();
+            LockSupport.parkNanos(delay.toNanos());
+          }
+        });
+    waitUntil(probeCount + " probes were sent", () -> seenCount.get() >= probeCount);
+  }
+}
