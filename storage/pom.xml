@@ -14,5 +14,11 @@
       <artifactId>deltaspan-transport</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

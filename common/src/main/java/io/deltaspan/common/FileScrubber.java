@@ -46,6 +46,7 @@ public abstract class FileScrubber {
 
   private boolean checkFile() {
     try {
+      PageCache.evictFile(file);
       return isIntact(file);
     } catch (IOException | DeltaspanException _) {
       return false;

@@ -63,6 +63,7 @@ public final class NodeServer implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration SCRUB_READ_TIMEOUT = Duration.ofSeconds(10);
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
@@ -101,7 +102,8 @@ public final class NodeServer implements AutoCloseable {
     ClusterCredentials credentials = readCredentials(config.credentialsFile());
     NettyEndpoint endpoint = startEndpoint(config, credentials);
     BlobStore store = new BlobStore(directory.resolve("blobs"));
-    closeOnShutdown(new Scrubber(store, SCRUB_INTERVAL));
+    closeOnShutdown(
+        new Scrubber(store, SCRUB_INTERVAL, SCRUB_READ_TIMEOUT, endpoint::getTimeoutScale));
     NodeMetrics metrics = new NodeMetrics(store);
     BlobClient blobs = new BlobClient(endpoint, store);
     MemoryPool memory = new MemoryPool(config.memoryBytes(), "tasks and reads");

@@ -9,9 +9,17 @@ import io.deltaspan.transport.rpc.HedgedCaller;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /** Reads and writes blobs on any node, and serves this node's store to the others. */
 public final class BlobClient {
@@ -35,21 +43,31 @@ public final class BlobClient {
           "blob.read", RpcMethod.Codec.forJson(ReadRequest.class), RpcMethod.Codec.BYTES);
   private static final RpcMethod<byte[], byte[]> WRITE = RpcMethod.forBytes("blob.write");
   static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RANGE_READ_DELAY = Duration.ofMillis(50);
+  private static final Duration BLOB_READ_DELAY = Duration.ofMillis(150);
+  private static final int MAX_LOCAL_READ_COUNT = 256;
 
   private final RpcEndpoint endpoint;
   private final BlobStore store;
   private final HedgedCaller writes;
   private final HedgedCaller rangeReads;
   private final HedgedCaller blobReads;
+  private final Executor localReads =
+      new ThreadPoolExecutor(
+          0,
+          MAX_LOCAL_READ_COUNT,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("blob-read").factory());
 
   public BlobClient(RpcEndpoint endpoint, BlobStore store) {
     this.endpoint = endpoint;
     this.store = store;
     writes = new HedgedCaller(endpoint, Duration.ofMillis(300));
-    rangeReads = new HedgedCaller(endpoint, Duration.ofMillis(50));
-    blobReads = new HedgedCaller(endpoint, Duration.ofMillis(150));
-    endpoint.registerDiskHandler(
-        READ, request -> store.readRange(request.id(), request.offset(), request.length()));
+    rangeReads = new HedgedCaller(endpoint, RANGE_READ_DELAY);
+    blobReads = new HedgedCaller(endpoint, BLOB_READ_DELAY);
+    endpoint.registerDiskHandler(READ, this::readLocalRange);
     endpoint.registerDiskHandler(
         WRITE,
         bytes -> {
@@ -86,26 +104,53 @@ public final class BlobClient {
   }
 
   /**
-   * Reads from the local copy, or else with a hedged call to {@code holders}. Fails with {@code
-   * DATA_LOST} if all lack it, and {@code UNAVAILABLE} if some did not answer.
+   * Reads from the local copy, or if that is absent, late or fails, with a hedged call to {@code
+   * holders}. Fails with {@code DATA_LOST} if all lack it, and {@code UNAVAILABLE} if some did not
+   * answer.
    */
   public byte[] readRange(BlobId id, int offset, int length, List<StorageNode> holders) {
-    List<DeltaspanException> failures = new ArrayList<>();
-    try {
-      if (store.containsBlob(id)) {
-        return store.readRange(id, offset, length);
-      }
-    } catch (DeltaspanException failure) {
-      failures.add(failure);
+    return readRange(id, offset, length, () -> holders);
+  }
+
+  /** The same, for {@code holders} that are looked up only when they are needed. */
+  public byte[] readRange(BlobId id, int offset, int length, Supplier<List<StorageNode>> holders) {
+    ReadRequest request = new ReadRequest(id, offset, length);
+    boolean isWhole = length == Integer.MAX_VALUE;
+    Supplier<CompletableFuture<byte[]>> readRemote =
+        () ->
+            (isWhole ? blobReads : rangeReads)
+                .callAny(
+                    holders.get().stream().map(StorageNode::address).toList(),
+                    READ,
+                    request,
+                    TIMEOUT);
+    CompletableFuture<byte[]> local = store.containsBlob(id) ? startLocalRead(request) : null;
+    Duration delay = isWhole ? BLOB_READ_DELAY : RANGE_READ_DELAY;
+    if (local != null && awaitSuccess(local, delay.multipliedBy(endpoint.getTimeoutScale()))) {
+      return local.join();
     }
-    List<String> addresses = holders.stream().map(StorageNode::address).toList();
-    try {
-      return Futures.awaitResult(
-          (length == Integer.MAX_VALUE ? blobReads : rangeReads)
-              .callAny(addresses, READ, new ReadRequest(id, offset, length), TIMEOUT));
-    } catch (DeltaspanException failure) {
-      failures.add(failure);
+    // A lookup of the holders may wait for a leader, and must not hold up a late local read.
+    List<CompletableFuture<byte[]>> reads =
+        local == null
+            ? List.of(readRemote.get())
+            : List.of(
+                local.orTimeout(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS),
+                CompletableFuture.completedFuture(true)
+                    .thenComposeAsync(_ -> readRemote.get(), Thread::startVirtualThread));
+    CompletableFuture<byte[]> content = new CompletableFuture<>();
+    CompletableFuture<?> allReads =
+        CompletableFuture.allOf(
+            reads.stream()
+                .map(read -> read.thenAccept(content::complete))
+                .toArray(CompletableFuture<?>[]::new));
+    Futures.awaitResult(CompletableFuture.anyOf(content, allReads).handle((_, _) -> true));
+    if (content.isDone()) {
+      return content.join();
     }
+    List<DeltaspanException> failures =
+        reads.stream()
+            .map(read -> DeltaspanException.from(read.handle((_, failure) -> failure).join()))
+            .toList();
     throw new DeltaspanException(
         failures.stream()
             .map(DeltaspanException::getCode)
@@ -117,6 +162,38 @@ public final class BlobClient {
                 id.partIndex(),
                 id.artifactId(),
                 failures.stream().map(DeltaspanException::getMessage).toList()));
+  }
+
+  /** The caller's thread must not touch the disk: a read that hangs cannot be interrupted. */
+  private CompletableFuture<byte[]> startLocalRead(ReadRequest request) {
+    try {
+      return CompletableFuture.supplyAsync(() -> readLocalRange(request), localReads);
+    } catch (RejectedExecutionException _) {
+      return CompletableFuture.failedFuture(
+          new DeltaspanException(
+              ErrorCode.UNAVAILABLE, MAX_LOCAL_READ_COUNT + " reads wait for the local disk"));
+    }
+  }
+
+  private byte[] readLocalRange(ReadRequest request) {
+    return store.readRange(request.id(), request.offset(), request.length());
+  }
+
+  private static boolean awaitSuccess(Future<?> read, Duration timeout) {
+    try {
+      read.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof Error error) {
+        throw error;
+      }
+      return false;
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw DeltaspanException.from(interruption);
+    }
   }
 
   /** Makes a durable, verified local copy of a blob from {@code sources}, unless there is one. */

@@ -1,14 +1,17 @@
 package io.deltaspan.storage;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DiskSpace;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PageCache;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,17 +36,31 @@ public final class BlobStore {
       Pattern.compile("(\\d{1,18})-(\\d{1,9})\\.blob(\\.damaged)?");
   private static final String DAMAGED_SUFFIX = ".damaged";
 
+  /** A disk with fewer free inodes counts as full; the rest is left for the Raft log. */
+  private static final int MIN_FREE_INODE_COUNT = 128;
+
+  /** A heartbeat reports the free space, and must not be late because the disk is. */
+  private static final Duration SPACE_TIMEOUT = Duration.ofMillis(50);
+
   private final Path directory;
+  private final DiskSpace space;
   private final DiskMonitor diskMonitor;
   private final BlobIndex blobs = new BlobIndex();
 
-  /** Copies that left the listing because of I/O errors, and return if the disk recovers. */
+  /**
+   * Copies that left the listing after an I/O error or whose files have returned, until verified.
+   */
   private final BlobIndex unreadableBlobs = new BlobIndex();
 
   /** Other copies that left the listing, and whose files are deleted with their artifact. */
   private final BlobIndex damagedBlobs = new BlobIndex();
 
   private final AtomicLong lossCount = new AtomicLong();
+
+  /** Counts the changes of the listing that are no loss, no write and no deletion. */
+  private final AtomicLong changeCount = new AtomicLong();
+
+  private volatile boolean hung;
 
   /** The writes in progress. A second write of a blob waits for the first. */
   private final Map<BlobId, CompletableFuture<Void>> pendingWrites = new ConcurrentHashMap<>();
@@ -62,6 +79,7 @@ public final class BlobStore {
     } catch (IOException failure) {
       throw describeFailure("open", failure);
     }
+    space = new DiskSpace(directory, SPACE_TIMEOUT);
   }
 
   /**
@@ -70,6 +88,9 @@ public final class BlobStore {
    * UNAVAILABLE}.
    */
   public void writeBlob(BlobId id, byte[] content) {
+    if (hung) {
+      throw describeFailure("write " + id + " to", new IOException("a read of the disk hangs"));
+    }
     CompletableFuture<Void> write = new CompletableFuture<>();
     CompletableFuture<Void> previous = pendingWrites.put(id, write);
     try {
@@ -92,10 +113,14 @@ public final class BlobStore {
     }
   }
 
-  /** Returns the whole content, if this node has a listed copy that is intact and readable. */
+  /** Returns the whole content, if this node has a listed copy that is intact on the device. */
   Optional<byte[]> findContent(BlobId id) {
+    if (!containsBlob(id)) {
+      return Optional.empty();
+    }
     try {
-      return containsBlob(id) ? Optional.of(readRange(id, 0, Integer.MAX_VALUE)) : Optional.empty();
+      evictBlob(id);
+      return Optional.of(readRange(id, 0, Integer.MAX_VALUE));
     } catch (DeltaspanException _) {
       return Optional.empty();
     }
@@ -128,6 +153,7 @@ public final class BlobStore {
       return BlobFile.readRange(file, id, offset, length);
     } catch (IOException failure) {
       if (!(failure instanceof BlobFile.DamagedException) && !Files.notExists(file)) {
+        markUnreadable(id, failure.toString());
         throw describeFailure("read " + id + " from", failure);
       }
       if (blobs.removeBlob(id) || unreadableBlobs.removeBlob(id)) {
@@ -140,8 +166,22 @@ public final class BlobStore {
     }
   }
 
-  /** Removes a copy from the listing after repeated I/O errors. Its file stays unchanged. */
-  void markUnreadable(BlobId id, String reason) {
+  /** Makes the next read of the copy go to the device. */
+  void evictBlob(BlobId id) {
+    PageCache.evictFile(resolveFile(id, ""));
+  }
+
+  /** While reads hang, the listing is empty and writes fail. */
+  synchronized void setHung(boolean isHung) {
+    if (hung != isHung) {
+      hung = isHung;
+      changeCount.incrementAndGet();
+      LOG.warn("a read of {} {}", directory, isHung ? "hangs; no copy there counts" : "has ended");
+    }
+  }
+
+  /** Removes a copy from the listing after an I/O error. Its file stays unchanged. */
+  private void markUnreadable(BlobId id, String reason) {
     if (blobs.removeBlob(id)) {
       unreadableBlobs.addBlob(id);
       LOG.warn("the copy of {} is unreadable: {}", id, reason);
@@ -151,8 +191,18 @@ public final class BlobStore {
 
   /** Returns an unreadable copy to the listing, after all its content was verified. */
   void markReadable(BlobId id) {
+    if (!unreadableBlobs.containsBlob(id)) {
+      return;
+    }
+    try {
+      // Another program may have written the file.
+      DurableFiles.syncFile(resolveFile(id, ""));
+    } catch (IOException failure) {
+      throw describeFailure("sync " + id + " to", failure);
+    }
     if (unreadableBlobs.removeBlob(id)) {
       blobs.addBlob(id);
+      changeCount.incrementAndGet();
     }
   }
 
@@ -161,13 +211,16 @@ public final class BlobStore {
     return List.of(blobs.iterateBlobs(), unreadableBlobs.iterateBlobs());
   }
 
-  /** Removes from the listing the copies whose files have been deleted by another program. */
+  /**
+   * Removes from the listing the copies whose files have been deleted by another program, and has
+   * the scrubber verify files that have returned. Creates a deleted directory again.
+   */
   void findDeletedFiles() {
     BlobIndex files = new BlobIndex();
     try {
       scanDirectory(files, new BlobIndex());
     } catch (NoSuchFileException _) {
-      LOG.debug("{} does not exist", directory);
+      restoreDirectory();
     } catch (IOException failure) {
       throw describeFailure("list", failure);
     }
@@ -181,15 +234,31 @@ public final class BlobStore {
       LOG.warn("lost {} copies: their files were deleted from {}", deletedCount, directory);
       lossCount.addAndGet(deletedCount);
     }
+    for (BlobId id : files.iterateBlobs()) {
+      if (!pendingWrites.containsKey(id)
+          && !blobs.containsBlob(id)
+          && Files.exists(resolveFile(id, ""))) {
+        unreadableBlobs.addBlob(id);
+      }
+    }
+  }
+
+  private void restoreDirectory() {
+    try {
+      DurableFiles.createDirectories(directory);
+      LOG.warn("{} was missing, and has been created again", directory);
+    } catch (IOException failure) {
+      LOG.debug("cannot create {}", directory, failure);
+    }
   }
 
   public boolean containsBlob(BlobId id) {
-    return blobs.containsBlob(id);
+    return !hung && blobs.containsBlob(id);
   }
 
   /** Streams the listed copies of the artifacts from {@code firstId} on, lazily and by id. */
   public Stream<StoredParts> streamArtifacts(long firstId) {
-    return blobs.streamArtifacts(firstId);
+    return hung ? Stream.empty() : blobs.streamArtifacts(firstId);
   }
 
   public List<BlobId> listBlobs() {
@@ -201,6 +270,16 @@ public final class BlobStore {
    */
   public long getLossCount() {
     return lossCount.get();
+  }
+
+  /** Changes whenever the listing does, except by a write or a deletion. */
+  public long getListingVersion() {
+    return lossCount.get() + changeCount.get();
+  }
+
+  /** Counts the signs of a disk fault: lost copies and failed writes. */
+  long countFaults() {
+    return lossCount.get() + diskMonitor.getFailureCount();
   }
 
   public void deleteBlob(BlobId id) {
@@ -228,13 +307,15 @@ public final class BlobStore {
     return diskMonitor;
   }
 
+  /** Returns the space for new blobs, each of which also takes an inode. Does not hang. */
   public long getFreeBytes() {
-    return directory.toFile().getUsableSpace();
+    DiskSpace.Sample sample = space.measureSpace();
+    return sample.freeInodeCount() < MIN_FREE_INODE_COUNT ? 0 : sample.freeBytes();
   }
 
   /** Returns the size of the file system that holds the store. */
   public long getDiskBytes() {
-    return directory.toFile().getTotalSpace();
+    return space.measureSpace().totalBytes();
   }
 
   /** Adds each blob file to one of the indexes, and returns the files of unfinished writes. */

@@ -39,6 +39,7 @@ public final class DiskMonitor {
   private long writeCount;
   private long writtenBytes;
   private long maxDelayNanos;
+  private long failureCount;
   private volatile Runnable writeHook =
       InjectedDiskDelay.fromFile(System.getProperty(DELAY_PROPERTY));
 
@@ -74,6 +75,7 @@ public final class DiskMonitor {
 
   private synchronized void recordEnd(PendingWrite write, boolean succeeded) {
     pendingWrites.remove(write);
+    failureCount += succeeded ? 0 : 1;
     maxDelayNanos = Math.max(maxDelayNanos, succeeded ? measureDelay(write) : Long.MAX_VALUE);
     if (succeeded && write.sizeBytes() > 0) {
       writeCount++;
@@ -90,7 +92,7 @@ public final class DiskMonitor {
         durable ? TEST_BYTES : 0,
         () -> {
           if (Files.notExists(directory)) {
-            // The next blob write creates it again.
+            // The next blob write or listing creates it again.
             return;
           }
           Path file = Files.createTempFile(directory, null, DurableFiles.TEMPORARY_SUFFIX);
@@ -116,6 +118,10 @@ public final class DiskMonitor {
             .reduce(maxDelayNanos, Math::max);
     maxDelayNanos = 0;
     return delayNanos;
+  }
+
+  synchronized long getFailureCount() {
+    return failureCount;
   }
 
   public synchronized boolean hasPendingWrite() {

@@ -1,24 +1,34 @@
 package io.deltaspan.storage;
 
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.StallDetector;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rereads every local blob at a limited rate, so that damage is found before a read needs it. A bad
- * sector or a failed disk shows as an I/O error rather than as a wrong checksum. Such an error can
- * be transient, so a copy counts as lost only when it fails in two consecutive passes.
- *
- * <p>A pass can take hours, so deleted files are found separately, by listing the directory.
+ * Rereads every local blob from the device, so that damage is found before a read needs it. One
+ * thread reads, one lists the directory to find deleted files sooner than a pass would, and one
+ * notices a read that hangs.
  */
 public final class Scrubber implements AutoCloseable {
+  private interface Round {
+    void run() throws InterruptedException;
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final int RANGE_BYTES = 1 << 20;
-  private static final long BYTES_PER_SECOND = 4 << 20;
 
+  /** The pause after a read, as a multiple of the time that it took. */
+  private static final int PAUSE_FACTOR = 9;
+
+  /** Limits that pause, so that a busy disk is still scrubbed. */
+  private static final Duration MAX_PAUSE = Duration.ofMillis(250);
+
+  private static final int POLLS_PER_INTERVAL = 10;
   private static final Duration MIN_LISTING_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAX_LISTING_INTERVAL = Duration.ofMinutes(1);
 
@@ -26,88 +36,111 @@ public final class Scrubber implements AutoCloseable {
   private static final int LISTING_INTERVAL_FACTOR = 50;
 
   private final BlobStore store;
-  private final Thread thread;
+  private final Duration passInterval;
+  private final Duration readTimeout;
+  private final IntSupplier timeoutScale;
+  private final StallDetector stalls = new StallDetector();
+  private final List<Thread> threads;
+  private long seenFaultCount;
+  private long listingNanos;
 
-  /** The copies that had an I/O error in the latest completed pass. */
-  private BlobIndex failedIds = new BlobIndex();
-
-  private long nextListingNanos = System.nanoTime() + MIN_LISTING_INTERVAL.toNanos();
-
-  /** Starts passes over {@code store}, each {@code passInterval} after the end of the last. */
-  public Scrubber(BlobStore store, Duration passInterval) {
+  /**
+   * Starts passes over {@code store}.
+   *
+   * @param passInterval the time between two passes; a tenth of it after a sign of a disk fault
+   * @param readTimeout after this time in one read, no copy counts until the read ends
+   * @param timeoutScale multiplies both and the pauses, since many nodes may share one disk
+   */
+  public Scrubber(
+      BlobStore store, Duration passInterval, Duration readTimeout, IntSupplier timeoutScale) {
     this.store = store;
-    thread = Thread.ofPlatform().name("scrubber").daemon().start(() -> runPasses(passInterval));
+    this.passInterval = passInterval;
+    this.readTimeout = readTimeout;
+    this.timeoutScale = timeoutScale;
+    threads =
+        List.of(
+            startLoop("scrubber", this::runPass),
+            startLoop("scrubber-listing", this::listFiles),
+            startLoop("scrubber-watchdog", this::checkProgress));
   }
 
-  private void runPasses(Duration passInterval) {
-    try {
-      while (true) {
-        try {
-          sleepAndList(passInterval);
-          runPass();
-        } catch (OutOfMemoryError _) {
-          // A job has exhausted the heap; the next pass starts again.
-        }
-      }
-    } catch (InterruptedException _) {
-      LOG.debug("scrubber stopped");
-    }
+  private static Thread startLoop(String name, Round round) {
+    Runnable loop =
+        () -> {
+          try {
+            while (true) {
+              try {
+                round.run();
+              } catch (OutOfMemoryError _) {
+                // A job has exhausted the heap; the next round starts again.
+              }
+            }
+          } catch (InterruptedException _) {
+            LOG.debug("{} stopped", name);
+          }
+        };
+    return Thread.ofPlatform().name(name).daemon().start(loop);
   }
 
   private void runPass() throws InterruptedException {
-    BlobIndex newFailedIds = new BlobIndex();
+    int pollCount = 0;
+    do {
+      Thread.sleep(passInterval.dividedBy(POLLS_PER_INTERVAL));
+    } while (++pollCount < POLLS_PER_INTERVAL * timeoutScale.getAsInt()
+        && store.countFaults() == seenFaultCount);
+    seenFaultCount = store.countFaults();
     for (Iterable<BlobId> ids : store.listBlobsToScrub()) {
       for (BlobId id : ids) {
         try {
           verifyBlob(id);
           store.markReadable(id);
-        } catch (DeltaspanException failure) {
-          LOG.debug("cannot scrub {}", id, failure);
-          if (failure.getCode() == ErrorCode.UNAVAILABLE) {
-            newFailedIds.addBlob(id);
-            if (failedIds.containsBlob(id)) {
-              store.markUnreadable(id, failure.getMessage());
-            }
-          }
-        } catch (OutOfMemoryError failure) {
+        } catch (DeltaspanException | OutOfMemoryError failure) {
           LOG.debug("cannot scrub {}", id, failure);
         }
       }
     }
-    failedIds = newFailedIds;
   }
 
+  /** No pause follows a failure, so all copies on a dead device are unlisted together. */
   private void verifyBlob(BlobId id) throws InterruptedException {
     for (int offset = 0, length = RANGE_BYTES; length == RANGE_BYTES; offset += length) {
-      length = store.readRange(id, offset, RANGE_BYTES).length;
-      sleepAndList(Duration.ofMillis(1 + length * 1000L / BYTES_PER_SECOND));
+      long startNanos = System.nanoTime();
+      try (var _ = stalls.startOperation()) {
+        if (offset == 0) {
+          store.evictBlob(id);
+        }
+        length = store.readRange(id, offset, RANGE_BYTES).length;
+      }
+      long pauseNanos = PAUSE_FACTOR * (System.nanoTime() - startNanos);
+      TimeUnit.NANOSECONDS.sleep(
+          Math.min(pauseNanos, MAX_PAUSE.toNanos()) * timeoutScale.getAsInt());
     }
   }
 
-  /** Sleeps for {@code duration}, and meanwhile looks for deleted files whenever that is due. */
-  private void sleepAndList(Duration duration) throws InterruptedException {
-    long endNanos = System.nanoTime() + duration.toNanos();
-    while (nextListingNanos - endNanos < 0) {
-      TimeUnit.NANOSECONDS.sleep(nextListingNanos - System.nanoTime());
-      long startNanos = System.nanoTime();
-      try {
-        store.findDeletedFiles();
-      } catch (DeltaspanException failure) {
-        LOG.debug("cannot look for deleted files", failure);
-      }
-      long elapsedNanos = System.nanoTime() - startNanos;
-      nextListingNanos =
-          System.nanoTime()
-              + Math.clamp(
-                  LISTING_INTERVAL_FACTOR * elapsedNanos,
-                  MIN_LISTING_INTERVAL.toNanos(),
-                  MAX_LISTING_INTERVAL.toNanos());
+  private void listFiles() throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(
+        Math.clamp(
+            LISTING_INTERVAL_FACTOR * listingNanos,
+            MIN_LISTING_INTERVAL.toNanos(),
+            MAX_LISTING_INTERVAL.toNanos()));
+    long startNanos = System.nanoTime();
+    try {
+      store.findDeletedFiles();
+    } catch (DeltaspanException failure) {
+      LOG.debug("cannot look for deleted files", failure);
     }
-    TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
+    listingNanos = System.nanoTime() - startNanos;
+  }
+
+  private void checkProgress() throws InterruptedException {
+    Duration pollInterval = readTimeout.dividedBy(POLLS_PER_INTERVAL);
+    Thread.sleep(pollInterval);
+    Duration stall = stalls.measureStall(pollInterval);
+    store.setHung(stall.compareTo(readTimeout.multipliedBy(timeoutScale.getAsInt())) > 0);
   }
 
   @Override
   public void close() {
-    thread.interrupt();
+    threads.forEach(Thread::interrupt);
   }
 }

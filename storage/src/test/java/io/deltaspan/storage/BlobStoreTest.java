@@ -77,7 +77,7 @@ class BlobStoreTest {
     store.writeBlob(ID, createContent(10));
     store.writeBlob(new BlobId(8, 0), createContent(10));
     Files.delete(directory.resolve("7-3.blob"));
-    try (Scrubber _ = new Scrubber(store, Duration.ofMillis(1))) {
+    try (Scrubber _ = new Scrubber(store, Duration.ofMillis(1), Duration.ofHours(1), () -> 1)) {
       while (store.getLossCount() == 0) {
         Thread.sleep(5);
       }
@@ -94,12 +94,8 @@ class BlobStoreTest {
     Path movedFile = Files.move(file, directory.resolve("moved"));
     Files.createSymbolicLink(file, directory);
     assertThatThrownBy(() -> store.readRange(ID, 0, 10)).hasMessageStartingWith("cannot read");
-    assertThat(store.listBlobs()).as("one failed read may be transient").containsExactly(ID);
-    try (Scrubber _ = new Scrubber(store, Duration.ofMillis(1))) {
-      while (store.getLossCount() == 0) {
-        Thread.sleep(5);
-      }
-      assertThat(store.listBlobs()).isEmpty();
+    assertThat(store.listBlobs()).as("the listing after one failed read").isEmpty();
+    try (Scrubber _ = new Scrubber(store, Duration.ofMillis(1), Duration.ofHours(1), () -> 1)) {
       Files.move(movedFile, file, StandardCopyOption.ATOMIC_MOVE);
       while (!store.containsBlob(ID)) {
         Thread.sleep(5);

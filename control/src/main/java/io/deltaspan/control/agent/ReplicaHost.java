@@ -58,7 +58,7 @@ public final class ReplicaHost {
   NodeProtocol.Heartbeat createHeartbeat(
       HealthProtocol.Suspicions suspicions, Map<Long, JobRecord.Progress> progress) {
     return new NodeProtocol.Heartbeat(
-        incarnation, store.getFreeBytes(), store.getLossCount(), suspicions, progress);
+        incarnation, store.getFreeBytes(), store.getListingVersion(), suspicions, progress);
   }
 
   NodeProtocol.Listing listCopies(NodeProtocol.ListRequest request) {

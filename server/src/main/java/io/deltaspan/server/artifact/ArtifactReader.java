@@ -4,8 +4,6 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.storage.StorageNode;
-import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +28,7 @@ public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator 
         BlobId id = resolveBlob(part);
         try {
           // Locating a blob may fetch all placements of its artifact from the leader.
-          List<StorageNode> holders =
-              client.hasLocalCopy(id) ? List.of() : locator.findHolders(part, false);
-          return client.readRange(id, offset, length, holders);
+          return client.readRange(id, offset, length, () -> locator.findHolders(part, false));
         } catch (DeltaspanException _) {
           // The local copy may be damaged, or a repair may have moved the blob.
           return client.readRange(id, offset, length, locator.findHolders(part, true));

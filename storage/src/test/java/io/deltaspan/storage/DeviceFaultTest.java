@@ -1,0 +1,123 @@
+package io.deltaspan.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.testing.MemoryNetwork;
+import io.deltaspan.testing.TestDevice;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A copy counts only while the device returns it, and a bad disk holds up no read. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DeviceFaultTest {
+  private static final BlobId ID = new BlobId(7, 0);
+  private static final BlobId OTHER_ID = new BlobId(8, 0);
+  private static final Duration SHORT = Duration.ofMillis(100);
+  private static final Duration LONG = Duration.ofHours(1);
+
+  private final byte[] content = new byte[1 << 20];
+  @TempDir Path root;
+  private Path directory;
+  private Path file;
+  private BlobStore store;
+
+  @BeforeEach
+  void writeBlobs() {
+    new SplittableRandom(1).nextBytes(content);
+    directory = root.resolve("blobs");
+    file = directory.resolve("7-0.blob");
+    store = new BlobStore(directory);
+    store.writeBlob(ID, content);
+    store.writeBlob(OTHER_ID, new byte[1]);
+  }
+
+  @Test
+  void everyPassReadsFromTheDevice() throws Exception {
+    long passBytes = TestDevice.measureDirectRead(file);
+    try (var _ = new Scrubber(store, SHORT, LONG, () -> 1)) {
+      waitUntil(() -> TestDevice.countReadBytes("scrubber") >= 3 * passBytes);
+    }
+    assertThat(store.listBlobs()).containsExactly(ID, OTHER_ID);
+  }
+
+  @Test
+  void duplicateWriteVerifiesTheCopyOnTheDevice() throws Exception {
+    long expectedBytes = TestDevice.measureDirectRead(file);
+    long[] readBytes = new long[1];
+    Runnable write =
+        () -> {
+          store.writeBlob(ID, content);
+          readBytes[0] = TestDevice.countReadBytes("duplicate");
+        };
+    Thread.ofPlatform().name("duplicate").start(write).join();
+    assertThat(readBytes[0]).isGreaterThanOrEqualTo(expectedBytes);
+  }
+
+  @Test
+  void noCopyCountsWhileAReadHangs() throws Exception {
+    try (var _ = new Scrubber(store, SHORT, SHORT, () -> 1)) {
+      long version = store.getListingVersion();
+      try (var _ = TestDevice.hangFile(file)) {
+        waitUntil(() -> store.listBlobs().isEmpty() && store.getListingVersion() != version);
+      }
+      waitUntil(() -> store.listBlobs().equals(List.of(ID, OTHER_ID)));
+    }
+  }
+
+  @Test
+  void copyStopsCountingAtItsFirstReadError() throws IOException {
+    Files.delete(file);
+    Files.createDirectory(file);
+    long version = store.getListingVersion();
+    assertThatThrownBy(() -> store.readRange(ID, 0, 1)).hasMessageStartingWith("cannot read");
+    assertThat(store.listBlobs()).containsExactly(OTHER_ID);
+    assertThat(store.getListingVersion()).isNotEqualTo(version);
+  }
+
+  @Test
+  void readGoesToAnotherHolderWhileTheLocalCopyHangs() throws Exception {
+    MemoryNetwork network = new MemoryNetwork();
+    BlobStore remoteStore = new BlobStore(root.resolve("remote"));
+    remoteStore.writeBlob(ID, content);
+    var _ = new BlobClient(network.openEndpoint("remote"), remoteStore);
+    BlobClient client = new BlobClient(network.openEndpoint("local"), store);
+    List<StorageNode> holders =
+        List.of(
+            new StorageNode(1, "a", null, "local", 0), new StorageNode(2, "b", null, "remote", 0));
+    try (var _ = TestDevice.hangFile(file)) {
+      assertThat(client.readRange(ID, 0, Integer.MAX_VALUE, holders)).isEqualTo(content);
+      assertThat(client.readRange(ID, 5, 1, holders)).containsExactly(content[5]);
+    }
+  }
+
+  @Test
+  void deletedDirectoryIsNotFullAndReturningFilesCountAgain() throws Exception {
+    Path moved = Files.move(directory, root.resolve("moved"));
+    assertThat(store.getFreeBytes()).isPositive();
+    store.findDeletedFiles();
+    assertThat(directory).isEmptyDirectory();
+    assertThat(store.listBlobs()).isEmpty();
+
+    long version = store.getListingVersion();
+    Files.move(moved.resolve(file.getFileName()), file);
+    try (var _ = new Scrubber(store, SHORT, LONG, () -> 1)) {
+      waitUntil(() -> store.containsBlob(ID) && store.getListingVersion() != version);
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(5);
+    }
+  }
+}
