@@ -32,7 +32,7 @@ final class LogRebuilder {
 
   /** Finds the best log, and asks its node to rebuild from it unless {@code dryRun} is set. */
   Rebuild rebuildLog(boolean dryRun) {
-    List<VoterReport> reports = client.surveyNodes(host.createReport());
+    List<VoterReport> reports = VoterClient.listReports(client.surveyNodes(host.createReport()));
     Rebuild plan = planRebuild(reports);
     if (dryRun) {
       return plan;
@@ -99,7 +99,9 @@ final class LogRebuilder {
             .findFirst()
             .orElseThrow();
     boolean complete =
-        best.configuration().hasQuorum(logs.stream().map(LogSummary::member).toList())
+        best.configuration()
+                .hasQuorum(
+                    logs.stream().filter(log -> !log.damaged()).map(LogSummary::member).toList())
             && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
     return new Rebuild(source.address(), listAddresses(holders), complete);
   }

@@ -1,5 +1,7 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.common.PageCache;
+import io.deltaspan.common.StallDetector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.function.CheckedConsumer;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Checks that a restart would find every entry that a running member has flushed. Ratis never reads
  * its files again, and keeps writing to one that was deleted or replaced. A check reads only the
- * files that changed since the previous one; a periodic pass reads them all.
+ * files that changed since the previous one; a periodic pass reads them all from the device.
  */
 final class LogScrubber {
   /** The indexes of the entries in a file, as read while it had {@code attributes}. */
@@ -42,6 +43,8 @@ final class LogScrubber {
   private final StateAdapter adapter;
   private final EndpointRpc rpc;
   private final LogSettings settings;
+  private final StallDetector stalls;
+  private final CommitMark commitMark;
   private final Map<Path, VerifiedFile> verifiedFiles = new ConcurrentHashMap<>();
 
   /** Damage closes {@code rpc}, which ends the member. */
@@ -50,7 +53,11 @@ final class LogScrubber {
       RaftServer.Division division,
       StateAdapter adapter,
       EndpointRpc rpc,
-      LogSettings settings) {
+      LogSettings settings,
+      StallDetector stalls,
+      CommitMark commitMark) {
+    this.stalls = stalls;
+    this.commitMark = commitMark;
     this.directory = directory;
     this.division = division;
     this.adapter = adapter;
@@ -61,12 +68,16 @@ final class LogScrubber {
   /** Checks the files once per election timeout until the member ends. */
   void runChecks() {
     long checkCount = 0;
+    long storedIndex = 0;
     while (!rpc.isClosed()) {
       LockSupport.parkNanos(settings.electionTimeout().toNanos());
       try {
         long snapshotBytes = adapter.measureSnapshotBytes();
         boolean isPass = ++checkCount >= MIN_CHECKS_PER_PASS + snapshotBytes / PASS_BYTES_PER_CHECK;
         checkCount = isPass ? 0 : checkCount;
+        // The mark lags by one check, so that a copy of a running voter's files is consistent.
+        commitMark.advanceIndex(storedIndex);
+        storedIndex = getStoredCommitIndex();
         checkFiles(isPass);
       } catch (OutOfMemoryError _) {
         // A job has exhausted the heap; the next check starts again.
@@ -74,12 +85,22 @@ final class LogScrubber {
     }
   }
 
+  /** Returns the index of the last entry that is both flushed and committed. */
+  long getStoredCommitIndex() {
+    return Math.min(
+        division.getRaftLog().getFlushIndex(), division.getRaftLog().getLastCommittedIndex());
+  }
+
   /** Returns whether the files are complete. They change meanwhile, so a failure must repeat. */
   boolean checkFiles(boolean rereadsAll) {
     int failureCount = 0;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !rpc.isClosed(); attempt++) {
       List<Path> names = listNames();
-      try {
+      try (var _ = stalls.startOperation()) {
+        if (rereadsAll) {
+          directory.evictIdentity();
+          names.forEach(PageCache::evictFile);
+        }
         verifyFiles(rereadsAll);
         return true;
       } catch (IOException | RuntimeException failure) {
@@ -115,20 +136,17 @@ final class LogScrubber {
 
     Set<Path> files = new HashSet<>(Set.of(snapshot.file()));
     long lastIndex = snapshot.position().index();
-    List<LogSegmentPath> segments = StoredLog.listSegments(directory, snapshot);
-    for (LogSegmentPath segment : segments) {
-      boolean isLast = segment.equals(segments.getLast());
+    for (SegmentFile segment : StoredLog.listSegments(directory, snapshot)) {
       LongSummaryStatistics indexes =
           verifyFile(
-              segment.getPath(),
+              segment.path(),
               rereadsAll,
-              read ->
-                  StoredLog.readSegment(segment, isLast, entry -> read.accept(entry.getIndex())));
+              read -> segment.readEntries(entry -> read.accept(entry.getIndex())));
       require(
           indexes.getCount() == 0 || indexes.getMin() <= lastIndex + 1,
           "entry " + (lastIndex + 1) + " is missing");
       lastIndex = Math.max(lastIndex, indexes.getMax());
-      files.add(segment.getPath());
+      files.add(segment.path());
     }
     require(lastIndex >= flushIndex, "the log ends at entry " + lastIndex + ", not " + flushIndex);
     verifiedFiles.keySet().retainAll(files);
@@ -170,7 +188,7 @@ final class LogScrubber {
   }
 
   private List<Path> listNames() {
-    try {
+    try (var _ = stalls.startOperation()) {
       List<Path> names =
           new ArrayList<>(MemberDirectory.listFiles(directory.getSegmentDirectory()));
       names.addAll(MemberDirectory.listFiles(directory.getSnapshotDirectory()));

@@ -5,10 +5,21 @@ package io.deltaspan.consensus;
  *
  * @param committed the last entry known to be committed, or {@link LogPosition#ORIGIN}
  * @param configuration the last configuration in the log, committed or not
+ * @param damaged whether entries after {@code last} are unreadable, so only a rebuild may use it
  */
 record LogSummary(
     Member member,
     Lineage lineage,
     LogPosition last,
     LogPosition committed,
-    Configuration configuration) {}
+    Configuration configuration,
+    boolean damaged) {
+  LogSummary(
+      Member member,
+      Lineage lineage,
+      LogPosition last,
+      LogPosition committed,
+      Configuration configuration) {
+    this(member, lineage, last, committed, configuration, false);
+  }
+}

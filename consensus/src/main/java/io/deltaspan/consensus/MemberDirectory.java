@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.PageCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -33,6 +34,11 @@ record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogP
   static MemberDirectory openDirectory(Path path) throws IOException {
     Identity identity = CheckedFile.readFile(path.resolve(IDENTITY_FILE), Identity.class);
     return new MemberDirectory(path, identity.member(), identity.lineage(), identity.committed());
+  }
+
+  /** Makes the next {@link #openDirectory} read from the device. */
+  void evictIdentity() {
+    PageCache.evictFile(path.resolve(IDENTITY_FILE));
   }
 
   /** Deletes the identity first, so that a crash cannot leave a readable part of a log. */

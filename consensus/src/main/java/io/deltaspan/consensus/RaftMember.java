@@ -3,6 +3,7 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.StallDetector;
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
@@ -50,6 +51,7 @@ final class RaftMember {
   private final RaftServer.Division division;
   private final LocalRaftClient client;
   private final LogScrubber scrubber;
+  private final CommitMark commitMark;
   private final EarlyElection earlyElection;
 
   /** Starts the server. {@code initialMembers} is empty for a member that a leader will add. */
@@ -59,16 +61,26 @@ final class RaftMember {
       RpcEndpoint endpoint,
       ReplicatedState state,
       LeadershipListener listener,
-      LogSettings settings)
+      LogSettings settings,
+      StallDetector stalls)
       throws IOException {
     this.directory = directory;
     this.settings = settings;
-    StorageSync storageSync = new StorageSync(directory);
+    StorageSync storageSync = new StorageSync(directory, stalls);
+    commitMark = new CommitMark(directory);
     rpc = new EndpointRpc(endpoint, directory.lineage().computeGeneration(), settings, storageSync);
     adapter =
         new StateAdapter(
             directory, state, storageSync, listener, rpc::close, settings.spaceProvider());
-    watchdog = new RatisWatchdog(directory.member(), settings, rpc::close);
+    watchdog =
+        new RatisWatchdog(
+            directory.member(),
+            settings,
+            () -> {
+              rpc.close();
+              // The thread that stops the server may be waiting for the disk.
+              listener.stopLeading();
+            });
 
     server =
         RaftServer.newBuilder()
@@ -94,7 +106,11 @@ final class RaftMember {
     // Restoring a large state may have taken longer than the leader timeout.
     rpc.recordLeaderContact();
     earlyElection = new EarlyElection(this, division, rpc, settings);
-    scrubber = new LogScrubber(directory, division, adapter, rpc, settings);
+    scrubber = new LogScrubber(directory, division, adapter, rpc, settings, stalls, commitMark);
+    Thread.ofPlatform()
+        .name("voter-watchdog")
+        .daemon()
+        .start(() -> watchdog.watchOperations(stalls, rpc::isClosed));
     Thread.ofPlatform().name("voter-scrubber").daemon().start(scrubber::runChecks);
   }
 
@@ -111,6 +127,7 @@ final class RaftMember {
       storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
     }
     DurableFiles.syncDirectory(directory.getGroupDirectory());
+    new CommitMark(directory).createFile();
   }
 
   MemberDirectory getDirectory() {
@@ -149,7 +166,11 @@ final class RaftMember {
       }
       LockSupport.parkNanos(settings.getPollInterval().toNanos() / 30);
     }
-    return scrubber.checkFiles(false) && isAlive();
+    boolean isStored = scrubber.checkFiles(false) && isAlive();
+    if (isStored) {
+      commitMark.advanceIndex(position.index());
+    }
+    return isStored;
   }
 
   long getTerm() {
@@ -175,7 +196,7 @@ final class RaftMember {
   }
 
   boolean isLeader() {
-    return division.getInfo().isLeaderReady();
+    return !rpc.isClosed() && division.getInfo().isLeaderReady();
   }
 
   boolean isStopped(Member member) {
@@ -200,6 +221,7 @@ final class RaftMember {
 
   Optional<String> findLeaderAddress() {
     return Optional.ofNullable(division.getInfo().getLeaderId())
+        .filter(_ -> !rpc.isClosed())
         .map(leaderId -> division.getRaftConf().getPeer(leaderId))
         .map(RaftPeer::getAddress);
   }
@@ -335,6 +357,7 @@ final class RaftMember {
             () -> {
               try (server) {
                 entries.addAll(listUnappliedEntries());
+                commitMark.advanceIndex(scrubber.getStoredCommitIndex());
               }
               return true;
             });

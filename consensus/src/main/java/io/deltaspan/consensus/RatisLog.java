@@ -3,6 +3,7 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.common.StallDetector;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RatisLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final int MAX_CONTACTED_SEED_COUNT = 16;
 
   /** A remote call's handler. */
   private interface Handler<Q, R> {
@@ -35,6 +36,7 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private final RpcEndpoint endpoint;
+  private final Seeds seeds;
   private final LogSettings settings;
   private final LeadershipEvents events;
   private final MembershipManager membership;
@@ -42,11 +44,23 @@ public final class RatisLog implements ReplicatedLog {
   private final CompletableFuture<LogRebuilder> rebuilder = new CompletableFuture<>();
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final AtomicBoolean maintenanceRunning = new AtomicBoolean();
+  private final StallDetector stalls = new StallDetector();
   private volatile String refusalReason = "";
 
-  private RatisLog(RpcEndpoint endpoint, LeadershipListener listener, LogSettings settings) {
+  /** Why this node failed its part of a recovery, since it last knew a leader. */
+  private volatile String writeFailure = "";
+
+  private RatisLog(
+      RpcEndpoint endpoint, Seeds seeds, LeadershipListener listener, LogSettings settings) {
     this.endpoint = endpoint;
-    this.settings = settings;
+    this.seeds = seeds;
+    this.settings =
+        settings.withSpaceProvider(
+            byteCount -> {
+              try (var _ = stalls.startOperation()) {
+                settings.spaceProvider().accept(byteCount);
+              }
+            });
     this.events = new LeadershipEvents(listener);
     this.membership = new MembershipManager(endpoint, settings);
   }
@@ -66,13 +80,12 @@ public final class RatisLog implements ReplicatedLog {
   /**
    * Starts this node's access to the log, without blocking. Every node calls it.
    *
-   * @param seedAddresses a few nodes to survey besides the stored voters, ideally current voters
    * @param spaceProvider receives the size of each write before it starts, and may free disk space
    */
   public static ReplicatedLog start(
       Path directory,
       RpcEndpoint endpoint,
-      Supplier<List<String>> seedAddresses,
+      Seeds seeds,
       ReplicatedState state,
       LeadershipListener listener,
       LongConsumer spaceProvider) {
@@ -80,17 +93,17 @@ public final class RatisLog implements ReplicatedLog {
         LogSettings.DEFAULT
             .scaleTimeouts(endpoint::getTimeoutScale)
             .withSpaceProvider(spaceProvider);
-    return start(directory, endpoint, seedAddresses, state, listener, settings);
+    return start(directory, endpoint, seeds, state, listener, settings);
   }
 
   static ReplicatedLog start(
       Path directory,
       RpcEndpoint endpoint,
-      Supplier<List<String>> seedAddresses,
+      Seeds seeds,
       ReplicatedState state,
       LeadershipListener listener,
       LogSettings settings) {
-    RatisLog log = new RatisLog(endpoint, listener, settings);
+    RatisLog log = new RatisLog(endpoint, seeds, listener, settings);
     log.registerMethod(VoterMethods.SURVEY, VoterHost::handleSurvey);
     log.registerMethod(VoterMethods.SEAL, VoterHost::handleSeal);
     log.registerMethod(VoterMethods.INSTALL, VoterHost::handleInstall);
@@ -103,7 +116,7 @@ public final class RatisLog implements ReplicatedLog {
     Thread.ofPlatform()
         .name("voter")
         .daemon()
-        .start(() -> log.runVoter(directory.toAbsolutePath(), seedAddresses, state));
+        .start(() -> log.runVoter(directory.toAbsolutePath(), state));
     return log;
   }
 
@@ -127,6 +140,21 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public Optional<String> findLeaderAddress() {
     return findMember().flatMap(RaftMember::findLeaderAddress);
+  }
+
+  @Override
+  public String getRefusalReason() {
+    return refusalReason.isEmpty() ? writeFailure : refusalReason;
+  }
+
+  @Override
+  public void contactSeeds() {
+    for (String address :
+        seeds.addresses().get().stream().limit(MAX_CONTACTED_SEED_COUNT).toList()) {
+      var _ =
+          endpoint.call(
+              address, VoterMethods.SURVEY, endpoint.getAddress(), settings.getLeaderTimeout());
+    }
   }
 
   @Override
@@ -192,11 +220,11 @@ public final class RatisLog implements ReplicatedLog {
     events.closeEvents();
   }
 
-  private void runVoter(Path directory, Supplier<List<String>> seeds, ReplicatedState state) {
+  private void runVoter(Path directory, ReplicatedState state) {
     VoterHost host;
     try {
       VoterStore store = new VoterStore(directory, endpoint.getAddress());
-      host = new VoterHost(store, endpoint, state, events, settings);
+      host = new VoterHost(store, endpoint, state, events, settings, seeds, stalls);
       loadedHost.complete(host);
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       LOG.error("cannot read {}; this node cannot be a voter", directory, failure);
@@ -219,7 +247,9 @@ public final class RatisLog implements ReplicatedLog {
 
   private void runRound(VoterHost host, RecoveryCoordinator coordinator) {
     try {
-      host.maintainMember();
+      try (var _ = stalls.startOperation()) {
+        host.maintainMember();
+      }
       events.stopLeadingUnless(() -> findLeader().isPresent());
       if (findLeader().isEmpty()) {
         membership.clearConflicts();
@@ -230,6 +260,9 @@ public final class RatisLog implements ReplicatedLog {
         member.checkLeader();
         member.stepDownWithoutQuorum();
         startMaintenance(member);
+      }
+      if (findLeaderAddress().isPresent()) {
+        writeFailure = "";
       }
       coordinator.runRound();
       refusalReason = coordinator.getRefusalReason();
@@ -276,7 +309,7 @@ public final class RatisLog implements ReplicatedLog {
   private <T> CompletableFuture<T> callLeader(Function<RaftMember, CompletableFuture<T>> call) {
     RaftMember leader = findLeader().orElse(null);
     if (leader == null) {
-      String reason = refusalReason;
+      String reason = getRefusalReason();
       return createFailure(
           ErrorCode.UNAVAILABLE,
           endpoint.getAddress() + " is not the leader" + (reason.isEmpty() ? "" : ": " + reason));
@@ -304,6 +337,9 @@ public final class RatisLog implements ReplicatedLog {
           try {
             return handler.handleRequest(Futures.awaitResult(loadedHost), request);
           } catch (IOException failure) {
+            if (method.equals(VoterMethods.SEAL) || method.equals(VoterMethods.INSTALL)) {
+              writeFailure = endpoint.getAddress() + " cannot write its log: " + failure;
+            }
             throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString(), failure);
           }
         });

@@ -1,5 +1,9 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.common.StallDetector;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.util.Daemon;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +40,26 @@ final class RatisWatchdog {
         super.uncaughtException(thread, failure);
       }
     };
+  }
+
+  /**
+   * Watches the voter's other file operations until {@code isStopped}. Its thread does no I/O and
+   * takes no lock that is held during I/O, so it also works while the whole file system hangs.
+   */
+  void watchOperations(StallDetector stalls, BooleanSupplier isStopped) {
+    while (!isStopped.getAsBoolean()) {
+      LockSupport.parkNanos(settings.getPollInterval().toNanos());
+      try {
+        Duration stall = stalls.measureStall(settings.getPollInterval());
+        if (stall.compareTo(settings.getFlushTimeout()) > 0) {
+          failureHandler.run();
+          LOG.error(
+              "{} stops voting: a file operation has hung for {} s", member, stall.toSeconds());
+        }
+      } catch (OutOfMemoryError _) {
+        // A job has exhausted the heap; the next poll continues.
+      }
+    }
   }
 
   /**

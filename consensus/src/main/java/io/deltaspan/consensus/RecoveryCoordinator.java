@@ -9,6 +9,7 @@ import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,9 +51,10 @@ final class RecoveryCoordinator {
       resetDelay("");
       return;
     }
-    List<VoterReport> reports = client.surveyNodes(local);
+    Map<String, VoterReport> responses = client.surveyNodes(local);
+    List<VoterReport> reports = VoterClient.listReports(responses);
     if (host.isBootstrapPending()) {
-      bootstrapCluster(reports);
+      bootstrapCluster(local, responses);
       return;
     }
     for (ServerStatus server : RecoveryRules.streamServers(reports).toList()) {
@@ -70,19 +72,28 @@ final class RecoveryCoordinator {
       case FollowLeader _ -> resetDelay("");
       case Refuse refusal -> resetDelay(refusal.reason());
       case Recover recovery -> {
-        advanceDelay();
-        if (findLocalSource(recovery, reports).isPresent()) {
+        Optional<String> refusal =
+            recovery.source().configuration().listAddresses().equals(List.of(local.address()))
+                ? client.checkSoleVoter(local, responses)
+                : Optional.empty();
+        refusal.ifPresentOrElse(this::resetDelay, this::advanceDelay);
+        if (refusal.isEmpty() && findLocalSource(recovery, reports).isPresent()) {
           recoverCluster(recovery, reports);
         }
       }
     }
   }
 
-  private void bootstrapCluster(List<VoterReport> reports) throws IOException {
-    if (RecoveryRules.streamAllLogs(reports).findAny().isPresent()) {
+  private void bootstrapCluster(VoterReport local, Map<String, VoterReport> responses)
+      throws IOException {
+    if (RecoveryRules.streamAllLogs(responses.values()).findAny().isPresent()) {
       LOG.warn("not forming a new cluster: a seed node already belongs to one");
       host.cancelBootstrap();
-    } else {
+      return;
+    }
+    Optional<String> refusal = client.checkSoleVoter(local, responses);
+    resetDelay(refusal.orElse(""));
+    if (refusal.isEmpty()) {
       host.bootstrapCluster();
     }
   }

@@ -4,8 +4,10 @@ import io.deltaspan.consensus.VoterReport.ServerStatus;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -62,7 +64,8 @@ final class RecoveryRules {
     }
     LogSummary best = findBestLog(streamLogs(reports)).orElse(null);
     if (best == null) {
-      return new Refuse("no node has a readable log that was written at its address");
+      return new Refuse(
+          "no node has a readable log that was written at its address" + describeDamage(reports));
     }
     Optional<String> conflict = findConflict(best.lineage(), streamLogs(reports));
     if (conflict.isPresent()) {
@@ -79,8 +82,8 @@ final class RecoveryRules {
             .toList();
     if (2 * holders.size() <= voters.size()) {
       return new Refuse(
-          "recovery needs the logs of %d of the voters %s, and found those of %s"
-              .formatted(voters.size() / 2 + 1, voters, holders));
+          "recovery needs the logs of %d of the voters %s, and found those of %s%s"
+              .formatted(voters.size() / 2 + 1, voters, holders, describeDamage(reports)));
     }
     List<Member> running =
         streamServers(reports)
@@ -92,6 +95,49 @@ final class RecoveryRules {
         voters.size() - responses.size(),
         holders.size() == voters.size() && voters.size() >= FULL_VOTER_COUNT,
         configuration.hasQuorum(running));
+  }
+
+  private static String describeDamage(Collection<VoterReport> reports) {
+    List<String> addresses =
+        reports.stream()
+            .filter(report -> report.movedLogs().stream().anyMatch(LogSummary::damaged))
+            .map(VoterReport::address)
+            .toList();
+    return addresses.isEmpty() ? "" : "; the logs of " + addresses + " are damaged";
+  }
+
+  /**
+   * Says why a node may not start as the only voter. Its disk may have been rolled back to the
+   * bootstrap, which only other nodes can tell; a cluster that is still forming needs them anyway.
+   *
+   * @param seeds the node itself and its seeds
+   * @param responses the reports of those that responded, by the address that was called
+   */
+  static Optional<String> checkSoleVoter(
+      VoterReport local,
+      Set<String> seeds,
+      Map<String, VoterReport> responses,
+      int faultTolerance) {
+    int neededCount = Math.min(2 * faultTolerance, seeds.size() / 2) + 1;
+    if (responses.size() < neededCount) {
+      return Optional.of(
+          "the first voter waits until %d of the nodes %s or others respond, and only %s do"
+              .formatted(neededCount, seeds, responses.keySet()));
+    }
+    // If most of those voters respond, their logs decide.
+    return responses.values().stream()
+        .filter(report -> !report.address().equals(local.address()))
+        .filter(report -> !report.listKnownVoters().isEmpty())
+        .filter(
+            report ->
+                local.logs().isEmpty()
+                    || 2 * report.listKnownVoters().stream().filter(responses::containsKey).count()
+                        <= report.listKnownVoters().size())
+        .findFirst()
+        .map(
+            report ->
+                "%s belongs to a cluster with the voters %s, so this node forms no other"
+                    .formatted(report.address(), report.listKnownVoters()));
   }
 
   /** Returns a generation above every promise and every log in {@code reports}. */
@@ -153,7 +199,7 @@ final class RecoveryRules {
     return reports.stream().flatMap(report -> report.logs().stream());
   }
 
-  /** Includes the logs that were written at other addresses, which only a rebuild uses. */
+  /** Includes the damaged logs and those from other addresses, which only a rebuild uses. */
   static Stream<LogSummary> streamAllLogs(Collection<VoterReport> reports) {
     return Stream.concat(
         streamLogs(reports), reports.stream().flatMap(report -> report.movedLogs().stream()));

@@ -51,6 +51,12 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns the leader's address as this voter last saw it; empty on other nodes. */
   Optional<String> findLeaderAddress();
 
+  /** Returns why this node's voter can neither find a leader nor recover, or an empty string. */
+  String getRefusalReason();
+
+  /** Makes a few seeds include this node in their surveys. Does not block. */
+  void contactSeeds();
+
   /** Returns the voters' addresses as this voter last saw them; empty on other nodes. */
   List<String> getVoterAddresses();
 

@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.StallDetector;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -10,18 +11,22 @@ import java.util.List;
 /** Syncs the directories and files that Ratis creates or renames without syncing them. */
 final class StorageSync {
   private final MemberDirectory directory;
+  private final StallDetector stalls;
   private List<Path> syncedSegmentNames = List.of();
 
-  StorageSync(MemberDirectory directory) {
+  StorageSync(MemberDirectory directory, StallDetector stalls) {
+    this.stalls = stalls;
     this.directory = directory;
   }
 
   /** Syncs the segment directory if its listing changed. It precedes every acknowledgement. */
   synchronized void syncSegmentNames() throws IOException {
-    List<Path> names = MemberDirectory.listFiles(directory.getSegmentDirectory());
-    if (!names.equals(syncedSegmentNames)) {
-      DurableFiles.syncDirectory(directory.getSegmentDirectory());
-      syncedSegmentNames = names;
+    try (var _ = stalls.startOperation()) {
+      List<Path> names = MemberDirectory.listFiles(directory.getSegmentDirectory());
+      if (!names.equals(syncedSegmentNames)) {
+        DurableFiles.syncDirectory(directory.getSegmentDirectory());
+        syncedSegmentNames = names;
+      }
     }
   }
 

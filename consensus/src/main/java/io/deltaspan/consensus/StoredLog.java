@@ -1,20 +1,15 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.common.PageCache;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +26,15 @@ final class StoredLog {
   private long commitIndex;
   private boolean ended;
 
+  /** The log is damaged unless it reaches this index. */
+  private long requiredIndex;
+
   private StoredLog(MemberDirectory directory, Snapshot snapshot, @Nullable ReplicatedState state)
       throws IOException {
     this.directory = directory;
     this.state = state;
+    requiredIndex = new CommitMark(directory).readIndex();
+    PageCache.evictFile(snapshot.file());
     configuration =
         CheckedFile.readFile(
             snapshot.file(), Configuration.class, state == null ? _ -> {} : state::restoreSnapshot);
@@ -45,7 +45,8 @@ final class StoredLog {
 
   /**
    * Verifies and summarizes the log, and applies all of it to {@code state} if that is present.
-   * Returns nothing if the member never received its first snapshot.
+   * Returns nothing if the member never received its first snapshot. A partial write at the end is
+   * ignored; after other damage, the summary is that of the entries before it, and says so.
    */
   static Optional<LogSummary> readLog(MemberDirectory directory, @Nullable ReplicatedState state)
       throws IOException {
@@ -54,9 +55,12 @@ final class StoredLog {
       return Optional.empty();
     }
     StoredLog log = new StoredLog(directory, snapshot, state);
-    List<LogSegmentPath> segments = listSegments(directory, snapshot);
-    for (LogSegmentPath segment : segments) {
-      readSegment(segment, segment.equals(segments.getLast()), log::appendEntry);
+    for (SegmentFile segment : listSegments(directory, snapshot)) {
+      PageCache.evictFile(segment.path());
+      long laterIndex = segment.readEntries(log::appendEntry);
+      if (!log.ended) {
+        log.requiredIndex = Math.max(log.requiredIndex, laterIndex);
+      }
     }
     return Optional.of(log.summarize());
   }
@@ -78,48 +82,15 @@ final class StoredLog {
   }
 
   /** Returns the segments that may have entries after {@code snapshot}, in order. */
-  static List<LogSegmentPath> listSegments(MemberDirectory directory, Snapshot snapshot)
+  static List<SegmentFile> listSegments(MemberDirectory directory, Snapshot snapshot)
       throws IOException {
     return MemberDirectory.listFiles(directory.getSegmentDirectory()).stream()
-        // Matching deletes an empty segment, which a running server may have just created.
-        .filter(file -> file.toFile().length() > 0)
-        .map(LogSegmentPath::matchLogSegment)
-        .filter(Objects::nonNull)
-        .filter(segment -> !endsBefore(segment.getPath(), snapshot.position().index() + 1))
-        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+        .flatMap(file -> SegmentFile.parseName(file).stream())
+        .filter(segment -> segment.lastIndex() > snapshot.position().index())
+        .sorted(
+            Comparator.comparingLong(SegmentFile::firstIndex)
+                .thenComparingLong(SegmentFile::lastIndex))
         .toList();
-  }
-
-  /** A closed segment is named {@code log_FIRST-LAST}. */
-  private static boolean endsBefore(Path segment, long index) {
-    String[] bounds = String.valueOf(segment.getFileName()).split("-", -1);
-    return bounds.length == 2 && Long.parseLong(bounds[1]) < index;
-  }
-
-  /** A power loss can leave a partial write at the end of the last segment, which is ignored. */
-  static void readSegment(LogSegmentPath segment, boolean isLast, Consumer<LogEntryProto> consumer)
-      throws IOException {
-    AtomicBoolean consuming = new AtomicBoolean();
-    try {
-      LogSegment.readSegmentFile(
-          segment.getPath().toFile(),
-          segment.getStartEnd(),
-          RatisTypes.MAX_ENTRY_SIZE,
-          isLast ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
-          null,
-          entry -> {
-            consuming.set(true);
-            consumer.accept(entry);
-            consuming.set(false);
-          });
-    } catch (UncheckedIOException failure) {
-      throw failure.getCause();
-    } catch (RuntimeException failure) {
-      if (consuming.get()) {
-        throw failure;
-      }
-      throw new IOException("malformed segment " + segment.getPath(), failure);
-    }
   }
 
   /** Keeps the entries that continue the snapshot; others predate an installed snapshot. */
@@ -128,8 +99,8 @@ final class StoredLog {
       return;
     }
     if (entry.getIndex() > last.index() + 1) {
-      throw new UncheckedIOException(
-          new IOException("entry " + entry.getIndex() + " does not follow " + last));
+      requiredIndex = Math.max(requiredIndex, entry.getIndex());
+      return;
     }
     if (entry.getTerm() < last.term()) {
       ended = true;
@@ -160,6 +131,7 @@ final class StoredLog {
         directory.lineage(),
         last,
         Objects.requireNonNullElse(directory.committed(), committed),
-        configuration);
+        configuration,
+        last.index() < requiredIndex);
   }
 }

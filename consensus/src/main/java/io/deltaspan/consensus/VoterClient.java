@@ -16,10 +16,11 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,17 +75,13 @@ final class VoterClient {
 
   private final VoterHost host;
   private final RpcEndpoint endpoint;
-  private final Supplier<List<String>> seedAddresses;
+  private final Seeds seeds;
   private final LogSettings settings;
 
-  VoterClient(
-      VoterHost host,
-      RpcEndpoint endpoint,
-      Supplier<List<String>> seedAddresses,
-      LogSettings settings) {
+  VoterClient(VoterHost host, RpcEndpoint endpoint, Seeds seeds, LogSettings settings) {
     this.host = host;
     this.endpoint = endpoint;
-    this.seedAddresses = seedAddresses;
+    this.seeds = seeds;
     this.settings = settings;
   }
 
@@ -114,29 +111,53 @@ final class VoterClient {
     return addresses.stream().filter(address -> responses.getOrDefault(address, false)).toList();
   }
 
-  /** Surveys the seeds, then every node that the reports mention, within the local cluster. */
-  List<VoterReport> surveyNodes(VoterReport local) {
+  /**
+   * Surveys the seeds, then every node that the reports mention, within the local cluster. Returns
+   * the reports by the address that was called.
+   */
+  Map<String, VoterReport> surveyNodes(VoterReport local) {
     Map<String, VoterReport> reports = new TreeMap<>(Map.of(local.address(), local));
     Set<String> surveyed = new HashSet<>(reports.keySet());
     while (true) {
       List<String> pending =
-          Stream.concat(seedAddresses.get().stream(), streamMentionedAddresses(reports.values()))
+          Stream.concat(
+                  seeds.addresses().get().stream(), streamMentionedAddresses(reports.values()))
               .filter(surveyed::add)
               .toList();
       if (pending.isEmpty()) {
-        return List.copyOf(reports.values());
+        return reports;
       }
       callNodes(pending, VoterMethods.SURVEY, local.address(), settings.getLeaderTimeout())
-          .values()
-          .stream()
-          .filter(report -> isSameCluster(local, report))
-          .forEach(report -> reports.put(report.address(), report));
+          .forEach(
+              (address, report) -> {
+                if (isSameCluster(local, report)) {
+                  reports.put(address, report);
+                }
+              });
     }
+  }
+
+  /** See {@link RecoveryRules#checkSoleVoter}; {@code responses} are those of the latest survey. */
+  Optional<String> checkSoleVoter(VoterReport local, Map<String, VoterReport> responses) {
+    Set<String> addresses = new TreeSet<>(seeds.addresses().get());
+    addresses.add(local.address());
+    return RecoveryRules.checkSoleVoter(local, addresses, responses, seeds.faultTolerance());
+  }
+
+  /** Returns one report for each node; a seed may be another name of a node. */
+  static List<VoterReport> listReports(Map<String, VoterReport> responses) {
+    Map<String, VoterReport> reports = new TreeMap<>();
+    responses.values().forEach(report -> reports.put(report.address(), report));
+    return List.copyOf(reports.values());
   }
 
   private static Stream<String> streamMentionedAddresses(Collection<VoterReport> reports) {
     return Stream.concat(
-        reports.stream().flatMap(report -> report.contactAddresses().stream()),
+        reports.stream()
+            .flatMap(
+                report ->
+                    Stream.concat(
+                        report.contactAddresses().stream(), report.listKnownVoters().stream())),
         RecoveryRules.streamAllLogs(reports)
             .flatMap(log -> log.configuration().streamAllMembers())
             .map(Member::address));

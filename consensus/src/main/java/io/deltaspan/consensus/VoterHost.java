@@ -2,6 +2,7 @@ package io.deltaspan.consensus;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.StallDetector;
 import io.deltaspan.consensus.ReplicatedLog.LeadershipListener;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;
@@ -41,6 +42,8 @@ final class VoterHost {
   private final ReplicatedState state;
   private final LeadershipListener listener;
   private final LogSettings settings;
+  private final Seeds seeds;
+  private final StallDetector stalls;
   private final LinkedHashSet<String> contactAddresses = new LinkedHashSet<>();
   private volatile @Nullable RaftMember member;
   private @Nullable Installation installation;
@@ -54,12 +57,16 @@ final class VoterHost {
       RpcEndpoint endpoint,
       ReplicatedState state,
       LeadershipListener listener,
-      LogSettings settings) {
+      LogSettings settings,
+      Seeds seeds,
+      StallDetector stalls) {
     this.store = store;
     this.endpoint = endpoint;
     this.state = state;
     this.listener = listener;
     this.settings = settings;
+    this.seeds = seeds;
+    this.stalls = stalls;
   }
 
   Optional<RaftMember> findMember() {
@@ -94,7 +101,8 @@ final class VoterHost {
           sealedGeneration,
           replayDeadlineNanos != null && System.nanoTime() - replayDeadlineNanos < 0,
           running.map(RaftMember::getStatus).orElse(null),
-          List.copyOf(contactAddresses));
+          List.copyOf(contactAddresses),
+          seeds.knownVoters().get());
     }
   }
 
@@ -335,7 +343,7 @@ final class VoterHost {
       discardInstallation();
       store.clearBootstrap();
       RaftMember started =
-          new RaftMember(directory, initialMembers, endpoint, state, listener, settings);
+          new RaftMember(directory, initialMembers, endpoint, state, listener, settings, stalls);
       member = started;
       hasObsoleteLogs = true;
       LOG.info(

@@ -7,12 +7,13 @@ import org.jspecify.annotations.Nullable;
  * A node's response to a survey.
  *
  * @param logs the node's readable logs; there are several while it changes its member id
- * @param movedLogs its readable logs that were written at another address
+ * @param movedLogs the logs that only a rebuild may use: from another address, or damaged
  * @param promisedGeneration the highest generation for which the node was ever sealed
  * @param sealedGeneration the generation for which it is still sealed in this process, or 0
  * @param replaying whether it is replaying its log for a new generation
  * @param server the node's running Raft server
  * @param contactAddresses nodes that recently treated this node as a voter
+ * @param knownVoters the voters that a leader last named to it; null from an earlier release
  */
 record VoterReport(
     String address,
@@ -22,7 +23,12 @@ record VoterReport(
     long sealedGeneration,
     boolean replaying,
     @Nullable ServerStatus server,
-    List<String> contactAddresses) {
+    List<String> contactAddresses,
+    @Nullable List<String> knownVoters) {
+  List<String> listKnownVoters() {
+    return knownVoters == null ? List.of() : knownVoters;
+  }
+
   /**
    * The status of a running Raft server.
    *

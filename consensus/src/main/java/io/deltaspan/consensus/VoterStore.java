@@ -30,6 +30,7 @@ final class VoterStore {
   private final Map<MemberDirectory, LogSummary> movedLogs = new LinkedHashMap<>();
   private final FileScrubber promiseScrubber;
   private long promisedGeneration;
+  private @Nullable MemberDirectory latestMember;
 
   /** Reads every log under {@code root}. A corrupt log counts as missing. */
   VoterStore(Path root, String address) throws IOException {
@@ -94,7 +95,7 @@ final class VoterStore {
     promiseScrubber.scrubFile();
   }
 
-  /** Returns the readable logs that were written at another address. */
+  /** Returns the logs that only a rebuild may use: from another address, or damaged. */
   Map<MemberDirectory, LogSummary> getMovedLogs() {
     return Collections.unmodifiableMap(movedLogs);
   }
@@ -104,12 +105,27 @@ final class VoterStore {
   }
 
   MemberDirectory createMember(Member member, Lineage lineage) throws IOException {
+    deleteUnusedMember();
     promiseGeneration(lineage.computeGeneration());
     Path path = root.resolve(MEMBER_PREFIX + lineage.computeGeneration() + "-" + member.id());
     MemberDirectory directory = new MemberDirectory(path, member, lineage, null);
+    latestMember = directory;
     directory.createDirectory();
     RaftMember.formatStorage(directory);
     return directory;
+  }
+
+  /**
+   * Keeps failed attempts from using up the blocks and inodes of a full disk. No server may run.
+   */
+  private void deleteUnusedMember() throws IOException {
+    MemberDirectory directory = latestMember;
+    latestMember = null;
+    if (directory != null
+        && Files.exists(directory.path())
+        && StoredLog.findSnapshot(directory).isEmpty()) {
+      MemberDirectory.deleteDirectory(directory.path());
+    }
   }
 
   /** Reads the log at {@code path}, whose server has stopped; keeps it if it is not empty. */
@@ -121,8 +137,16 @@ final class VoterStore {
       if (moved) {
         LOG.warn("the log in {} belongs to {}, not to {}", path, directory.member(), address);
       }
-      StoredLog.readLog(directory, null)
-          .ifPresent(log -> (moved ? movedLogs : stoppedLogs).put(directory, log));
+      LogSummary log = StoredLog.readLog(directory, null).orElse(null);
+      if (log != null && log.damaged()) {
+        LOG.warn(
+            "the log in {} is damaged after entry {}, and does not count",
+            path,
+            log.last().index());
+      }
+      if (log != null) {
+        (moved || log.damaged() ? movedLogs : stoppedLogs).put(directory, log);
+      }
     } catch (IOException failure) {
       LOG.warn("ignoring the log in {}: {}", path, failure.toString());
     }
@@ -150,8 +174,9 @@ final class VoterStore {
   }
 
   /**
-   * Removes every member directory except {@code running}. One that was written at another address,
-   * or before a rebuild in {@code lineage}, may hold commits that were lost, and is only set aside.
+   * Removes every member directory except {@code running}. One that is damaged, or was written at
+   * another address or before a rebuild in {@code lineage}, may hold commits that were lost, and is
+   * only set aside.
    */
   void removeMembers(@Nullable Path running, Lineage lineage) throws IOException {
     retainMovedLogs();

@@ -138,6 +138,7 @@ final class ModelState {
         node.sealedGeneration(),
         false,
         null,
+        List.of(),
         List.of());
   }
 

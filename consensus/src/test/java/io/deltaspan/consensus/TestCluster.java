@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -100,6 +101,7 @@ final class TestCluster implements AutoCloseable {
   final MemoryNetwork network = new MemoryNetwork();
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final Set<Integer> leadingNodes = ConcurrentHashMap.newKeySet();
+  final Map<Integer, List<String>> knownVoters = new ConcurrentHashMap<>();
   volatile Duration restoreDelay = Duration.ZERO;
 
   private final Path root;
@@ -193,7 +195,7 @@ final class TestCluster implements AutoCloseable {
           RatisLog.start(
               getDirectory(index),
               endpoint,
-              () -> seedAddresses,
+              new Seeds(() -> seedAddresses, () -> knownVoters.getOrDefault(index, List.of()), 2),
               state,
               listener,
               settings.scaleTimeouts(endpoint::getTimeoutScale));
@@ -234,13 +236,26 @@ final class TestCluster implements AutoCloseable {
   }
 
   void restoreDisk(int index, Path backup) throws IOException {
-    wipeDisk(index);
-    copyTree(backup, getDirectory(index));
+    Path staged = Files.createTempDirectory(root, "staged");
+    copyTree(backup, staged);
+    while (true) {
+      wipeDisk(index);
+      try {
+        Files.move(staged, getDirectory(index), StandardCopyOption.ATOMIC_MOVE);
+        return;
+      } catch (FileSystemException failure) {
+        // A running node may have created its directory again.
+        if (!Files.exists(getDirectory(index))) {
+          throw failure;
+        }
+      }
+    }
   }
 
   void wipeDisk(int index) throws IOException {
     if (Files.exists(getDirectory(index))) {
-      MemberDirectory.deleteDirectory(getDirectory(index));
+      // A running node writes its files again, possibly before a recursive deletion has ended.
+      Files.move(getDirectory(index), Files.createTempDirectory(root, "wiped").resolve("disk"));
     }
   }
 

@@ -2,6 +2,7 @@ package io.deltaspan.control;
 
 import io.deltaspan.consensus.RatisLog;
 import io.deltaspan.consensus.ReplicatedLog;
+import io.deltaspan.consensus.Seeds;
 import io.deltaspan.control.agent.HealthAgent;
 import io.deltaspan.control.agent.LeaderClient;
 import io.deltaspan.control.agent.NodeAgent;
@@ -125,7 +126,8 @@ public final class ControlNode implements AutoCloseable {
         RatisLog.start(
             settings.dataDirectory().resolve(LOG_DIRECTORY),
             endpoint,
-            leader::getSeedAddresses,
+            new Seeds(
+                leader::getSeedAddresses, identity::getVoterAddresses, settings.faultTolerance()),
             leaderService.getState(),
             leaderService,
             spaceProvider.andThen(_ -> store.getDiskMonitor().runWriteHook()));

@@ -35,6 +35,10 @@ public final class LeaderClient {
   private final Signal leaderChanges = new Signal();
   private volatile @Nullable String leaderAddress;
   private volatile List<String> hintedVoterAddresses = List.of();
+
+  /** Why a voter said that it cannot recover, since the latest message from a leader. */
+  private volatile String refusalSuffix = "";
+
   private long leaderTerm;
   private long probedAtNanos;
   private long discoveredAtNanos;
@@ -65,12 +69,18 @@ public final class LeaderClient {
         .toList();
   }
 
+  /** Returns whether a voter has refused to recover since the latest message from a leader. */
+  boolean isRecoveryRefused() {
+    return !refusalSuffix.isEmpty();
+  }
+
   /** Records a message from the leader of {@code term}; returns false if a later one is known. */
   synchronized boolean recordLeader(long term, String address) {
     if (term < leaderTerm) {
       return false;
     }
     leaderTerm = term;
+    refusalSuffix = "";
     probedAtNanos = System.nanoTime();
     setLeaderAddress(address);
     return true;
@@ -80,9 +90,12 @@ public final class LeaderClient {
    * Names the leader only if its probes arrive or the local voter sees it, so no stale hint
    * spreads.
    */
-  synchronized NodeProtocol.LeaderHint getHint(Optional<String> votedLeaderAddress) {
+  synchronized NodeProtocol.LeaderHint getHint(
+      Optional<String> votedLeaderAddress, String refusalReason) {
     return new NodeProtocol.LeaderHint(
-        isProbed() ? leaderAddress : votedLeaderAddress.orElse(null), identity.getVoterAddresses());
+        isProbed() ? leaderAddress : votedLeaderAddress.orElse(null),
+        identity.getVoterAddresses(),
+        refusalReason.isEmpty() ? null : refusalReason);
   }
 
   /** Calls the leader, and retries after {@code UNAVAILABLE} until the call timeout. */
@@ -116,7 +129,8 @@ public final class LeaderClient {
     }
     throw new DeltaspanException(
         ErrorCode.UNAVAILABLE,
-        "no leader answered within %d s: %s".formatted(callTimeout.toSeconds(), cause));
+        "no leader answered within %d s: %s%s"
+            .formatted(callTimeout.toSeconds(), cause, refusalSuffix));
   }
 
   /** Abandons the call as soon as another leader is known, since a paused one never answers. */
@@ -175,6 +189,9 @@ public final class LeaderClient {
   synchronized void acceptHint(NodeProtocol.LeaderHint hint) {
     if (!hint.voterAddresses().isEmpty()) {
       hintedVoterAddresses = hint.voterAddresses();
+    }
+    if (hint.refusalReason() != null) {
+      refusalSuffix = "; " + hint.refusalReason() + "; see docs/voter-recovery.md";
     }
     if (hint.leaderAddress() != null && !isProbed()) {
       setLeaderAddress(hint.leaderAddress());

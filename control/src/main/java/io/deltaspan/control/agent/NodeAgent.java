@@ -77,7 +77,9 @@ public final class NodeAgent {
 
   public void start(ReplicatedLog log, TaskGroup tasks) {
     endpoint.register(NodeProtocol.PROBE, this::answerProbe);
-    endpoint.register(NodeProtocol.FIND_LEADER, _ -> leader.getHint(log.findLeaderAddress()));
+    endpoint.register(
+        NodeProtocol.FIND_LEADER,
+        _ -> leader.getHint(log.findLeaderAddress(), log.getRefusalReason()));
     endpoint.register(
         NodeProtocol.ANNOUNCE_LEADER,
         hint -> {
@@ -95,6 +97,7 @@ public final class NodeAgent {
     endpoint.register(NodeProtocol.MAKE_COPIES, blobs::makeCopies);
     endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
     tasks.startLoop("agent", new Signal(), MAINTENANCE_INTERVAL, this::maintainRegistration);
+    tasks.startLoop("identity", new Signal(), MAINTENANCE_INTERVAL, identity::scrubFile);
     tasks.startLoop("announcer", new Signal(), MAINTENANCE_INTERVAL, () -> announceLeadership(log));
     tasks.startLoop("collector", collectionRequests, MAINTENANCE_INTERVAL, this::collectGarbage);
   }
@@ -171,7 +174,6 @@ public final class NodeAgent {
   }
 
   private void maintainRegistration() {
-    identity.scrubFile();
     Duration isolationTimeout = getTimings().probeTimeout().multipliedBy(ISOLATION_TIMEOUT_FACTOR);
     if (System.nanoTime() - probedAtNanos > isolationTimeout.toNanos()) {
       steps.abortSteps();
@@ -186,10 +188,14 @@ public final class NodeAgent {
   }
 
   private void announceLeadership(ReplicatedLog log) {
+    if (leader.isRecoveryRefused()) {
+      // The first voter waits for other nodes, which need not be its seeds.
+      log.contactSeeds();
+    }
     String address = endpoint.getAddress();
     if (nodeId != 0 && log.findLeaderAddress().filter(address::equals).isPresent()) {
       leader.announceLeader(
-          new NodeProtocol.LeaderHint(address, log.getVoterAddresses()),
+          new NodeProtocol.LeaderHint(address, log.getVoterAddresses(), null),
           getKnownNodes().stream().map(each -> each.node().address()).collect(Collectors.toSet()));
     }
   }

@@ -78,7 +78,7 @@ public final class NodeIdentity extends FileScrubber {
     return content.clusterId();
   }
 
-  List<String> getVoterAddresses() {
+  public List<String> getVoterAddresses() {
     return content.voterAddresses();
   }
 

@@ -73,7 +73,10 @@ public final class NodeProtocol {
       Map<Long, JobRecord.Progress> progress) {}
 
   /** The addresses of the leader and the voters, as last known to one node. */
-  public record LeaderHint(@Nullable String leaderAddress, List<String> voterAddresses) {}
+  public record LeaderHint(
+      @Nullable String leaderAddress,
+      List<String> voterAddresses,
+      @Nullable String refusalReason) {}
 
   /**
    * Starts a step. The call returns when the step ends on that node.

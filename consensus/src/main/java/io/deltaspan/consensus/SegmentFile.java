@@ -1,0 +1,96 @@
+package io.deltaspan.consensus;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log segment of Ratis: a header, then for each entry its length, the entry and a CRC-32C of
+ * both, then zeros. The reader of Ratis cannot look past a damaged entry, and deletes files.
+ *
+ * @param lastIndex {@link Long#MAX_VALUE} for an open segment
+ */
+record SegmentFile(Path path, long firstIndex, long lastIndex) {
+  private record Frame(LogEntryProto entry, int endOffset) {}
+
+  private static final Pattern NAME =
+      Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
+  private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+
+  // An entry starts with these two fields, neither of which is ever 0.
+  private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+  private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
+
+  static Optional<SegmentFile> parseName(Path path) {
+    Matcher name = NAME.matcher(String.valueOf(path.getFileName()));
+    if (!name.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        name.group(1) != null
+            ? new SegmentFile(path, Long.parseLong(name.group(1)), Long.MAX_VALUE)
+            : new SegmentFile(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+  }
+
+  /**
+   * Passes the entries up to the first invalid one to {@code consumer}. Returns the index of the
+   * last valid entry after that, which a partial write does not leave, or 0 if there is none.
+   */
+  long readEntries(Consumer<LogEntryProto> consumer) throws IOException {
+    byte[] bytes = Files.readAllBytes(path);
+    boolean isContiguous = Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER);
+    long nextIndex = firstIndex;
+    long laterIndex = 0;
+    for (int offset = HEADER.length; offset < bytes.length; ) {
+      Frame frame = bytes[offset] == 0 ? null : parseFrame(bytes, offset);
+      isContiguous &= frame != null && frame.entry().getIndex() == nextIndex++;
+      if (frame == null) {
+        offset++;
+        continue;
+      }
+      if (isContiguous) {
+        consumer.accept(frame.entry());
+      } else {
+        laterIndex = Math.max(laterIndex, frame.entry().getIndex());
+      }
+      offset = frame.endOffset();
+    }
+    return laterIndex;
+  }
+
+  /** The cheap checks come first, since a search after damage tries every offset. */
+  private @Nullable Frame parseFrame(byte[] bytes, int offset) {
+    CodedInputStream input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+    try {
+      int length = input.readRawVarint32();
+      int start = offset + input.getTotalBytesRead();
+      if (length <= 0
+          || length > bytes.length - start - Integer.BYTES
+          || input.readRawByte() != TERM_TAG
+          || input.readRawVarint64() <= 0
+          || input.readRawByte() != INDEX_TAG
+          || Long.compareUnsigned(input.readRawVarint64() - firstIndex, bytes.length) > 0) {
+        return null;
+      }
+      int end = start + length;
+      CRC32C checksum = new CRC32C();
+      checksum.update(bytes, offset, end - offset);
+      return ByteBuffer.wrap(bytes).getInt(end) == (int) checksum.getValue()
+          ? new Frame(LogEntryProto.parser().parseFrom(bytes, start, length), end + Integer.BYTES)
+          : null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+}

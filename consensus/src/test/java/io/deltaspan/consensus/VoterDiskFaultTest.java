@@ -1,0 +1,211 @@
+package io.deltaspan.consensus;
+
+import static io.deltaspan.consensus.TestCluster.getAddresses;
+import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.testing.ExpectedFailure;
+import io.deltaspan.testing.TestDevice;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Voters whose disks are damaged, hung or rolled back to the bootstrap. */
+final class VoterDiskFaultTest {
+  private static final int[] VOTERS = {0, 1, 2, 3, 4};
+
+  private TestCluster cluster;
+
+  @BeforeEach
+  void createCluster(@TempDir Path root) {
+    cluster = new TestCluster(root);
+    cluster.disableCompaction();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void scrubberRereadsTheLogFromTheDevice() throws Exception {
+    formCluster();
+    long passBytes = TestDevice.measureDirectRead(findFile(1, "log_inprogress"));
+    long expectedBytes = TestDevice.countReadBytes("voter-scrubber") + VOTERS.length * passBytes;
+    waitUntil(
+        "the segments are read",
+        () -> TestDevice.countReadBytes("voter-scrubber") >= expectedBytes);
+  }
+
+  /** One flipped bit or any lost suffix makes a log damaged, or leaves it all its commits. */
+  @Test
+  void noDamageToAStoppedLogPassesForAShorterLog() throws IOException {
+    formCluster();
+    waitUntil("redundancy is full", cluster::hasFullRedundancy);
+    cluster.killNodes(VOTERS);
+    Path segment = findFile(1, "log_inprogress");
+    Path markFile = findFile(1, "commit-mark");
+    MemberDirectory directory = MemberDirectory.openDirectory(markFile.getParent());
+    byte[] bytes = readEntryBytes(segment);
+    List<Long> commandIds = replayLog(directory);
+    assertThat(commandIds).hasSizeGreaterThanOrEqualTo(5);
+    for (int offset = 0; offset < bytes.length; offset += 7) {
+      Files.write(segment, Arrays.copyOf(Arrays.copyOf(bytes, offset), bytes.length));
+      assertThat(replayLog(directory)).as("zeros from offset %d", offset).isIn(null, commandIds);
+    }
+
+    // The logs of earlier releases have no mark, and only later entries show the damage.
+    Files.delete(markFile);
+    for (int offset = 0; offset < bytes.length / 2; offset += 3) {
+      bytes[offset] ^= (byte) (1 << offset % 8);
+      Files.write(segment, bytes);
+      assertThat(replayLog(directory)).as("a flipped bit at offset %d", offset).isNull();
+      bytes[offset] ^= (byte) (1 << offset % 8);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void damagedLogsDoNotCountInARecovery(int damagedCount) throws IOException {
+    formCluster();
+    cluster.killNodes(VOTERS);
+    for (int index = 0; index < damagedCount; index++) {
+      Path segment = findFile(index, "log_inprogress");
+      byte[] bytes = readEntryBytes(segment);
+      bytes[bytes.length - 300] ^= 1;
+      Files.write(segment, bytes);
+    }
+    cluster.startNodes(VOTERS);
+    if (damagedCount == 2) {
+      cluster.awaitVoters(VOTERS);
+      cluster.assertNoCommandLost();
+      return;
+    }
+    awaitRefusal(0, "the logs of " + getAddresses(VOTERS) + " are damaged");
+    assertThat(cluster.findLeader()).isEmpty();
+    assertThat(cluster.getNode(0).log().rebuildLog(false).complete()).isFalse();
+    assertThat(cluster.awaitLeader().state().hasPossibleLoss()).isTrue();
+  }
+
+  /**
+   * Ratis deletes an empty open segment while it parses the name, and logs errors after a rename.
+   */
+  @Test
+  void readingSegmentsChangesNoFile(@TempDir Path directory) throws IOException {
+    Path empty = Files.createFile(directory.resolve("log_inprogress_7"));
+    assertThat(SegmentFile.parseName(empty).orElseThrow().readEntries(_ -> {})).isZero();
+    assertThat(empty).exists();
+  }
+
+  @Test
+  void leaderWithAHungDiskIsReplacedAndRejoins() throws Exception {
+    formCluster();
+    int leader = cluster.awaitLeader().index();
+    try (var _ = TestDevice.hangFile(findFile(leader, "promise"))) {
+      waitUntil(
+          "only another voter leads",
+          () -> !cluster.leadingNodes.contains(leader) && !cluster.leadingNodes.isEmpty());
+      cluster.commitCommands(1);
+    }
+    cluster.awaitVoters(VOTERS);
+    cluster.assertNoCommandLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskFromTheBootstrapFormsNoSecondCluster(boolean hasLog) throws IOException {
+    RatisLog.formatCluster(cluster.getDirectory(0));
+    if (hasLog) {
+      cluster.startNodes(0);
+      cluster.commitCommands(1);
+      cluster.killNodes(0);
+    }
+    Path backup = cluster.backUpDisk(0);
+    formCluster();
+    cluster.killNodes(VOTERS);
+    cluster.restoreDisk(0, backup);
+    cluster.setSeeds(1, 5);
+    cluster.startNodes(0);
+    awaitRefusal(0, "the first voter waits until 2 of the nodes");
+
+    // This node has no log, but remembers the voters.
+    cluster.knownVoters.put(5, getAddresses(VOTERS));
+    cluster.startNodes(5);
+    awaitRefusal(0, "host5:7000 belongs to a cluster");
+    assertThat(cluster.findLeader()).isEmpty();
+
+    cluster.startNodes(1, 2, 3, 4);
+    cluster.awaitVoters(VOTERS);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  @ExpectedFailure("a second leader")
+  void threeObsoleteVotersThatReachNobodyFormNoSecondCluster() throws IOException {
+    cluster.formCluster(7);
+    cluster.commitCommands(1);
+    cluster.awaitEqualStates(VOTERS);
+    Path backup = cluster.backUpDisk(2);
+    cluster.killNodes(0, 1);
+    cluster.changeVoters(2, 3, 4, 5, 6);
+    cluster.killNodes(2, 3, 4, 5, 6);
+    cluster.restoreDisk(2, backup);
+    cluster.startNodes(0, 1, 2);
+    AtomicBoolean hasLeader = new AtomicBoolean();
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    waitUntil(
+        "the nodes elect a leader",
+        () -> {
+          hasLeader.set(cluster.findLeader().isPresent());
+          return hasLeader.get() || System.nanoTime() - deadlineNanos > 0;
+        });
+    assertThat(hasLeader.get()).as("a second leader").isFalse();
+  }
+
+  private void formCluster() {
+    cluster.formCluster(5);
+    cluster.commitCommands(5);
+    cluster.awaitEqualStates(VOTERS);
+  }
+
+  private void awaitRefusal(int index, String expectedText) {
+    waitUntil(
+        "the voter refuses with: " + expectedText,
+        () -> cluster.getNode(index).log().getRefusalReason().contains(expectedText));
+  }
+
+  /** Returns the commands of the log, or null if it is damaged. */
+  private static List<Long> replayLog(MemberDirectory directory) throws IOException {
+    TestCluster.CommandList state = new TestCluster.CommandList(Duration.ZERO);
+    return StoredLog.readLog(directory, state).orElseThrow().damaged()
+        ? null
+        : state.getCommandIds();
+  }
+
+  /** Returns the segment without most of its padding. */
+  private static byte[] readEntryBytes(Path segment) throws IOException {
+    byte[] bytes = Files.readAllBytes(segment);
+    int length = bytes.length;
+    while (bytes[length - 1] == 0) {
+      length--;
+    }
+    return Arrays.copyOf(bytes, length + Integer.BYTES);
+  }
+
+  private Path findFile(int index, String namePrefix) throws IOException {
+    return cluster.listFiles(index).stream()
+        .filter(file -> file.getFileName().toString().startsWith(namePrefix))
+        .findFirst()
+        .orElseThrow();
+  }
+}
