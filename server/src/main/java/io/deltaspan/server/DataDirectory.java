@@ -1,13 +1,11 @@
 package io.deltaspan.server;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DiskSpace;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FileModes;
 import io.deltaspan.control.ControlNode;
-import io.deltaspan.control.agent.NodeIdentity;
-import io.deltaspan.transport.connection.PreviousReleaseProbe;
-import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -25,9 +23,6 @@ public final class DataDirectory implements AutoCloseable {
   private static final String LOCK_FILE = "node.lock";
   private static final Duration RESERVE_INTERVAL = Duration.ofMillis(500);
 
-  /** With the stored voters, a few seeds suffice; a thousand nodes may start at once. */
-  private static final int MAX_PROBED_SEED_COUNT = 8;
-
   /** What earlier releases and operators created with a wider mode. Other entries are not ours. */
   private static final List<String> RESTRICTED_NAMES =
       List.of(
@@ -40,17 +35,23 @@ public final class DataDirectory implements AutoCloseable {
 
   private final FileChannel lockFile;
   private final DiskReserve reserve;
+  private final InodeReserve inodeReserve;
   private final Thread reserveThread;
 
   private DataDirectory(Path path, FileChannel lockFile) {
     this.lockFile = lockFile;
+    // A commit asks for space first, and must reach the log's watchdog even if the disk hangs.
+    DiskSpace space = new DiskSpace(path, Duration.ofSeconds(1));
     reserve =
         new DiskReserve(
             path.resolve("reserve"),
             path.resolve(ControlNode.LOG_DIRECTORY),
-            path.toFile()::getUsableSpace,
+            () -> space.measureSpace().freeBytes(),
             System::nanoTime);
-    reserve.provideSpace(0);
+    inodeReserve =
+        new InodeReserve(
+            path.resolve("reserve-inodes"), () -> space.measureSpace().freeInodeCount());
+    provideSpace(0);
     reserveThread = Thread.ofPlatform().name("reserve").daemon().start(this::maintainReserve);
   }
 
@@ -73,33 +74,9 @@ public final class DataDirectory implements AutoCloseable {
     return new DataDirectory(path, lockFile);
   }
 
-  /**
-   * Fails with {@code CONFLICT} if this release has not used the directory yet and the previous one
-   * still runs in its cluster. That release could not read the directory again. Writes nothing.
-   */
+  /** See {@link UpgradeGuard}. Writes nothing. */
   public static void checkUpgrade(NodeConfig config) {
-    List<String> addresses =
-        NodeIdentity.findVotersIfUnconverted(
-                config.dataDirectory().resolve(ControlNode.IDENTITY_FILE))
-            .stream()
-            .flatMap(
-                voters ->
-                    Stream.concat(
-                        voters.stream(),
-                        config.joinAddresses().stream().limit(MAX_PROBED_SEED_COUNT)))
-            .distinct()
-            .toList();
-    List<String> previousNodes =
-        addresses.isEmpty()
-            ? List.of()
-            : PreviousReleaseProbe.findNodes(
-                addresses, ClusterCredentials.read(config.credentialsFile()), config.tls());
-    if (!previousNodes.isEmpty()) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
-          "an older release of deltaspan still runs at %s, and the two cannot run together. This upgrade needs a full stop: stop all nodes of the cluster, then start this release on each. %s is unchanged, so the older release can still use it"
-              .formatted(String.join(", ", previousNodes), config.dataDirectory()));
-    }
+    UpgradeGuard.checkUpgrade(config, Duration.ofSeconds(5L * config.timeoutScale()));
   }
 
   private static void restrictModes(Path path) {
@@ -136,12 +113,14 @@ public final class DataDirectory implements AutoCloseable {
   /** See {@link DiskReserve#provideSpace}. */
   void provideSpace(long byteCount) {
     reserve.provideSpace(byteCount);
+    inodeReserve.provideInodes();
   }
 
   private void maintainReserve() {
     try {
       while (true) {
         try {
+          inodeReserve.maintainCount(reserve.hasLog());
           reserve.maintainSize();
         } catch (OutOfMemoryError _) {
           // A job has exhausted the heap; the next round continues.

@@ -88,9 +88,7 @@ final class DiskReserve {
    * it deletes the old log, and {@link #BASE_BYTES} more. A node without a log needs none.
    */
   void maintainSize() {
-    long logBytes = sumFileSizes(logDirectory);
-    // The promise, which a former voter keeps, is smaller than any log.
-    long targetBytes = logBytes < 64 ? 0 : BASE_BYTES + 2 * logBytes;
+    long targetBytes = computeTargetBytes();
     if (file.length() > 2 * targetBytes) {
       truncateFile(targetBytes);
     }
@@ -103,6 +101,16 @@ final class DiskReserve {
     } catch (IOException failure) {
       LOG.debug("cannot extend {}", file, failure);
     }
+  }
+
+  boolean hasLog() {
+    return computeTargetBytes() > 0;
+  }
+
+  private long computeTargetBytes() {
+    long logBytes = sumFileSizes(logDirectory);
+    // The promise, which a former voter keeps, is smaller than any log.
+    return logBytes < 64 ? 0 : BASE_BYTES + 2 * logBytes;
   }
 
   /** Returns false if the file is large enough, or may not grow now. */

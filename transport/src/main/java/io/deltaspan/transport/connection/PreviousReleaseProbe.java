@@ -10,11 +10,14 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.Collection;
-import java.util.List;
-import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLException;
@@ -25,22 +28,36 @@ import javax.net.ssl.SSLException;
  * cluster secret. The probe ends there, so the node handles no request.
  */
 public final class PreviousReleaseProbe {
+  /** What a probe found at an address. */
+  public enum Outcome {
+    /** A node of this cluster runs the previous release. */
+    RUNNING,
+    /** The connection is refused, or something else answers. */
+    ABSENT,
+    /** The connection is accepted and gets no answer, as with a paused process. */
+    SILENT,
+    /** The machine does not respond: it is off, or cut off. */
+    UNREACHABLE
+  }
+
   private static final int PREVIOUS_PROTOCOL_VERSION = Handshake.PROTOCOL_VERSION - 1;
-  private static final int TIMEOUT_MILLIS = 5000;
+  private static final int MAX_CONCURRENT_PROBES = 64;
 
   private PreviousReleaseProbe() {}
 
-  /** Returns those of {@code addresses} at which a node of the previous release answers. */
-  public static List<String> findNodes(
-      Collection<String> addresses, ClusterCredentials credentials, boolean tls) {
+  /** Returns what each of {@code addresses} shows within {@code timeout}, in their order. */
+  public static Map<String, Outcome> probeNodes(
+      Collection<String> addresses, ClusterCredentials credentials, boolean tls, Duration timeout) {
     SocketFactory sockets = tls ? createTlsSocketFactory(credentials) : SocketFactory.getDefault();
-    return addresses.stream()
+    int timeoutMillis = Math.toIntExact(timeout.toMillis());
+    Map<String, Outcome> outcomes = new LinkedHashMap<>();
+    addresses.stream()
         .gather(
             Gatherers.mapConcurrent(
-                Math.max(1, addresses.size()),
-                address -> Optional.of(address).filter(_ -> probe(sockets, address, credentials))))
-        .flatMap(Optional::stream)
-        .toList();
+                MAX_CONCURRENT_PROBES,
+                address -> Map.entry(address, probe(sockets, address, credentials, timeoutMillis))))
+        .forEach(outcome -> outcomes.put(outcome.getKey(), outcome.getValue()));
+    return outcomes;
   }
 
   private static SocketFactory createTlsSocketFactory(ClusterCredentials credentials) {
@@ -55,13 +72,15 @@ public final class PreviousReleaseProbe {
     }
   }
 
-  private static boolean probe(
-      SocketFactory sockets, String address, ClusterCredentials credentials) {
+  private static Outcome probe(
+      SocketFactory sockets, String address, ClusterCredentials credentials, int timeoutMillis) {
     Handshake handshake = new Handshake(credentials);
     byte[] hello = handshake.createHello(PREVIOUS_PROTOCOL_VERSION, "").payload();
+    boolean isConnected = false;
     try (Socket socket = sockets.createSocket()) {
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.connect(HostAndPort.parse(address).resolveAddress(), TIMEOUT_MILLIS);
+      socket.setSoTimeout(timeoutMillis);
+      socket.connect(HostAndPort.parse(address).resolveAddress(), timeoutMillis);
+      isConnected = true;
       socket
           .getOutputStream()
           .write(
@@ -74,7 +93,7 @@ public final class PreviousReleaseProbe {
       InputStream input = socket.getInputStream();
       byte[] prefix = input.readNBytes(Message.PREFIX_BYTES);
       if (prefix.length < Message.PREFIX_BYTES) {
-        return false;
+        return Outcome.ABSENT;
       }
       ByteReader lengths = new ByteReader(prefix);
       int proofLength = Math.clamp(lengths.getInt(), 0, Handshake.MAX_PAYLOAD_BYTES);
@@ -82,9 +101,12 @@ public final class PreviousReleaseProbe {
       var _ =
           handshake.answerChallenge(
               new Message(Message.Type.CHALLENGE, nonce, input.readNBytes(proofLength)));
-      return true;
-    } catch (IOException | DeltaspanException absentOrOtherCluster) {
-      return false;
+      return Outcome.RUNNING;
+    } catch (IOException | DeltaspanException failure) {
+      if (!isConnected) {
+        return failure instanceof ConnectException ? Outcome.ABSENT : Outcome.UNREACHABLE;
+      }
+      return failure instanceof SocketTimeoutException ? Outcome.SILENT : Outcome.ABSENT;
     }
   }
 }
