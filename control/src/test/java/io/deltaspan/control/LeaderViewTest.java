@@ -6,6 +6,8 @@ import static io.deltaspan.control.TestCluster.waitUntil;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
@@ -36,6 +38,29 @@ class LeaderViewTest {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void fetchesTheNodeListAgainAfterAFailure() {
+    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    ControlNode node = cluster.getNode(0).control();
+    waitUntil("one node is known", () -> node.getKnownNodes().size() == 1);
+    AtomicInteger failureCount = new AtomicInteger();
+    cluster.network.setDeliveryHook(
+        (_, method) -> {
+          if (method.equals("control.list_nodes")) {
+            failureCount.incrementAndGet();
+            throw new DeltaspanException(ErrorCode.INTERNAL, "the planted failure");
+          }
+        });
+    cluster.startNode(1);
+    cluster.waitUntilHealthy();
+    // By now the node has been told of the last change of the list.
+    delayProbes(Duration.ZERO, 10, _ -> true, cluster.network::setSendHook);
+    assertThat(node.getKnownNodes()).hasSize(1);
+    assertThat(failureCount).hasPositiveValue();
+    cluster.network.setDeliveryHook((_, _) -> {});
+    waitUntil("both nodes are known", () -> node.getKnownNodes().size() == 2);
   }
 
   @Test

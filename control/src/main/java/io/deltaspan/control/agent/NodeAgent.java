@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,7 @@ public final class NodeAgent {
       new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of(), 1, List.of());
   private NodeProtocol.Epoch knownNodesVersion = NodeProtocol.Epoch.ZERO;
   private List<NodeRecord> knownNodes = List.of();
+  private @Nullable Long fetchFailedAtNanos;
   private long collectedTombstoneCount;
   private long collectionNanos;
   private long collectedAtNanos = System.nanoTime();
@@ -126,16 +128,19 @@ public final class NodeAgent {
   /** Pushing each change to all nodes would cost the leader the square of their number. */
   public synchronized List<NodeRecord> getKnownNodes() {
     NodeProtocol.Epoch version = directory.nodeListVersion();
-    if (!version.equals(knownNodesVersion)) {
+    // Without a probe since the last failure, another call would only wait for its timeout.
+    if (!version.equals(knownNodesVersion)
+        && (fetchFailedAtNanos == null || probedAtNanos - fetchFailedAtNanos > 0)) {
       try {
         knownNodes = List.of(leader.callLeader(LeaderProtocol.LIST_NODES, true));
+        knownNodesVersion = version;
       } catch (DeltaspanException failure) {
         if (knownNodes.isEmpty()) {
           throw failure;
         }
         LOG.info("using an outdated list of nodes: {}", failure.getMessage());
+        fetchFailedAtNanos = System.nanoTime();
       }
-      knownNodesVersion = version;
     }
     return knownNodes;
   }
