@@ -50,7 +50,7 @@ class DashboardTest {
     browser.driver.get(origin);
     browser.waitForText("Sign in");
     browser.typeText("#token", "wrong\n");
-    browser.waitForText("lacks a token");
+    browser.waitForText("token is not valid");
     assertThat(browser.countElements(".panel:not([hidden])")).isEqualTo(1);
 
     browser.typeText("#token", token + "\n");

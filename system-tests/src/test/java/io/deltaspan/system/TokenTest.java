@@ -152,7 +152,7 @@ class TokenTest {
             "{\"user\":\"judy\",\"role\":\"reader\",\"admin\":false,\"max_priority\":\"normal\"}");
     String brief = createDashboardToken(cluster.run("dashboard", "--expires-after=1s"));
     String mixed = brief.replaceFirst("\\..*", "") + lasting.replaceFirst(".*\\.", ".");
-    assertThat(sendRequest(mixed, "GET", "/v1/identity", "").body()).contains("lacks a token");
+    assertThat(sendRequest(mixed, "GET", "/v1/identity", "").body()).contains("token is not valid");
     cluster.run("dashboard", "--expires-after=2d").requireFailure(2, "1 to 86400 seconds");
     cluster.run("token", "revoke", "judy").requireSuccess();
     Map.of(brief, "expired", lasting, "revoked")
@@ -273,7 +273,7 @@ class TokenTest {
     ClientConfig config = ClientConfig.read(getConfigFile("frank"));
     String mistyped = config.token().substring(0, 67) + (config.token().endsWith("0") ? "1" : "0");
     new ClientConfig(config.addresses(), mistyped, null).write(getConfigFile("frank"));
-    runAs("frank", "job", "list").requireFailure(2, "lacks a token");
+    runAs("frank", "job", "list").requireFailure(2, "token is not valid");
   }
 
   @Test

@@ -89,7 +89,11 @@ public final class Authenticator {
           Json.decode(Base64.getUrlDecoder().decode(dashboard.group(1)), Grant.class));
     }
     throw new DeltaspanException(
-        ErrorCode.UNAUTHORIZED, "the request lacks a token of this cluster");
+        ErrorCode.UNAUTHORIZED,
+        token.isEmpty()
+            ? "the request lacks a token"
+            : "the token is not valid: it is mistyped, belongs to another cluster, or was issued"
+                + " before the cluster's credentials were replaced");
   }
 
   private Identity authenticateGrant(Grant grant) {
