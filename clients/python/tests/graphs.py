@@ -21,12 +21,13 @@ def format_csv(edges):
     return "".join(",".join(map(str, row)) + "\n" for row in [COLUMNS, *edges]).encode()
 
 
-def compute_distances(edges, source):
-    """Dijkstra's algorithm on an undirected graph."""
+def compute_distances(edges, source, directed=False):
+    """Dijkstra's algorithm."""
     neighbors = defaultdict(list)
     for first, second, weight in edges:
         neighbors[first].append((second, weight))
-        neighbors[second].append((first, weight))
+        if not directed:
+            neighbors[second].append((first, weight))
     distances = {source: 0}
     queue = [(0, source)]
     while queue:

@@ -291,9 +291,15 @@ class Client(ExportMethods, TokenMethods):
         return self._session.fetch_snapshot(name, None)
 
     def select_edges(self, snapshot: Snapshot | str) -> Rows:
-        """Return the snapshot's edges with their ids, as a table that ``load_snapshot`` reads."""
-        path = format_path("snapshots", _get_name(snapshot))
-        return Rows(self._session, path, {"snapshot_id": self._resolve_id(snapshot)})
+        """Return the snapshot's edges with their ids, as a table that ``load_snapshot`` reads.
+
+        Unlike the file of ``export_snapshot``, it has no rows for isolated vertices.
+        """
+        return self._select_snapshot_rows(snapshot, edges_only=True)
+
+    def _select_snapshot_rows(self, snapshot: Snapshot | str, edges_only: bool) -> Rows:
+        filters = {"snapshot_id": self._resolve_id(snapshot), "edges_only": edges_only}
+        return Rows(self._session, format_path("snapshots", _get_name(snapshot)), filters)
 
     def export_snapshot(
         self,
@@ -304,7 +310,7 @@ class Client(ExportMethods, TokenMethods):
         verbatim_ids: bool = False,
     ) -> Path:
         """Write the same bytes as ``deltaspan snapshot export``; see ``Rows.export_file``."""
-        edges = self.select_edges(snapshot)
+        edges = self._select_snapshot_rows(snapshot, edges_only=False)
         return edges.export_file(path, file_format=file_format, verbatim_ids=verbatim_ids)
 
     def delete_snapshot(self, snapshot: Snapshot | str) -> None:

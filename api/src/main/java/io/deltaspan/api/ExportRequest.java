@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param format {@code csv}, the default, or {@code parquet}
  * @param verbatimIds in CSV, does not escape text ids that a spreadsheet would run as formulas
  * @param snapshotId set by the plan of a snapshot's export, so that all pieces are of that snapshot
+ * @param edgesOnly omits from a snapshot's export what only a load of it needs: the rows of
+ *     isolated vertices, and the column fixed_point
+ * @param firstVertexRowId set by the plan if the snapshot has isolated vertices: the start of a
+ *     range of unused edge ids for their rows
+ * @param fixedPoint set by the plan if a load would not keep the snapshot's fixed point by itself
  */
 public record ExportRequest(
     @Nullable List<String> sources,
@@ -21,7 +26,10 @@ public record ExportRequest(
     @Nullable Boolean nearest,
     @Nullable String format,
     @Nullable Boolean verbatimIds,
-    @Nullable Long snapshotId) {
+    @Nullable Long snapshotId,
+    @Nullable Boolean edgesOnly,
+    @Nullable Long firstVertexRowId,
+    @Nullable Boolean fixedPoint) {
 
   public ExportRequest(
       @Nullable List<String> sources,
@@ -30,11 +38,22 @@ public record ExportRequest(
       @Nullable Boolean nearest,
       @Nullable String format,
       @Nullable Boolean verbatimIds) {
-    this(sources, targets, maxDistance, nearest, format, verbatimIds, null);
+    this(sources, targets, maxDistance, nearest, format, verbatimIds, null, null, null, null);
   }
 
-  public ExportRequest withSnapshotId(long id) {
-    return new ExportRequest(sources, targets, maxDistance, nearest, format, verbatimIds, id);
+  /** Returns the request of the pieces of a snapshot's export. */
+  public ExportRequest withSnapshot(long id, @Nullable Long vertexRowId, boolean marksFixedPoint) {
+    return new ExportRequest(
+        sources,
+        targets,
+        maxDistance,
+        nearest,
+        format,
+        verbatimIds,
+        id,
+        edgesOnly,
+        vertexRowId,
+        marksFixedPoint ? true : null);
   }
 
   /** Selects every row for each source, not only for the nearest. */

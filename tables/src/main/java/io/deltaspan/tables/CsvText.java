@@ -1,5 +1,6 @@
 package io.deltaspan.tables;
 
+import io.deltaspan.tables.edges.Separator;
 import java.util.regex.Pattern;
 
 /** Turns a user's text id into a CSV field. */
@@ -29,10 +30,12 @@ public final class CsvText {
     for (int index = offset; index < offset + length; index++) {
       special |= IS_QUOTED[bytes[index] & 0xff];
     }
+    // A negative byte belongs to a character that may be padding, such as a no-break space.
     return !special
-        && (bytes[offset] & 0xff) > ' '
+        && bytes[offset] > ' '
         && "=@+-'".indexOf(bytes[offset]) < 0
-        && bytes[offset + length - 1] != ' ';
+        && bytes[offset + length - 1] > ' '
+        && !(length == 2 && bytes[offset] == 'N' && bytes[offset + 1] == 'A');
   }
 
   public static boolean needsApostrophe(String text) {
@@ -40,15 +43,15 @@ public final class CsvText {
   }
 
   /**
-   * Quotes {@code text} as RFC 4180 does. Unless {@code verbatim}, text that a spreadsheet would
-   * run as a formula gets a leading apostrophe.
+   * Quotes {@code text} as RFC 4180 does, and also if it is padded or is R's missing value. Unless
+   * {@code verbatim}, text that a spreadsheet would run as a formula gets a leading apostrophe.
    */
   public static String encodeField(String text, boolean verbatim) {
     String field = !verbatim && needsApostrophe(text) ? "'" + text : text;
     boolean quoted =
         field.isEmpty()
-            || field.startsWith(" ")
-            || field.endsWith(" ")
+            || !Separator.trimField(field).equals(field)
+            || field.equals("NA")
             || field.chars().anyMatch(character -> QUOTED_CHARACTERS.indexOf(character) >= 0);
     return quoted ? '"' + field.replace("\"", "\"\"") + '"' : field;
   }

@@ -17,6 +17,7 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.ParsedRows;
 import java.math.BigDecimal;
@@ -162,8 +163,11 @@ final class ArcCollector {
         firstAsymmetricRows.put(chunk, row);
       }
     } else if (layout.hasColumn(ColumnRole.REVERSE_WEIGHT)) {
+      if (!layout.hasColumn(ColumnRole.WEIGHT) || ExportHeader.isExport(layout)) {
+        return;
+      }
       long marker = encodeWeight(OSM2PO_MARKER, format);
-      long one = layout.hasColumn(ColumnRole.WEIGHT) ? encodeWeight(1, format) : 0;
+      long one = encodeWeight(1, format);
       IntStream.range(0, forward.length)
           .filter(row -> reverse[row] == marker && forward[row] != NO_ARC && forward[row] < one)
           .findFirst()

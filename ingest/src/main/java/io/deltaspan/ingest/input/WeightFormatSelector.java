@@ -5,6 +5,8 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.WeightColumn;
 import io.deltaspan.tables.edges.WeightOptions;
@@ -45,7 +47,15 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
               + options.roundedDecimalCount()
               + " decimal(s)");
     }
-    if (range.fitsFixedPoint(options, input.getRowCount())) {
+    boolean isMarked =
+        Reductions.matchAny(
+            exchange,
+            input.getOwnChunks().keySet().stream()
+                .map(input::getLayout)
+                .anyMatch(ExportHeader::marksFixedPoint));
+    if (range.fitsFixedPoint(
+        isMarked ? new WeightOptions(false, WeightColumn.MAX_DECIMAL_COUNT) : options,
+        input.getRowCount())) {
       return new WeightFormat(false, range.getMaxDecimalCount());
     }
     String cause = describeExtremes(range);

@@ -10,7 +10,6 @@ import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
@@ -29,12 +28,15 @@ import io.deltaspan.tables.RowWriter;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
 import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.ExportHeader;
+import io.deltaspan.tables.edges.WeightRange;
 import io.deltaspan.tables.parquet.ParquetColumn;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -46,19 +48,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exports the edges of a snapshot as a table that a load reads. A piece is a range of one cell's
  * rows, without the second copies of cut edges, so rows are ordered by cell, weight and edge id.
+ * After its edges, a cell has a row without an arc for each isolated vertex.
  */
 public final class SnapshotExporter {
-  /** Everything that a holder needs to encode the pieces of one snapshot. */
+  /**
+   * Everything that a holder needs to encode the pieces of one snapshot.
+   *
+   * @param idsPerCell the edge ids that each cell has for the rows of isolated vertices
+   */
   private record Source(
       long artifactId,
       WeightFormat weightFormat,
       @Nullable TextIds textIds,
-      boolean hasReverseWeights) {}
+      boolean directed,
+      boolean hasReverseWeights,
+      long idsPerCell) {}
 
   private record Task(Source source, ExportPiece piece) {}
 
   /** The pieces of a cell have {@code rowsPerPiece} stored rows each. */
-  private record CellSize(int rowsPerPiece, Map<CsvIdNote, String> idNotes) {}
+  private record CellSize(int rowsPerPiece, Map<CsvIdNote, String> idNotes, CellSurvey survey) {}
 
   private record Description(Source source, SnapshotLayout layout) {}
 
@@ -109,44 +118,63 @@ public final class SnapshotExporter {
             && request.targets() == null
             && request.maxDistance() == null
             && !Boolean.TRUE.equals(request.nearest()),
-        "the export of a snapshot takes only format and verbatim_ids");
+        "the export of a snapshot takes only format, verbatim_ids and edges_only");
     var _ = TableFormat.parse(request.format());
     Description description = findPlanned(name, request);
     Source source = description.source();
-    ExportRequest export = request.withSnapshotId(source.artifactId());
-    int[] edgeCounts = description.layout().cellEdgeCounts();
+    SnapshotLayout layout = description.layout();
+    boolean isEdgesOnly = Boolean.TRUE.equals(request.edgesOnly());
+    int[] edgeCounts = layout.cellEdgeCounts();
     List<CellSize> sizes =
         IntStream.range(0, edgeCounts.length)
-            .mapToObj(cell -> createRequest(source, new ExportPiece(export, cell, 0, null)))
+            .mapToObj(cell -> createRequest(source, new ExportPiece(request, cell, 0, null)))
             .gather(Gatherers.windowFixed(MAX_MEASURED_CELL_COUNT))
             .flatMap(
                 requests ->
-                    source.textIds() == null
+                    source.textIds() == null && isEdgesOnly
                         ? requests.stream().map(each -> measureCell(source, each.content().piece()))
                         : holders.gatherResponses(Workload.TABLE, measuring, requests).stream())
             .toList();
     List<ExportPlan.CellPieces> cells = new ArrayList<>();
     Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
+    CellSurvey survey =
+        sizes.stream().map(CellSize::survey).reduce(CellSurvey.EMPTY, CellSurvey::mergeSurvey);
     long maxPieceBytes = 0;
+    long isolatedCount = 0;
     for (int cell = 0; cell < edgeCounts.length; cell++) {
+      int[] isolatedHubs = isEdgesOnly ? new int[0] : survey.listIsolatedHubs(layout, cell);
+      int rowCount =
+          edgeCounts[cell] + sizes.get(cell).survey().isolatedCount() + isolatedHubs.length;
+      isolatedCount += rowCount - edgeCounts[cell];
       int rowsPerPiece = sizes.get(cell).rowsPerPiece();
       sizes.get(cell).idNotes().forEach(idNotes::putIfAbsent);
       maxPieceBytes =
           Math.max(
               maxPieceBytes,
-              (long) PieceCuts.MAX_PIECE_BYTES
-                  / rowsPerPiece
-                  * Math.min(rowsPerPiece, edgeCounts[cell]));
-      if (edgeCounts[cell] > 0) {
+              (long) PieceCuts.MAX_PIECE_BYTES / rowsPerPiece * Math.min(rowsPerPiece, rowCount));
+      if (rowCount > 0) {
         List<String> addresses =
             locator.findLiveHolders(new BlobId(source.artifactId(), cell)).stream()
                 .map(NodeRecord::httpAddress)
                 .toList();
         cells.add(
             new ExportPlan.CellPieces(
-                cell, Math.ceilDiv(edgeCounts[cell], rowsPerPiece), null, addresses, null));
+                cell,
+                Math.ceilDiv(rowCount, rowsPerPiece),
+                isolatedHubs.length == 0 ? null : isolatedHubs,
+                addresses,
+                null));
       }
     }
+    ExportRequest export =
+        request.withSnapshot(
+            source.artifactId(),
+            isolatedCount == 0
+                ? null
+                : survey.findUnusedIds(source.idsPerCell() * layout.countCells()),
+            source.weightFormat().decimalCount() > 0
+                && survey.maxWeight()
+                    > WeightRange.findMaxMantissa(true, layout.edgeCount() + isolatedCount));
     return new ExportPlan(export, cells, 1024 + maxPieceBytes, CsvIdNote.describeExamples(idNotes));
   }
 
@@ -203,7 +231,9 @@ public final class SnapshotExporter {
             snapshot.load().artifactId(),
             detail.layout().weightFormat(),
             detail.textIds(),
-            hasReverseWeights),
+            detail.layout().directed(),
+            hasReverseWeights,
+            Arrays.stream(detail.layout().cellVertexCounts()).max().orElseThrow()),
         detail.layout());
   }
 
@@ -233,51 +263,85 @@ public final class SnapshotExporter {
             idNotes, names.getName(vertex), Boolean.TRUE.equals(piece.export().verbatimIds()));
       }
     }
-    return new CellSize(countRowsPerPiece(names), idNotes);
+    return new CellSize(
+        countRowsPerPiece(names),
+        idNotes,
+        Boolean.TRUE.equals(piece.export().edgesOnly())
+            ? CellSurvey.EMPTY
+            : CellSurvey.surveyCell(readCell(source, piece)));
+  }
+
+  private Cell readCell(Source source, ExportPiece piece) {
+    return artifacts
+        .openArtifact(source.artifactId())
+        .getDecoded(piece.cell(), PartSource.CELL_ROWS);
   }
 
   private byte[] encodePiece(Source source, ExportPiece piece) {
-    Cell cell =
-        artifacts.openArtifact(source.artifactId()).getDecoded(piece.cell(), PartSource.CELL_ROWS);
+    Cell cell = readCell(source, piece);
     VertexNames names = findNames(source, piece.cell());
     int rowsPerPiece = countRowsPerPiece(names);
     long start = (long) piece.index() * rowsPerPiece;
+    Long firstVertexRowId = piece.export().firstVertexRowId();
+    int[] isolated =
+        firstVertexRowId == null || start + rowsPerPiece <= cell.getEdgeCount()
+            ? new int[0]
+            : CellSurvey.listIsolatedVertices(cell, piece.vertexIndexes());
+    int rowCount = cell.getEdgeCount() + isolated.length;
+    long firstOwnId =
+        Objects.requireNonNullElse(firstVertexRowId, 0L) + piece.cell() * source.idsPerCell();
+    // A load accepts a row without a weight only beside a reverse_weight column.
+    boolean hasReverseWeights = source.hasReverseWeights() || firstVertexRowId != null;
+    boolean marksFixedPoint = Boolean.TRUE.equals(piece.export().fixedPoint());
     ExportSelection.requireValid(
-        start >= 0 && start < Math.max(1, cell.getEdgeCount()),
+        start >= 0 && start < Math.max(1, rowCount),
         "the cell has no piece with index " + piece.index());
-    List<ParquetColumn> columns =
-        new ArrayList<>(
-            List.of(
-                ParquetColumn.forIds("edge_id", false, false),
-                ParquetColumn.forIds("source", names != null, false),
-                ParquetColumn.forIds("target", names != null, false)));
-    for (String column :
-        source.hasReverseWeights() ? List.of("weight", "reverse_weight") : List.of("weight")) {
-      columns.add(
-          ParquetColumn.forWeights(
-              column, source.weightFormat(), WeightFormat.OVERFLOW, source.hasReverseWeights()));
-    }
+
     return TableFormat.parse(piece.export().format())
         .encodeTable(
-            columns,
+            listColumns(source, hasReverseWeights, marksFixedPoint),
             source.weightFormat(),
             Boolean.TRUE.equals(piece.export().verbatimIds()),
             rows -> {
-              for (int edge = (int) start;
-                  edge < Math.min(start + rowsPerPiece, cell.getEdgeCount());
-                  edge++) {
-                if (cell.edgeSources()[edge] < cell.layout().getFirstGhost()) {
-                  rows.addId(cell.edgeIds()[edge]);
-                  addVertex(rows, cell, names, cell.edgeSources()[edge]);
-                  addVertex(rows, cell, names, cell.edgeTargets()[edge]);
-                  addArc(rows, cell, edge, false);
-                  if (source.hasReverseWeights()) {
-                    addArc(rows, cell, edge, true);
+              for (int row = (int) start; row < Math.min(start + rowsPerPiece, rowCount); row++) {
+                if (row >= cell.getEdgeCount()) {
+                  int vertex = isolated[row - cell.getEdgeCount()];
+                  rows.addId(firstOwnId + row - cell.getEdgeCount());
+                  addVertex(rows, cell, names, vertex);
+                  addVertex(rows, cell, names, vertex);
+                  rows.addEmpty();
+                  rows.addEmpty();
+                } else if (cell.edgeSources()[row] < cell.layout().getFirstGhost()) {
+                  rows.addId(cell.edgeIds()[row]);
+                  addVertex(rows, cell, names, cell.edgeSources()[row]);
+                  addVertex(rows, cell, names, cell.edgeTargets()[row]);
+                  addArc(rows, cell, row, false);
+                  if (hasReverseWeights) {
+                    addArc(rows, cell, row, source.directed());
                   }
-                  rows.endRow();
+                } else {
+                  continue;
                 }
+                if (marksFixedPoint) {
+                  rows.addId(1);
+                }
+                rows.endRow();
               }
             });
+  }
+
+  private static List<ParquetColumn> listColumns(
+      Source source, boolean hasReverseWeights, boolean marksFixedPoint) {
+    List<ParquetColumn> columns = new ArrayList<>();
+    for (String name : ExportHeader.listNames(hasReverseWeights, marksFixedPoint)) {
+      columns.add(
+          name.endsWith("weight")
+              ? ParquetColumn.forWeights(
+                  name, source.weightFormat(), WeightFormat.OVERFLOW, hasReverseWeights)
+              : ParquetColumn.forIds(
+                  name, source.textIds() != null && name.matches("source|target"), false));
+    }
+    return columns;
   }
 
   private static void addVertex(
@@ -290,9 +354,7 @@ public final class SnapshotExporter {
   }
 
   private static void addArc(RowWriter rows, Cell cell, int edge, boolean reverse) {
-    long weight =
-        ArcCodes.decodeWeight(
-            cell.weights()[edge], cell.arcCodes() == null ? 0 : cell.arcCodes()[edge], reverse);
+    long weight = CellSurvey.getArcWeight(cell, edge, reverse);
     if (weight == EdgeBatch.NO_ARC) {
       rows.addEmpty();
     } else {

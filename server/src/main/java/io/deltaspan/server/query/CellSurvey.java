@@ -1,0 +1,106 @@
+package io.deltaspan.server.query;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the export of a snapshot must know of its cells before the first row.
+ *
+ * @param isolatedCount the owned vertices without an edge that are no hubs
+ * @param linkedHubs the words of the set of hub indexes that have an edge here
+ * @param maxEdgeIds the largest edge id up to each of {@link #ID_LIMITS}, or -1
+ */
+record CellSurvey(int isolatedCount, long[] linkedHubs, long[] maxEdgeIds, long maxWeight) {
+  /** The rows of isolated vertices take the ids above the largest, if those do not overflow. */
+  private static final long[] ID_LIMITS = {Long.MAX_VALUE, Long.MAX_VALUE / 3};
+
+  static final CellSurvey EMPTY = new CellSurvey(0, new long[0], new long[] {-1, -1}, 0);
+
+  static CellSurvey surveyCell(Cell cell) {
+    CellLayout layout = cell.layout();
+    BitSet linked = findLinkedVertices(cell);
+    BitSet hubs = new BitSet();
+    linked.get(layout.firstHub(), layout.getFirstGhost()).stream()
+        .forEach(position -> hubs.set(layout.hubIndexes()[position]));
+    long maxWeight = 0;
+    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
+      maxWeight =
+          Math.max(
+              maxWeight, Math.max(getArcWeight(cell, edge, false), getArcWeight(cell, edge, true)));
+    }
+    return new CellSurvey(
+        layout.firstHub() - linked.get(0, layout.firstHub()).cardinality(),
+        hubs.toLongArray(),
+        Arrays.stream(ID_LIMITS)
+            .map(limit -> Arrays.stream(cell.edgeIds()).filter(id -> id <= limit).max().orElse(-1))
+            .toArray(),
+        maxWeight);
+  }
+
+  static long getArcWeight(Cell cell, int edge, boolean reverse) {
+    return ArcCodes.decodeWeight(
+        cell.weights()[edge], cell.arcCodes() == null ? 0 : cell.arcCodes()[edge], reverse);
+  }
+
+  /**
+   * Returns the local indexes of the isolated vertices; only the plan knows {@code isolatedHubs}.
+   */
+  static int[] listIsolatedVertices(Cell cell, int @Nullable [] isolatedHubs) {
+    CellLayout layout = cell.layout();
+    BitSet linked = findLinkedVertices(cell);
+    return IntStream.concat(
+            IntStream.range(0, layout.firstHub()).filter(vertex -> !linked.get(vertex)),
+            Arrays.stream(isolatedHubs == null ? new int[0] : isolatedHubs)
+                .filter(vertex -> vertex >= layout.firstHub() && vertex < layout.ownedCount()))
+        .toArray();
+  }
+
+  private static BitSet findLinkedVertices(Cell cell) {
+    BitSet linked = new BitSet();
+    Arrays.stream(cell.edgeSources()).forEach(linked::set);
+    Arrays.stream(cell.edgeTargets()).forEach(linked::set);
+    return linked;
+  }
+
+  /** Returns the survey of both cells, whose count only says whether either has such a vertex. */
+  CellSurvey mergeSurvey(CellSurvey other) {
+    BitSet hubs = BitSet.valueOf(linkedHubs);
+    hubs.or(BitSet.valueOf(other.linkedHubs));
+    long[] edgeIds = new long[ID_LIMITS.length];
+    Arrays.setAll(edgeIds, index -> Math.max(maxEdgeIds[index], other.maxEdgeIds[index]));
+    return new CellSurvey(
+        Math.max(isolatedCount, other.isolatedCount),
+        hubs.toLongArray(),
+        edgeIds,
+        Math.max(maxWeight, other.maxWeight));
+  }
+
+  /** Of a survey of all cells: returns the local indexes of the isolated hubs that a cell owns. */
+  int[] listIsolatedHubs(SnapshotLayout layout, int cell) {
+    BitSet hubs = BitSet.valueOf(linkedHubs);
+    int firstHub = layout.findFirstHub(cell);
+    return IntStream.range(firstHub, layout.cellVertexCounts()[cell])
+        .filter(vertex -> !hubs.get(cell + (vertex - firstHub) * layout.countCells()))
+        .toArray();
+  }
+
+  /** Of a survey of all cells: returns the first of {@code idCount} consecutive unused edge ids. */
+  long findUnusedIds(long idCount) {
+    for (int index = 0; index < ID_LIMITS.length; index++) {
+      if (maxEdgeIds[index] <= ID_LIMITS[index] - idCount) {
+        return maxEdgeIds[index] + 1;
+      }
+    }
+    throw new DeltaspanException(
+        ErrorCode.INVALID_INPUT,
+        "the snapshot has no range of unused edge ids for the rows of its isolated vertices; export it with edges_only");
+  }
+}
