@@ -16,3 +16,5 @@
   has the roles' own names. Leaving the edge id to the load's rules lost it whenever the other roles were named. A
   missing weight in an update does not inherit `--skip-missing-weights`, since a load would drop that row and an update
   keeps it.
+  Inheriting `--decimal-separator ,` for every file read the 1.234 of an export as 1234, so a file with another weight
+  name or the export's header is parsed again without it.

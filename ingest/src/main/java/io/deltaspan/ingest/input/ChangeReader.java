@@ -9,19 +9,24 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.AdditionColumnResolver;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ChangeColumnResolver;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.ExportHeader;
+import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.ParsedRows;
 import io.deltaspan.tables.edges.ValueOptions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Reads the files of a derivation with the parsers and checks of a load, and with the columns and
@@ -80,13 +85,16 @@ public record ChangeReader(
     LoadRequest request = completeRequest(ownRequest, change);
     ColumnResolver resolver = createResolver(change, ownRequest, baseColumns);
     Exchange exchange = worker.getExchange();
-    ValueOptions options = LoadRequestValidator.parseValueOptions(request);
-    if (change == Change.UPDATE_WEIGHTS
-        && base.schema().hasWeightPerArc(base.layout().directed())) {
-      options = options.allowAbsentArcs();
-    }
+    ValueOptions options = parseOptions(change, request);
 
     ParsedInput input = InputReader.parseFiles(worker, request, resolver, options, context, memory);
+    if (ownRequest.decimalSeparator() == null
+        && Boolean.TRUE.equals(options.decimalComma())
+        && hasOtherOrigin(input)) {
+      input.getOwnChunks().values().forEach(ParsedChunk::discardRows);
+      options = parseOptions(change, request.withField("decimal_separator", null));
+      input = InputReader.parseFiles(worker, request, resolver, options, context, memory);
+    }
     try {
       input.validateRows(null);
     } catch (DeltaspanException failure) {
@@ -117,6 +125,34 @@ public record ChangeReader(
     }
     input.getColumns().describeColumns().ifPresent(columns -> notes.add(change + " " + columns));
     return Optional.of(table);
+  }
+
+  private ValueOptions parseOptions(Change change, LoadRequest request) {
+    ValueOptions options = LoadRequestValidator.parseValueOptions(request);
+    return change == Change.UPDATE_WEIGHTS
+            && base.schema().hasWeightPerArc(base.layout().directed())
+        ? options.allowAbsentArcs()
+        : options;
+  }
+
+  /**
+   * Collective: returns whether a file is an export or names its weight unlike the base's input, so
+   * that it need not have that input's decimal commas.
+   */
+  private boolean hasOtherOrigin(ParsedInput input) {
+    BaseColumns columns = base.schema().columns();
+    Predicate<FileLayout> isOther =
+        layout -> {
+          ColumnRole role =
+              layout.hasColumn(ColumnRole.WEIGHT) ? ColumnRole.WEIGHT : ColumnRole.REVERSE_WEIGHT;
+          String name = layout.getColumnName(role);
+          boolean hasBaseName =
+              name.isEmpty() ? columns.listNames(role).isEmpty() : columns.hasName(role, name);
+          return layout.hasColumn(role) && (!hasBaseName || ExportHeader.isExport(layout));
+        };
+    return Reductions.matchAny(
+        worker.getExchange(),
+        input.getOwnChunks().keySet().stream().map(input::getLayout).anyMatch(isOther));
   }
 
   private void collectRows(LoadRequest request, ParsedInput input, ChangeTable table) {

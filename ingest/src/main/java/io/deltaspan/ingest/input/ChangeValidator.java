@@ -61,7 +61,11 @@ record ChangeValidator(
   }
 
   private void validateDecimalPoints() {
-    if (!base.schema().ambiguousPoints()
+    InputSchema.Options options = base.schema().options();
+    boolean mayHaveCommas =
+        base.schema().ambiguousPoints()
+            || (options != null && ",".equals(options.decimalSeparator()));
+    if (!mayHaveCommas
         || notations.options().decimalComma() != null
         || notations.locateNotation(Notation.DECIMAL).isPresent()) {
       return;

@@ -6,8 +6,10 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.Json;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestWorkers;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,5 +44,34 @@ class LoadCheckpointsTest extends LoadFixture {
             runWorkers(
                 worker -> LoadCheckpoints.readEdges(worker, createMemory(worker), stored, parts)))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void restoresTheSchemaAndTheEndpointsOfSkippedRows() {
+    LoadRequest request =
+        createRequest(upload("edges.csv", "u,v,cost,reverse_cost\n1,2,3,4\n7,8,-1,-1\n"));
+    MemoryArtifact parts = new MemoryArtifact();
+    LoadCheckpoints.Edges written =
+        TestWorkers.runWorkers(
+                3,
+                1,
+                parts,
+                worker -> LoadCheckpoints.writeEdges(worker, readEdges(worker, request)))
+            .getFirst();
+    LoadCheckpoints.Edges stored = Json.decode(Json.encode(written), LoadCheckpoints.Edges.class);
+
+    List<LoadedEdges> shares =
+        TestWorkers.runWorkers(
+            3,
+            1,
+            new MemoryArtifact(),
+            worker -> LoadCheckpoints.readEdges(worker, createMemory(worker), stored, parts));
+    assertThat(shares.getFirst().schema()).isNotNull().isEqualTo(written.schema());
+    assertThat(
+            shares.stream()
+                .flatMap(share -> share.skippedRows().stream())
+                .flatMap(chunk -> chunk.columns().stream())
+                .map(column -> column.readLongs()[0]))
+        .containsExactly(7L, 8L);
   }
 }
