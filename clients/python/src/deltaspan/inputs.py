@@ -58,10 +58,15 @@ class InputFile:
         with self.path.open("rb") as file:
             file.seek(start)
             content = file.read(size)
-            status = os.fstat(file.fileno())
-        if (status.st_size, status.st_mtime_ns) != (self.status.st_size, self.status.st_mtime_ns):
-            raise InvalidInputError(f"cannot read {self.name}: the file changed during the load")
+            _require_unchanged(self.name, self.status, os.fstat(file.fileno()))
         return content
+
+
+def _require_unchanged(name: str, before: os.stat_result, after: os.stat_result) -> None:
+    """A copy can keep the size and the modification time, but not the inode and the ctime."""
+    fields = ("st_size", "st_mtime_ns", "st_ctime_ns", "st_ino")
+    if any(getattr(before, field) != getattr(after, field) for field in fields):
+        raise InvalidInputError(f"cannot read {name}: the file changed during the load")
 
 
 def list_inputs(data: Input | Iterable[Input]) -> list[Any]:
@@ -128,7 +133,17 @@ def _copy_stream(name: str, stream: IO[bytes], temporary_directory: Path) -> Inp
     if isinstance(stream.read(0), str):
         raise InvalidInputError(f"{name} is open in text mode; open it with mode 'rb'")
     is_seekable = hasattr(stream, "seekable") and stream.seekable()
+    status = _stat_stream(stream)
     with tempfile.NamedTemporaryFile(dir=temporary_directory, delete=False) as copy:
         shutil.copyfileobj(stream, copy)
+    if status is not None and stat.S_ISREG(status.st_mode):
+        _require_unchanged(name, status, os.fstat(stream.fileno()))
     path = Path(copy.name)
     return InputFile(name, path, path.stat(), is_piped=not is_seekable)
+
+
+def _stat_stream(stream: IO[bytes]) -> os.stat_result | None:
+    try:
+        return os.fstat(stream.fileno())
+    except (AttributeError, OSError):
+        return None

@@ -33,6 +33,9 @@ def write_arrow(name: str, columns: dict[str, object], **options: object) -> Non
 def write_arrow_samples() -> None:
     write_arrow("arrow-groups", {}, row_group_size=2)
     write_arrow(
+        "arrow-dictionary", {name: values * 20 for name, values in ROWS.items()}, compression="none"
+    )
+    write_arrow(
         "arrow-narrow-gzip",
         {
             "source": pa.array(ROWS["source"], pa.uint8()),

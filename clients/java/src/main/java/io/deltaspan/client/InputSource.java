@@ -1,6 +1,7 @@
 package io.deltaspan.client;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.tables.FileVersion;
 import io.deltaspan.tables.PartFiles;
 import io.deltaspan.tables.edges.FileContent;
 import java.io.ByteArrayOutputStream;
@@ -14,7 +15,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,12 +24,13 @@ import java.util.Objects;
  * that every input can be read in parallel, and again after a node's loss.
  */
 final class InputSource implements FileContent, AutoCloseable {
+  private static final Path STANDARD_INPUT = Path.of("/dev/stdin");
+
   private final String name;
   private final Path path;
   private final boolean isTemporary;
   private final boolean isPiped;
-  private final long sizeBytes;
-  private final FileTime modifiedTime;
+  private final FileVersion version;
 
   private InputSource(String name, Path path, boolean isTemporary, boolean isPiped)
       throws IOException {
@@ -37,8 +38,7 @@ final class InputSource implements FileContent, AutoCloseable {
     this.path = path;
     this.isTemporary = isTemporary;
     this.isPiped = isPiped;
-    this.sizeBytes = Files.size(path);
-    this.modifiedTime = Files.getLastModifiedTime(path);
+    this.version = FileVersion.readVersion(path);
   }
 
   /** Replaces each directory by its parts in name order, except hidden and marker files. */
@@ -75,9 +75,15 @@ final class InputSource implements FileContent, AutoCloseable {
       Path copy = Files.createTempFile("deltaspan-input-", ".tmp");
       copy.toFile().deleteOnExit();
       try (OutputStream output = Files.newOutputStream(copy)) {
+        FileVersion redirected =
+            isStandardInput && Files.isRegularFile(STANDARD_INPUT)
+                ? FileVersion.readVersion(STANDARD_INPUT)
+                : null;
         input.transferTo(output);
-        boolean isRedirectedFile = isStandardInput && Files.isRegularFile(Path.of("/dev/stdin"));
-        return new InputSource(name, copy, true, !isRedirectedFile);
+        if (redirected != null) {
+          redirected.requireUnchanged(STANDARD_INPUT);
+        }
+        return new InputSource(name, copy, true, redirected == null);
       } catch (IOException failure) {
         Files.delete(copy);
         throw failure;
@@ -100,7 +106,7 @@ final class InputSource implements FileContent, AutoCloseable {
 
   @Override
   public long getSizeBytes() {
-    return sizeBytes;
+    return version.getSizeBytes();
   }
 
   boolean isPiped() {
@@ -126,13 +132,21 @@ final class InputSource implements FileContent, AutoCloseable {
       throw LocalFiles.describeFailure(
           "cannot read " + name, Objects.requireNonNull(failure.getCause()));
     }
+    requireUnchanged();
+  }
+
+  /** Throws INVALID_INPUT if the file was written or replaced since it was opened. */
+  void requireUnchanged() {
+    try {
+      version.requireUnchanged(path);
+    } catch (IOException failure) {
+      throw LocalFiles.describeFailure("cannot read " + name, failure);
+    }
   }
 
   private FileChannel openUnchangedFile() {
     try {
-      if (Files.size(path) != sizeBytes || !Files.getLastModifiedTime(path).equals(modifiedTime)) {
-        throw new IOException("the file changed during the load");
-      }
+      version.requireUnchanged(path);
       return FileChannel.open(path);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -11,13 +11,29 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** A file in an import directory, which every node reads for itself. */
-record ImportedFile(SourceFile file, ImportDirectories directories) implements FileContent {
+record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersions versions)
+    implements FileContent {
   /** A channel copies through a cached direct buffer as large as the read, so reads are small. */
   private static final int MAX_READ_BYTES = 256 << 10;
 
+  ImportedFile(SourceFile file, ImportDirectories directories) {
+    this(file, directories, new ImportVersions());
+  }
+
   static DeltaspanException createImportError(String name, IOException cause) {
+    // The message of a subclass is often only the path.
+    Object detail = cause.getClass() == IOException.class ? cause.getMessage() : cause;
     return new DeltaspanException(
-        ErrorCode.INVALID_INPUT, "cannot import " + name + ": " + cause, cause);
+        ErrorCode.INVALID_INPUT, "cannot import " + name + ": " + detail, cause);
+  }
+
+  /** Throws INVALID_INPUT unless the file is the version that this node saw first. */
+  void requireSameVersion() {
+    try {
+      versions.requireSameVersion(file.name(), directories.resolveFile(file.name()));
+    } catch (IOException e) {
+      throw createImportError(file.name(), e);
+    }
   }
 
   @Override
@@ -47,6 +63,7 @@ record ImportedFile(SourceFile file, ImportDirectories directories) implements F
         target.position(target.position() + count);
         position += count;
       }
+      versions.requireSameVersion(file.name(), path);
     } catch (IOException e) {
       throw createImportError(file.name(), e);
     }

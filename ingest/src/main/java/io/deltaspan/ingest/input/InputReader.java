@@ -6,6 +6,7 @@ import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Collectives;
+import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
@@ -32,7 +33,18 @@ public final class InputReader {
       UploadStore uploadStore,
       UploadedFile.UploadReader uploadReader,
       ImportDirectories importDirectories,
-      int[] nodeIdOfRank) {}
+      int[] nodeIdOfRank,
+      ImportVersions importVersions) {
+
+    /** Creates the context of one attempt at a load. */
+    public NodeContext(
+        UploadStore uploadStore,
+        UploadedFile.UploadReader uploadReader,
+        ImportDirectories importDirectories,
+        int[] nodeIdOfRank) {
+      this(uploadStore, uploadReader, importDirectories, nodeIdOfRank, new ImportVersions());
+    }
+  }
 
   private InputReader() {}
 
@@ -119,24 +131,44 @@ public final class InputReader {
           new InputPlan(
               files, inspector.inspectFiles(files), context.nodeIdOfRank(), memory.budgetBytes());
       try (ChunkReader reader = new ChunkReader(plan, inspector, options)) {
-        return new ParallelParser(worker, plan, reader, memory).parseInput();
+        ParsedInput input = new ParallelParser(worker, plan, reader, memory).parseInput();
+        // A part that changed after it was read shows that the others may be of either version.
+        var _ = listFiles(worker.getExchange(), request, context);
+        return input;
       }
     }
   }
 
-  /** Lists imported files on one worker only, so that all agree on their names and sizes. */
+  /**
+   * Lists imported files on one worker only, so that all agree on their names and sizes. Throws if
+   * they changed since an earlier call with this {@code context}. A collective call.
+   */
   static List<SourceFile> listFiles(Exchange exchange, LoadRequest request, NodeContext context) {
     if (request.files().stream().allMatch(file -> file.chunks() != null)) {
       return SourceFile.listFiles(request, context.importDirectories());
     }
-    return List.of(
-        Collectives.computeOnce(
-                exchange,
-                () ->
-                    Optional.of(
-                        SourceFile.listFiles(request, context.importDirectories())
-                            .toArray(SourceFile[]::new)),
-                SourceFile[].class)
-            .orElseThrow());
+    List<SourceFile> files =
+        List.of(
+            Collectives.computeOnce(
+                    exchange,
+                    () ->
+                        Optional.of(
+                            SourceFile.listFiles(
+                                    request, context.importDirectories(), context.importVersions())
+                                .toArray(SourceFile[]::new)),
+                    SourceFile[].class)
+                .orElseThrow());
+    DeferredFailures failures = new DeferredFailures(exchange);
+    failures.runAction(
+        0,
+        () -> {
+          for (SourceFile file : files) {
+            if (file.openContent(context) instanceof ImportedFile imported) {
+              imported.requireSameVersion();
+            }
+          }
+        });
+    failures.throwFirstFailure();
+    return files;
   }
 }

@@ -17,6 +17,12 @@ record SourceFile(
     String name, long sizeBytes, @Nullable List<UploadedChunk> uploads, @Nullable Change change) {
   /** Lists the files of {@code request}, replacing each imported directory by its parts. */
   static List<SourceFile> listFiles(LoadRequest request, ImportDirectories importDirectories) {
+    return listFiles(request, importDirectories, new ImportVersions());
+  }
+
+  /** Also throws if a directory has other parts than {@code versions} recorded. */
+  static List<SourceFile> listFiles(
+      LoadRequest request, ImportDirectories importDirectories, ImportVersions versions) {
     List<SourceFile> files = new ArrayList<>();
     PartFiles parts = new PartFiles(request.allowUncommittedFiles(), request.allPartitions());
     List<Path> namedFiles = new ArrayList<>();
@@ -28,7 +34,9 @@ record SourceFile(
         continue;
       }
       try {
-        for (String part : importDirectories.listParts(file.name(), parts)) {
+        List<String> names = importDirectories.listParts(file.name(), parts);
+        versions.requireSameParts(file.name(), names);
+        for (String part : names) {
           Path path = importDirectories.resolveFile(part);
           files.add(new SourceFile(part, Files.size(path), null, file.change()));
           if (part.equals(file.name())) {
@@ -49,7 +57,7 @@ record SourceFile(
 
   FileContent openContent(InputReader.NodeContext context) {
     return uploads == null
-        ? new ImportedFile(this, context.importDirectories())
+        ? new ImportedFile(this, context.importDirectories(), context.importVersions())
         : new UploadedFile(name, uploads, context.uploadReader());
   }
 }

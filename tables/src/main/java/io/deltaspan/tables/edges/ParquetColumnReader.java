@@ -3,6 +3,7 @@ package io.deltaspan.tables.edges;
 import dev.hardwood.Validity;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -96,9 +97,14 @@ final class ParquetColumnReader {
   }
 
   /** Appends the values of a range of rows, up to the first bad one, and returns their count. */
-  int readValues(ColumnReader values, ParquetMetadata metadata, int firstRow, int rowCount)
+  int readValues(
+      ColumnSchema schema,
+      ColumnReader values,
+      ParquetMetadata metadata,
+      int firstRow,
+      int rowCount)
       throws IOException {
-    selectType(values.getColumnSchema(), metadata);
+    selectType(schema, metadata);
     try {
       for (long row = 0;
           getCount() < rowCount && values.nextBatch();
@@ -255,13 +261,11 @@ final class ParquetColumnReader {
   }
 
   private void addBinaries(ColumnReader values, int start, int end) {
-    byte[] bytes = values.getBinaryValues();
-    int[] starts = values.getBinaryStarts();
-    int[] ends = values.getBinaryEnds();
+    BinaryValues batch = values.getBinaryValues();
     int[] entries = isWeight || isDirection ? null : values.getDictionaryIds();
     for (int index = start; index < end; index++) {
       if (entries == null) {
-        addBinary(bytes, starts[index], ends[index]);
+        addBinary(batch.buffer(index), batch.start(index), batch.end(index));
         continue;
       }
       int entry = entries[index];
@@ -269,7 +273,7 @@ final class ParquetColumnReader {
         idOfEntry.add(0);
       }
       if (idOfEntry.getLong(entry) == 0) {
-        addBinary(bytes, starts[index], ends[index]);
+        addBinary(batch.buffer(index), batch.start(index), batch.end(index));
         idOfEntry.set(entry, ids.topLong());
       } else {
         ids.add(idOfEntry.getLong(entry));

@@ -1,13 +1,14 @@
 package io.deltaspan.tables.edges;
 
 import dev.hardwood.HardwoodContext;
+import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -19,6 +20,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one Parquet file, a row group at a time, and only the columns that have a role. */
 public final class ParquetReader implements AutoCloseable {
-  private static final byte[] SIGNATURE = "PAR1".getBytes(StandardCharsets.US_ASCII);
+  static final byte[] SIGNATURE = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
   /** The names that pandas, Spark, DuckDB, pyarrow and Polars give to unnamed columns. */
   private static final Pattern GENERATED_NAME = Pattern.compile("(_c|_|column_?|f)?[0-9]+");
@@ -44,12 +47,22 @@ public final class ParquetReader implements AutoCloseable {
    */
   public record Slice(int groupIndex, long offset, long sizeBytes, int firstRow, int rowCount) {}
 
+  /** The library warns of each harmless deviation in a footer, as in all files of fastparquet. */
+  private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOGGER.setLevel(Level.SEVERE);
+  }
+
   private interface Read<T> {
     T run() throws IOException;
   }
 
   private final FileContent file;
-  private final HardwoodContext context = HardwoodContext.create(1);
+
+  /** Without threads of its own, the library decodes on the calling thread. */
+  private final HardwoodContext context = HardwoodContext.create(0);
+
   private final ParquetInput input;
   private final ParquetFileReader reader;
   private final ParquetMetadata metadata;
@@ -58,6 +71,7 @@ public final class ParquetReader implements AutoCloseable {
   public ParquetReader(FileContent file) {
     this.file = file;
     input = new ParquetInput(file);
+
     try {
       reader = translateFailures(() -> ParquetFileReader.open(input, context));
     } catch (DeltaspanException failure) {
@@ -170,13 +184,30 @@ public final class ParquetReader implements AutoCloseable {
     if (column.metaData().numValues() != group.numRows()) {
       return 0;
     }
-    input.selectColumn(column);
-    RowGroupPredicate range =
-        RowGroupPredicate.byteRange(getOffset(group), getOffset(group) + measureBytes(group));
-    try (ColumnReader values = reader.buildColumnReader(columnIndex).filter(range).build()) {
+    ColumnSchema schema = reader.getFileSchema().getColumns().get(columnIndex);
+    try (ParquetFileReader chunk = ParquetFileReader.open(readChunk(schema, column), context);
+        ColumnReader values = chunk.buildColumnReader(0).build()) {
       return new ParquetColumnReader(role, output)
-          .readValues(values, metadata, slice.firstRow(), slice.rowCount());
+          .readValues(schema, values, metadata, slice.firstRow(), slice.rowCount());
     }
+  }
+
+  private InputFile readChunk(ColumnSchema schema, ColumnChunk column) throws IOException {
+    ColumnMetaData chunk = column.metaData();
+    byte[] pages =
+        input
+            .readRange(column.chunkStartOffset(), Math.toIntExact(chunk.totalCompressedSize()))
+            .array();
+    ParquetPageRewriter rewriter =
+        new ParquetPageRewriter(
+            context,
+            chunk.codec(),
+            String.valueOf(reader.getFileMetaData().createdBy()).startsWith("fastparquet"),
+            schema.maxDefinitionLevel() > 0);
+    return rewriter.isRequired()
+        ? ParquetChunkFile.wrapPages(
+            schema, CompressionCodec.UNCOMPRESSED, chunk.numValues(), rewriter.rewritePages(pages))
+        : ParquetChunkFile.wrapPages(schema, chunk.codec(), chunk.numValues(), pages);
   }
 
   private Stream<Slice> cutGroup(int index, int maxRowCount) {
@@ -248,7 +279,9 @@ public final class ParquetReader implements AutoCloseable {
           throw DeltaspanException.from(cause);
         }
       }
-      throw createError(String.valueOf(failure.getMessage()), failure);
+      // The library knows a chunk only as the one row group of a file in memory.
+      throw createError(
+          String.valueOf(failure.getMessage()).replace("<memory>: row group 0, ", ""), failure);
     }
   }
 
