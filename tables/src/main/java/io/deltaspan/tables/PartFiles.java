@@ -39,6 +39,7 @@ public final class PartFiles {
   /**
    * The content of {@code part_rules.json}.
    *
+   * @param headerFile the hidden file that is a part, because it holds the header of the others
    * @param committedFile the name of a part, or of its checksum file, whose writer leaves a marker
    * @param versions patterns in a part's relative path, whose one group is a date or a version
    * @param directionPartition the same for the value of a direction column
@@ -46,6 +47,7 @@ public final class PartFiles {
   private record Rules(
       List<TableRule> tableFormats,
       String commitMarker,
+      String headerFile,
       String stagingDirectory,
       Pattern committedFile,
       Pattern sidecarFile,
@@ -98,22 +100,54 @@ public final class PartFiles {
       }
     }
     List<Path> parts = files.stream().map(directory::relativize).toList();
+    validatePartitions(directory, parts);
+    return parts;
+  }
+
+  /**
+   * Checks the files of all paths that a load names, which may be a shell's expansion of a
+   * directory.
+   */
+  public void validateUnion(List<Path> files) {
+    List<Path> paths = files.stream().map(file -> file.toAbsolutePath().normalize()).toList();
+    if (paths.size() > 1) {
+      Path root = Objects.requireNonNull(paths.getFirst().getParent());
+      for (Path path : paths) {
+        while (!path.startsWith(root)) {
+          root = Objects.requireNonNull(root.getParent());
+        }
+      }
+      validatePartitions(root, paths.stream().map(root::relativize).toList());
+    }
+  }
+
+  private void validatePartitions(Path directory, List<Path> parts) {
     if (!loadsAllPartitions) {
       for (Pattern pattern : Rules.INSTANCE.versions()) {
         requireOneValue(directory, parts, pattern, "versions");
       }
       requireOneValue(directory, parts, Rules.INSTANCE.directionPartition(), "direction_partition");
     }
-    return parts;
   }
 
   /** Checks regular files that a load names. Several may be a shell's expansion of a directory. */
   public void validateNamedFiles(List<Path> files) throws IOException {
+    Map<Path, List<String>> namesByDirectory = groupByDirectory(files);
     if (files.size() > 1 && !allowsUncommittedFiles) {
-      Map<Path, List<String>> namesByDirectory = groupByDirectory(files);
       refuseTables(namesByDirectory.keySet(), "named_table_files");
       namesByDirectory.forEach(this::requireCommit);
     }
+    namesByDirectory.forEach(
+        (directory, names) -> {
+          Path header = directory.resolve(Rules.INSTANCE.headerFile());
+          if (Files.exists(header) && !names.getFirst().equals(getName(header))) {
+            throw createError("unnamed_header", header);
+          }
+        });
+  }
+
+  public static boolean isHeaderFile(Path path) {
+    return getName(path).equals(Rules.INSTANCE.headerFile());
   }
 
   private static void addParts(Path directory, List<Path> parts) throws IOException {
@@ -129,7 +163,8 @@ public final class PartFiles {
   }
 
   private static boolean isPart(Path entry) {
-    return !getName(entry).startsWith(".") && !getName(entry).startsWith("_");
+    return isHeaderFile(entry)
+        || (!getName(entry).startsWith(".") && !getName(entry).startsWith("_"));
   }
 
   private static Map<Path, List<String>> groupByDirectory(List<Path> files) throws IOException {

@@ -61,6 +61,7 @@ final class InputSource implements FileContent, AutoCloseable {
         throw LocalFiles.describeFailure("cannot read " + path, failure);
       }
     }
+    parts.validateUnion(files);
     return files;
   }
 

@@ -63,6 +63,15 @@ public final class ImportDirectories {
     return path;
   }
 
+  /** Returns the absolute path of an existing {@code name}, without resolving its links. */
+  Path resolveName(String name) {
+    return directories.stream()
+        .map(directory -> directory.resolve(name))
+        .filter(Files::exists)
+        .findFirst()
+        .orElseGet(() -> resolvePath(name));
+  }
+
   private boolean containsPath(Path realPath) {
     return directories.stream()
         .flatMap(directory -> findRealPath(directory, "").stream())

@@ -55,7 +55,10 @@ public final class InputReader {
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
     InputScanner.requireFinalNewlines(exchange, request, context);
     ColumnResolver resolver =
-        new ColumnResolver(request.columns(), options.defaultWeight() != null);
+        ColumnResolver.createForLoad(
+            request.columns(),
+            options.defaultWeight() != null,
+            Boolean.FALSE.equals(request.directed()));
     ParsedInput input = parseFiles(worker, request, resolver, options, context, memory);
     input.validateRows(request.expectedEdgeCount());
     input.requireRows();

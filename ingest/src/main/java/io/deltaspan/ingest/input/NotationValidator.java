@@ -22,9 +22,8 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
   private record ThousandsRule(Predicate<FileLayout> files, List<Set<Notation>> evidence) {}
 
   /**
-   * Semicolons suggest a locale with a decimal comma. With commas or spaces between the fields, a
-   * point is a decimal mark. Elsewhere the evidence is 1.250 beside 400, which no decimal format
-   * prints.
+   * Semicolons suggest a locale with a decimal comma. Elsewhere the evidence is 1.250 beside 400,
+   * which no decimal format prints. The graph formats define the point as their decimal mark.
    */
   private static final List<ThousandsRule> THOUSANDS_RULES =
       List.of(
@@ -32,10 +31,7 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
               layout -> layout.separator() == Separator.SEMICOLON,
               List.of(Set.of(Notation.AMBIGUOUS, Notation.AMBIGUOUS_WITH_ZERO))),
           new ThousandsRule(
-              layout ->
-                  layout.separator() == Separator.TAB
-                      || layout.separator() == Separator.PIPE
-                      || layout.dialect() == FileLayout.Dialect.PARQUET,
+              layout -> !layout.isGraphFormat(),
               List.of(Set.of(Notation.AMBIGUOUS_WITH_ZERO), Set.of(Notation.INTEGER))));
 
   /** A collective call. */

@@ -148,6 +148,12 @@ final class ParsedInput {
           "the input has %d data rows, but --expected-edge-count is %d"
               .formatted(getRowCount(), expectedRowCount));
     }
+    new TotalRowValidator(exchange, this).refuseTotalRows();
+  }
+
+  boolean hasLastRowOfFile(Chunk chunk) {
+    return rowOffsets[chunk.index() + 1]
+        == rowOffsets[plan.getFirstChunkIndex(chunk.fileIndex() + 1)];
   }
 
   void requireRows() {

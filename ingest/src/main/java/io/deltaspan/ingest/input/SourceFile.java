@@ -9,7 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A file of a load with its size; {@code uploads} is null if the nodes import it. */
@@ -26,6 +29,7 @@ record SourceFile(
     List<SourceFile> files = new ArrayList<>();
     PartFiles parts = new PartFiles(request.allowUncommittedFiles(), request.allPartitions());
     List<Path> namedFiles = new ArrayList<>();
+    Map<Optional<Change>, List<Path>> pathsByChange = new LinkedHashMap<>();
     for (LoadRequest.InputFile file : request.files()) {
       List<UploadedChunk> uploads = file.chunks();
       if (uploads != null) {
@@ -39,6 +43,10 @@ record SourceFile(
         for (String part : names) {
           Path path = importDirectories.resolveFile(part);
           files.add(new SourceFile(part, Files.size(path), null, file.change()));
+          // Not the real path, since a link may give a partition its name.
+          pathsByChange
+              .computeIfAbsent(Optional.ofNullable(file.change()), _ -> new ArrayList<>())
+              .add(importDirectories.resolveName(part));
           if (part.equals(file.name())) {
             namedFiles.add(path);
           }
@@ -52,6 +60,7 @@ record SourceFile(
     } catch (IOException e) {
       throw ImportedFile.createImportError(namedFiles.toString(), e);
     }
+    pathsByChange.values().forEach(parts::validateUnion);
     return files;
   }
 

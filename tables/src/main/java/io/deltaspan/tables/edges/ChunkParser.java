@@ -41,6 +41,7 @@ public final class ChunkParser {
       while (offset < bytes.length) {
         offset = scanner.scanRows(parseRecord(offset));
       }
+      inspectLastRow();
     } catch (InvalidRowException e) {
       boolean hasEscape =
           Lines.decodeText(bytes, offset, Lines.findTerminator(bytes, offset)).contains("\\\"");
@@ -48,6 +49,21 @@ public final class ChunkParser {
       guessRemainder();
     }
     return output.finishRows();
+  }
+
+  private void inspectLastRow() {
+    if (output.getRowCount() == 0) {
+      return;
+    }
+    int skippedCount = output.getLineCount() - output.getLineIndex(output.getRowCount() - 1);
+    int start = bytes.length - output.getRemainder().length;
+    for (int count = 0; count < skippedCount; count++) {
+      start = Lines.findLineStart(bytes, start);
+    }
+    String line = Lines.decodeText(bytes, start, Lines.findTerminator(bytes, start));
+    if (TotalRow.hasLabel(layout.separator(), line)) {
+      output.markTotalLabel();
+    }
   }
 
   /**

@@ -90,6 +90,16 @@ final class ColumnNames {
   static final Pattern CATEGORY =
       Pattern.compile("(edge|link|road)?(type|kind)|flow|traffic|travel|access|orientation");
 
+  /** Names of columns with two values that say something else than a direction. */
+  static final Pattern OTHER_FLAG =
+      Pattern.compile(
+          ".*(toll|maut|bridge|tunnel|ferry|paved|ramp|roundabout|junction|urban|rural|highway|motorway"
+              + "|hazmat|hgv|truck|bike|bicycle|foot|wheelchair|electrified|codeshare|international|domestic"
+              + "|active|enabled|valid|verified|public|private|lane|stop|transfer|count|speed|capacity|power"
+              + "|layer|level|grade|slope|class|type|kind|category|mode|group|cluster|component|zone|region"
+              + "|part|label|name|note|comment|colou?r|index|rank|priority|score|sign|rating|version).*"
+              + "|.*(id|lat|lon)|(is|has)?(lit|key|row|[xyz][12]?)");
+
   /** The values of a column named direction that describes a row without restricting travel. */
   static final Pattern COMPASS_DIRECTION =
       Pattern.compile(
@@ -101,6 +111,8 @@ final class ColumnNames {
   /** In a list, a column that holds vertex ids, or else the list's own keys. */
   static final Pattern LIST_KEY =
       Pattern.compile("(source|src|origin|depot|target|dst|dest|destination|customer|id)s?(ids?)?");
+
+  static final Pattern PLURAL = Pattern.compile(".*(?<!id)s");
 
   /** In a list, a column that suggests that a {@link #LIST_KEY} is not the vertex. */
   static final Pattern LOCATION =

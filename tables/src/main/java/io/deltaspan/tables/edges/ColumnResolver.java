@@ -31,6 +31,7 @@ public sealed class ColumnResolver permits AdditionColumnResolver, ChangeColumnR
 
   private final ColumnOption option;
   private final boolean weightOptional;
+  private final boolean inspectsUnknownColumns;
 
   public ColumnResolver(@Nullable List<String> columns) {
     this(columns, false);
@@ -46,8 +47,21 @@ public sealed class ColumnResolver permits AdditionColumnResolver, ChangeColumnR
   }
 
   ColumnResolver(ColumnOption option, boolean weightOptional) {
+    this(option, weightOptional, false);
+  }
+
+  private ColumnResolver(
+      ColumnOption option, boolean weightOptional, boolean inspectsUnknownColumns) {
     this.option = option;
     this.weightOptional = weightOptional;
+    this.inspectsUnknownColumns = inspectsUnknownColumns;
+  }
+
+  /** Returns the resolver of a load. Unless it is undirected, any column may make rows one-way. */
+  public static ColumnResolver createForLoad(
+      @Nullable List<String> columns, boolean weightOptional, boolean isUndirected) {
+    return new ColumnResolver(
+        new ColumnResolver(columns, weightOptional).option, weightOptional, !isUndirected);
   }
 
   ColumnOption getOption() {
@@ -160,11 +174,10 @@ public sealed class ColumnResolver permits AdditionColumnResolver, ChangeColumnR
     }
 
     void completeRoles() {
-      // An option that lists all required columns selects no edge id.
-      if (!option.isOrdered() && !roles.containsAll(DEFAULT_ROLES)) {
+      if (!option.isOrdered()) {
         DEFAULT_ROLES.forEach(this::recognizeRequiredRole);
-        selectColumn(EDGE_ID, filterColumns(findCandidates(EDGE_ID), this::mayHoldEdgeIds));
       }
+      selectColumn(EDGE_ID, filterColumns(findCandidates(EDGE_ID), this::mayHoldEdgeIds));
       List<Integer> directions = filterColumns(findCandidates(DIRECTION), this::mayRestrictTravel);
       List<Integer> primary =
           filterColumns(
@@ -173,6 +186,22 @@ public sealed class ColumnResolver permits AdditionColumnResolver, ChangeColumnR
       selectColumn(DIRECTION, primary.isEmpty() ? directions : primary);
       recognizeReverseWeight();
       refusePossibleDirections();
+      refusePossibleReverseWeights();
+    }
+
+    private void refusePossibleReverseWeights() {
+      int weightIndex = roles.indexOf(WEIGHT);
+      List<Integer> undecided =
+          !inspectsUnknownColumns || weightIndex < 0 || roles.contains(DIRECTION)
+              ? List.of()
+              : filterColumns(
+                  findOpenColumns(REVERSE_WEIGHT, _ -> true),
+                  index -> new UnknownColumns(table).mayHoldReverseWeights(index, weightIndex));
+      if (!undecided.isEmpty()) {
+        throw new InvalidRowException(
+            "the column(s) %s may hold the weight from target to source; use one with --columns reverse_weight=NAME, or ignore them with reverse_weight=-"
+                .formatted(ColumnNames.quoteNames(header, undecided)));
+      }
     }
 
     /** Unless a column already says which rows are one-way, the user decides on those that may. */
@@ -192,7 +221,8 @@ public sealed class ColumnResolver permits AdditionColumnResolver, ChangeColumnR
       String name = header.get(index);
       return ColumnNames.matchesName(ColumnNames.POSSIBLE_DIRECTION, name)
           || (ColumnNames.matchesName(ColumnNames.CATEGORY, name)
-              && DirectionReader.areMixedDirections(table.sampleColumn(index)));
+              && DirectionReader.areMixedDirections(table.sampleColumn(index)))
+          || (inspectsUnknownColumns && new UnknownColumns(table).mayHoldDirections(index));
     }
 
     private void recognizeRequiredRole(ColumnRole role) {
@@ -240,9 +270,16 @@ public sealed class ColumnResolver permits AdditionColumnResolver, ChangeColumnR
           .anyMatch(name -> ColumnNames.isReverseOf(header.get(reverseIndex), name));
     }
 
+    /**
+     * A column of mostly text holds names. Among numbers, text is a bad id that the parser reports.
+     */
     private boolean mayHoldEdgeIds(int index) {
-      return table.sampleColumn(index).stream()
-          .allMatch(value -> NumberParser.isNumeric(value) || NullMarkers.mayBeMissing(value));
+      List<String> values = table.sampleColumn(index);
+      return 2
+              * values.stream()
+                  .filter(value -> NumberParser.isNumeric(value) || NullMarkers.mayBeMissing(value))
+                  .count()
+          >= values.size();
     }
 
     private boolean mayRestrictTravel(int index) {

@@ -92,7 +92,7 @@ public final class EndpointColumns {
   }
 
   /** Returns these columns, or a copy on the heap if they are in a store. */
-  private EndpointColumns readUnpacked() {
+  EndpointColumns readUnpacked() {
     if (stored == null) {
       return this;
     }
@@ -285,13 +285,18 @@ public final class EndpointColumns {
     return value < MIN_PLAIN_INTEGER;
   }
 
-  private static OptionalLong parseIntegerName(String name, boolean anyNotation) {
+  static OptionalLong parseIntegerName(String name, boolean anyNotation) {
     byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
     long integer = parseInteger(bytes, 0, bytes.length);
     if (integer != NO_INTEGER || name.equals("" + NO_INTEGER)) {
       return OptionalLong.of(integer);
     }
     return anyNotation ? NumberParser.findIntegralId(name) : NumberParser.findPrintedDoubleId(name);
+  }
+
+  /** Returns the text of a value of these columns, which must not be in a store. */
+  String formatId(long value) {
+    return isName(value) ? getName(value) : Long.toString(value);
   }
 
   private String getName(long value) {

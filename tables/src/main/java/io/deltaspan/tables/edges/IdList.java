@@ -72,7 +72,10 @@ public record IdList(List<String> ids, @Nullable String note) {
   private static List<Path> listParts(Path directory) throws IOException {
     try {
       return new PartFiles(false, false)
-          .listParts(directory).stream().map(directory::resolve).toList();
+          .listParts(directory).stream()
+              .filter(part -> !PartFiles.isHeaderFile(part))
+              .map(directory::resolve)
+              .toList();
     } catch (DeltaspanException e) {
       // The options that override these refusals belong to loads.
       String message = String.valueOf(e.getMessage());
@@ -113,10 +116,7 @@ public record IdList(List<String> ids, @Nullable String note) {
             .filter(index -> !ColumnNames.matchesName(ColumnNames.ROW_INDEX, header.get(index)))
             .boxed()
             .toList();
-    int index =
-        named.size() > 1
-            ? selectColumn(table, named, idColumn)
-            : named.stream().findFirst().orElse(0);
+    int index = header.size() > 1 ? selectColumn(table, named, idColumn) : 0;
     List<String> ids =
         table.readIds(index).stream().map(id -> normalizeId(id, hasTextIds)).toList();
     return new IdList(
@@ -135,9 +135,15 @@ public record IdList(List<String> ids, @Nullable String note) {
     List<Integer> candidates =
         idColumn != null
             ? ColumnNames.findColumns(header, idColumn)
-            : findColumns(header, ColumnNames.VERTEX);
+            : findIdColumns(header, ColumnNames.VERTEX);
+    if (idColumn != null && candidates.isEmpty() && header.contains(idColumn)) {
+      // The name of an index may have no letter.
+      candidates = List.of(header.indexOf(idColumn));
+    } else if (idColumn == null && named.size() == 1 && isOnlyCandidate(table, named.getFirst())) {
+      candidates = named;
+    }
     if (idColumn == null && candidates.isEmpty()) {
-      List<Integer> keys = findColumns(header, ColumnNames.LIST_KEY);
+      List<Integer> keys = findIdColumns(header, ColumnNames.LIST_KEY);
       candidates = keys.size() == 1 && mayBeOwnKey(table, keys.getFirst()) ? List.of() : keys;
     }
     if (candidates.size() != 1) {
@@ -147,9 +153,33 @@ public record IdList(List<String> ids, @Nullable String note) {
                   idColumn != null && candidates.isEmpty()
                       ? "there is no column " + InvalidRowException.quoteText(idColumn)
                       : "several columns could hold the vertex ids",
-                  ColumnNames.quoteNames(header, named)));
+                  ColumnNames.quoteNames(
+                      header,
+                      named.size() > 1
+                          ? named
+                          : IntStream.range(0, header.size()).boxed().toList())));
     }
     return candidates.getFirst();
+  }
+
+  /**
+   * Beside a row index, a column holds the ids if it has their name or the index numbers the rows.
+   */
+  private static boolean isOnlyCandidate(Table table, int index) {
+    return findIdColumns(table.getHeader(), ColumnNames.LIST_KEY).contains(index)
+        || IntStream.range(0, table.getHeader().size())
+            .filter(other -> other != index)
+            .allMatch(
+                other ->
+                    table.sampleRows(other).stream().allMatch(String::isEmpty)
+                        || numbersRows(table.readIds(other)));
+  }
+
+  /** Among several columns, a plural such as customers is a count. */
+  private static List<Integer> findIdColumns(List<String> header, Pattern normalizedName) {
+    return findColumns(header, normalizedName).stream()
+        .filter(index -> !ColumnNames.matchesName(ColumnNames.PLURAL, header.get(index)))
+        .toList();
   }
 
   /**
@@ -163,7 +193,11 @@ public record IdList(List<String> ids, @Nullable String note) {
         || (ids.stream().anyMatch(NumberParser::isNumeric)
             && (ColumnRole.normalizeName(header.get(index)).matches("ids?")
                 || !findColumns(header, ColumnNames.LOCATION).isEmpty()
-                || IntStream.of(0, 1).anyMatch(first -> areConsecutive(ids, first))));
+                || numbersRows(ids)));
+  }
+
+  private static boolean numbersRows(List<String> ids) {
+    return areConsecutive(ids, 0) || areConsecutive(ids, 1);
   }
 
   private static boolean areConsecutive(List<String> ids, int first) {
@@ -178,7 +212,9 @@ public record IdList(List<String> ids, @Nullable String note) {
         .toList();
   }
 
-  private static String normalizeId(String id, BooleanSupplier hasTextIds) {
+  private static String normalizeId(String written, BooleanSupplier hasTextIds) {
+    String trimmed = Separator.trimField(written);
+    String id = trimmed.equals(written) || hasTextIds.getAsBoolean() ? written : trimmed;
     OptionalLong integer = NumberParser.findIntegralId(id);
     byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
     return integer.isPresent()

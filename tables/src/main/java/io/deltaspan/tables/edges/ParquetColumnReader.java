@@ -12,8 +12,11 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Converts one column of one row group. A value means what its text would mean in an edge list, so
@@ -74,6 +77,38 @@ final class ParquetColumnReader {
                   InvalidRowException.quoteText(getName(schema)),
                   schema.maxRepetitionLevel() > 0 ? "LIST" : type));
     }
+  }
+
+  static boolean isSupported(ColumnSchema schema) {
+    return classifyType(schema) != Kind.UNSUPPORTED;
+  }
+
+  /** Returns the text of each value, or an empty string for a null. */
+  static List<String> formatFirstBatch(ColumnSchema schema, ColumnReader values)
+      throws IOException {
+    if (!values.nextBatch()) {
+      return List.of();
+    }
+    int scale =
+        schema.logicalType() instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
+    IntFunction<Object> getValue =
+        row ->
+            switch (schema.type()) {
+              case BOOLEAN -> values.getBooleans()[row];
+              case INT32 -> BigDecimal.valueOf(values.getInts()[row], scale);
+              case INT64 -> BigDecimal.valueOf(values.getLongs()[row], scale);
+              case FLOAT -> values.getFloats()[row];
+              case DOUBLE -> values.getDoubles()[row];
+              default -> {
+                byte[] bytes = values.getBinaryValues().getBinary(row);
+                yield classifyType(schema) == Kind.SCALED
+                    ? new BigDecimal(new BigInteger(bytes), scale)
+                    : new String(bytes, StandardCharsets.UTF_8);
+              }
+            };
+    return IntStream.range(0, values.getValueCount())
+        .mapToObj(row -> values.getLeafValidity().isNull(row) ? "" : getValue.apply(row).toString())
+        .toList();
   }
 
   private static Kind classifyType(ColumnSchema schema) {

@@ -28,8 +28,10 @@ record ParquetMetadata(Map<String, String> entries) {
   private static final int SPARK_INTERVAL_DECIMAL_COUNT = 6;
   private static final int IPC_CONTINUATION_MARKER = -1;
 
-  /** A named index of evenly spaced integers, for which pandas writes no column. */
-  record RangeIndex(String name, long start, long step) {}
+  private static final String UNNAMED_INDEX = "__index_level_0__";
+
+  /** An index of evenly spaced integers, for which pandas writes no column. */
+  record RangeIndex(String name, long start, long step, long length) {}
 
   /** Returns the decimals of a second that a column counts, if it is a duration or an interval. */
   OptionalInt findDurationScale(List<String> fieldPath) throws IOException {
@@ -54,8 +56,8 @@ record ParquetMetadata(Map<String, String> entries) {
   }
 
   /**
-   * Returns the named range index. Like pandas, it ignores one whose length is not {@code
-   * rowCount}, because Arrow keeps the metadata of a table that it filters.
+   * Returns the range index, unless it has no name and says nothing: it numbers the rows from 0, or
+   * its length is not {@code rowCount}.
    */
   Optional<RangeIndex> findRangeIndex(long rowCount) throws IOException {
     JsonNode index =
@@ -66,13 +68,12 @@ record ParquetMetadata(Map<String, String> entries) {
             .at("/index_columns/0");
     long start = index.path("start").asLong();
     long step = index.path("step").asLong();
-    boolean isUsable =
-        index.path("kind").asText().equals("range")
-            && index.path("name").isTextual()
-            && step != 0
-            && Math.ceilDiv(index.path("stop").asLong() - start, step) == rowCount;
-    return isUsable
-        ? Optional.of(new RangeIndex(index.path("name").asText(), start, step))
+    if (!index.path("kind").asText().equals("range") || step == 0) {
+      return Optional.empty();
+    }
+    long length = Math.ceilDiv(index.path("stop").asLong() - start, step);
+    return index.path("name").isTextual() || (length == rowCount && (start != 0 || step != 1))
+        ? Optional.of(new RangeIndex(index.path("name").asText(UNNAMED_INDEX), start, step, length))
         : Optional.empty();
   }
 

@@ -37,6 +37,11 @@ public final class ParquetReader implements AutoCloseable {
   private static final int MAX_GROUP_ROW_COUNT = 1 << 30;
   private static final int MAX_COLUMN_BYTES = 2_000_000_000;
 
+  /** A larger chunk holds geometries or long text, and is not read only to look at its values. */
+  private static final int SAMPLED_BYTES_PER_ROW = 16;
+
+  private static final int MAX_SAMPLED_BYTES = 64 << 20;
+
   /** Bounds a worker's memory. The rows before a slice are decoded again, so slices are large. */
   public static final int MAX_SLICE_ROW_COUNT = 1 << 22;
 
@@ -173,11 +178,23 @@ public final class ParquetReader implements AutoCloseable {
       throws IOException {
     List<RowGroup> groups = reader.getFileMetaData().rowGroups();
     if (columnIndex == reader.getFileSchema().getColumns().size()) {
+      ParquetMetadata.RangeIndex index = findRangeIndex().orElseThrow();
+      // Arrow keeps the metadata of a table that it filters or cuts into files.
+      if (index.length() != reader.getFileMetaData().numRows()) {
+        throw new InvalidRowException(
+            "the column %s is a RangeIndex of pandas for %d rows, but the file has %d; write it as a column with reset_index()%s"
+                .formatted(
+                    InvalidRowException.quoteText(index.name()),
+                    index.length(),
+                    reader.getFileMetaData().numRows(),
+                    role == ColumnRole.EDGE_ID
+                        ? ", or number the edges by row with --columns edge_id=-"
+                        : ""));
+      }
       long firstRow =
           slice.firstRow()
               + groups.stream().limit(slice.groupIndex()).mapToLong(RowGroup::numRows).sum();
-      return new ParquetColumnReader(role, output)
-          .readRange(findRangeIndex().orElseThrow(), firstRow, slice.rowCount());
+      return new ParquetColumnReader(role, output).readRange(index, firstRow, slice.rowCount());
     }
     RowGroup group = groups.get(slice.groupIndex());
     ColumnChunk column = group.columns().get(columnIndex);
@@ -325,6 +342,38 @@ public final class ParquetReader implements AutoCloseable {
             .ifPresent(slice -> appendIds(slice, index, values));
       }
       return values;
+    }
+
+    @Override
+    public List<String> sampleRows(int index) {
+      Optional<ColumnSchema> schema = findSchema(index);
+      return translateFailures(
+          () -> {
+            if (schema.isEmpty()) {
+              return findRangeIndex().map(range -> Long.toString(range.start())).stream().toList();
+            }
+            for (RowGroup group : reader.getFileMetaData().rowGroups()) {
+              if (group.numRows() > 0) {
+                return sampleChunk(schema.get(), group.columns().get(index));
+              }
+            }
+            return List.of();
+          });
+    }
+
+    private List<String> sampleChunk(ColumnSchema schema, ColumnChunk column) throws IOException {
+      ColumnMetaData size = column.metaData();
+      if (!ParquetColumnReader.isSupported(schema)
+          || size.totalCompressedSize()
+              > Math.min(
+                  MAX_SAMPLED_BYTES,
+                  SAMPLED_BYTES_PER_ROW * (size.numValues() + SAMPLE_ROW_COUNT))) {
+        return List.of();
+      }
+      try (ParquetFileReader chunk = ParquetFileReader.open(readChunk(schema, column), context);
+          ColumnReader values = chunk.buildColumnReader(0).batchSize(SAMPLE_ROW_COUNT).build()) {
+        return ParquetColumnReader.formatFirstBatch(schema, values);
+      }
     }
 
     @Override

@@ -34,6 +34,7 @@ public final class ParsedChunk {
   private final IntArrayList gapTotals = IntArrayList.of(0);
   private int lineCount;
   private int storedRowCount;
+  private boolean endsWithTotalLabel;
   private OptionalInt firstCommentedRow = OptionalInt.empty();
   private byte[] remainder = new byte[0];
   private @Nullable String error;
@@ -83,6 +84,15 @@ public final class ParsedChunk {
   /** Returns the index of the first line that was skipped as a comment but has a row's form. */
   public OptionalInt getFirstCommentedRow() {
     return firstCommentedRow;
+  }
+
+  /** Returns whether a field of the last row is a word such as Total. */
+  public boolean endsWithTotalLabel() {
+    return endsWithTotalLabel;
+  }
+
+  void markTotalLabel() {
+    endsWithTotalLabel = true;
   }
 
   public EndpointColumns getEndpoints() {

@@ -2,9 +2,11 @@ package io.deltaspan.tables.edges;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The field separators of text tables, in order of preference. */
 public enum Separator {
@@ -23,8 +25,7 @@ public enum Separator {
   static final List<Separator> DETECTABLE =
       List.of(TAB, SEMICOLON, COMMA, PIPE, WHITESPACE, CONTROL_A);
 
-  private static final Pattern QUOTED_FIELD =
-      Pattern.compile("(?<![^ ])\"[^\"]*+(?:\"\"[^\"]*+)*+\"");
+  private record Field(String text, boolean isQuoted) {}
 
   private final char character;
 
@@ -42,32 +43,32 @@ public enum Separator {
 
   /** Splits one record into unquoted, trimmed fields. */
   public List<String> splitRecord(String record) {
+    List<String> fields = splitVerbatim(record);
+    fields.replaceAll(Separator::trimField);
+    return fields;
+  }
+
+  /** Like {@link #splitRecord}, but a quoted field keeps the white space inside its quotes. */
+  List<String> splitVerbatim(String record) {
     if (this == TNTP) {
-      return WHITESPACE.splitRecord(record.replaceFirst("~.*|;\\s*(~.*)?$", ""));
+      return WHITESPACE.splitVerbatim(record.replaceFirst("~.*|;\\s*(~.*)?$", ""));
     }
-    String text = this == WHITESPACE ? padEmptyFields(record.replace('\t', ' ')) : record;
+    String text = this == WHITESPACE ? record.replace('\t', ' ') : record;
     List<String> fields = new ArrayList<>();
     if (text.isBlank()) {
       return fields;
     }
-    for (String field : parseFields(text)) {
-      if (this == WHITESPACE && field.equals("#") && !fields.isEmpty()) {
+    for (Field field : parseFields(text)) {
+      if (this == WHITESPACE && field.text().equals("#") && !fields.isEmpty()) {
         break;
       }
-      if (this != WHITESPACE || !field.isEmpty()) {
-        fields.add(trimField(field));
+      if (field.isQuoted()) {
+        fields.add(field.text());
+      } else if (this != WHITESPACE || !field.text().isEmpty()) {
+        fields.add(trimField(field.text()));
       }
     }
     return fields;
-  }
-
-  /** Puts a space into each empty quoted field, to tell it from the gap between two spaces. */
-  private static String padEmptyFields(String text) {
-    return text.contains("\"\"")
-        ? QUOTED_FIELD
-            .matcher(text)
-            .replaceAll(field -> field.group().equals("\"\"") ? "\" \"" : "$0")
-        : text;
   }
 
   /** Splits one line whose separator is still unknown, so that its quotes may seem malformed. */
@@ -99,17 +100,29 @@ public enum Separator {
         || value == '\u200b';
   }
 
-  private List<String> parseFields(String text) {
+  private List<Field> parseFields(String text) {
     if (text.indexOf('"') < 0) {
-      return List.of(text.split("\\" + character, -1));
+      return Stream.of(text.split("\\" + character, -1))
+          .map(field -> new Field(field, false))
+          .toList();
     }
+    List<Field> fields = new ArrayList<>();
+    FieldModifier collector =
+        new FieldModifier() {
+          @Override
+          public String modify(long lineNumber, int index, boolean isQuoted, String field) {
+            fields.add(new Field(field, isQuoted));
+            return field;
+          }
+        };
     try {
-      return CsvReader.builder()
+      CsvReader.builder()
           .fieldSeparator(character)
           .allowUnclosedQuote(false)
           .trimWhitespacesAroundQuotes(!Character.isWhitespace(character))
-          .ofSingleCsvRecord(text)
-          .getFields();
+          .ofSingleCsvRecord(
+              CsvRecordHandler.of(handler -> handler.fieldModifier(collector)), text);
+      return fields;
     } catch (CsvParseException _) {
       throw new InvalidRowException(
           "a quoted field is not closed, or text follows its closing quote, in "

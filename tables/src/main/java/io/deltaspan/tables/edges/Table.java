@@ -19,6 +19,13 @@ interface Table {
   /** Returns the non-empty values of a column in the first rows; none if its type is not text. */
   List<String> sampleColumn(int index);
 
+  /**
+   * Returns a column's value in each of the first rows; none if they cannot be codes or numbers.
+   */
+  default List<String> sampleRows(int index) {
+    return List.of();
+  }
+
   /** Returns every value of a column of vertex ids. Throws INVALID_INPUT for a bad row. */
   List<String> readIds(int index);
 }

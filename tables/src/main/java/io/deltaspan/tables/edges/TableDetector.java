@@ -90,9 +90,23 @@ final class TableDetector {
           List.of(head.getFileName() + ": has no header, so it takes that of the first file"));
     }
     if (!start.isHeader()) {
-      UnsupportedFormats.refuseMetis(head);
+      UnsupportedFormats.refuseMetis(head, columns.getOption().isOrdered());
+      refuseSkippedHeader(start);
     }
     return head.locateErrors(start.row().line(), () -> createLayout(start));
+  }
+
+  /** Only a list of roles in {@code --columns} settles that such a table has no header. */
+  private void refuseSkippedHeader(Start start) {
+    Row row = start.row();
+    SkippedHeaders headers = new SkippedHeaders(head, row.line(), row.fields());
+    if (!columns.getOption().isOrdered()) {
+      headers.refuseDefaultHeader();
+      headers.refuseContradiction(
+          head.locateErrors(row.line(), () -> columns.assignListedRoles(createTable(start))));
+    } else if (row.fields().getFirst().isEmpty() && !createTable(start).sampleColumn(0).isEmpty()) {
+      headers.refuseDefaultHeader();
+    }
   }
 
   private boolean continuesTable(FileLayout firstPart, Start start) {
@@ -327,11 +341,6 @@ final class TableDetector {
       if (columns.getOption().isOrdered() && !columns.recognizesHeader(fields)) {
         notes.add("skipped " + line + " as the header");
       }
-    } else if (isDefaultHeader(fields)) {
-      notes.add(
-          "read "
-              + line
-              + " as an edge; if it is the default header of pandas, skip it by naming the columns, as in --columns source=0,target=1,weight=2");
     } else if (start.row().countNumbers() == 0) {
       notes.add(
           "read "
@@ -340,11 +349,5 @@ final class TableDetector {
               + ColumnOption.NAME_HINT.replace(';', ','));
     }
     return notes.stream().map(note -> head.getFileName() + ": " + note).toList();
-  }
-
-  /** Returns whether {@code fields} are 0, 1, 2 and so on, after the empty name of an index. */
-  private static boolean isDefaultHeader(List<String> fields) {
-    List<String> names = fields.stream().dropWhile(String::isEmpty).toList();
-    return IntStream.range(0, names.size()).allMatch(i -> names.get(i).equals(Integer.toString(i)));
   }
 }

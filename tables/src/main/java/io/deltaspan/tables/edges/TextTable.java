@@ -3,7 +3,6 @@ package io.deltaspan.tables.edges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,9 +27,6 @@ final class TextTable implements Table {
           .anyMatch(index -> !fields.get(index).isEmpty() && !isQuoted(index));
     }
   }
-
-  private static final Pattern TOTAL_LABEL =
-      Pattern.compile("(?i)((grand )?totals?|sum|summe|gesamt):?");
 
   private final FileHead head;
   private final Separator separator;
@@ -102,6 +98,16 @@ final class TextTable implements Table {
   }
 
   @Override
+  public List<String> sampleRows(int index) {
+    return separator == Separator.TNTP
+        ? List.of()
+        : sample.stream()
+            .map(row -> index < row.fields().size() ? row.fields().get(index) : "")
+            .toList();
+  }
+
+  /** An id keeps the white space inside its quotes. */
+  @Override
   public List<String> readIds(int index) {
     refuseTotalRow(index);
     int columnCount = Math.max(1, header.size());
@@ -110,7 +116,8 @@ final class TextTable implements Table {
         .forEach(
             line -> {
               Row row =
-                  head.locateErrors(line, () -> new Row(line, separator.splitRecord(line.text())));
+                  head.locateErrors(
+                      line, () -> new Row(line, separator.splitVerbatim(line.text())));
               List<String> fields = row.fields();
               if (!isData(row)) {
                 return;
@@ -135,16 +142,11 @@ final class TextTable implements Table {
         head.getLines().reversed().stream()
             .filter(HeadLine::hasContent)
             .findFirst()
-            .filter(
-                line ->
-                    separator.splitLeniently(line.text()).stream()
-                        .anyMatch(TOTAL_LABEL.asMatchPredicate()));
+            .filter(line -> TotalRow.hasLabel(separator, line.text()));
     if (head.isWholeFile()
         && total.isPresent()
         && IntStream.of(indexes).allMatch(this::endsWithSum)) {
-      throw head.createError(
-          total.get(),
-          "the row is a total, whose vertex id is the sum of those above it; remove the row");
+      throw head.createError(total.get(), TotalRow.MESSAGE);
     }
   }
 
@@ -152,8 +154,8 @@ final class TextTable implements Table {
     List<Long> ids =
         head.streamRecords(firstLineIndex, separator)
             .flatMap(line -> separator.splitLeniently(line.text()).stream().skip(index).limit(1))
-            .filter(id -> id.matches("-?[0-9]{1,18}"))
-            .map(Long::valueOf)
+            .filter(id -> id.matches("-?[0-9]{1,18}(\\.0)?"))
+            .map(id -> Long.valueOf(id.replace(".0", "")))
             .toList();
     return ids.size() > 2 && ids.stream().mapToLong(Long::longValue).sum() == 2 * ids.getLast();
   }
@@ -161,6 +163,7 @@ final class TextTable implements Table {
   /** In a single column, a repeated header may be an id. */
   private boolean isData(Row row) {
     return !row.fields().stream().allMatch(String::isEmpty)
-        && !(header.size() > 1 && row.fields().equals(header));
+        && !(header.size() > 1
+            && row.fields().stream().map(Separator::trimField).toList().equals(header));
   }
 }

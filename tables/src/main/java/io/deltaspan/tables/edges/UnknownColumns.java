@@ -1,0 +1,77 @@
+package io.deltaspan.tables.edges;
+
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Judges by its first values whether a column of an unknown name may make rows one-way. */
+record UnknownColumns(Table table) {
+
+  /** Yes and no in common languages, and the codes of GIS tools for directions. */
+  private static final Pattern FLAG =
+      Pattern.compile(
+          "(?iu)true|false|yes|no|ja|nein|nee|oui|non|s[ií]|sim|não|wahr|falsch|[tfynjb]|ft|tf|-?1|0");
+
+  private static final Pattern NO_ARC = Pattern.compile("-[0-9.,]+|1000000([.,]0+)?");
+
+  /** The longest addition to a name that is no word, as in b_cost and cost_21. */
+  private static final int MAX_AFFIX_LENGTH = 2;
+
+  boolean mayHoldDirections(int index) {
+    if (!isUnknown(index)) {
+      return false;
+    }
+    List<String> values = readValues(index).stream().filter(value -> !value.isEmpty()).toList();
+    Set<String> distinct = Set.copyOf(values);
+    // One constant number, such as a count of 1, is no flag.
+    return DirectionReader.areMixedDirections(values)
+        || (!ColumnNames.matchesName(ColumnNames.OTHER_FLAG, table.getHeader().get(index))
+            && distinct.stream().allMatch(FLAG.asMatchPredicate())
+            && (distinct.size() > 1 || !distinct.stream().allMatch(NumberParser::isNumeric)));
+  }
+
+  /**
+   * A reverse weight has the weight's name with an affix. Or it marks missing arcs, and has that
+   * name within its own or mostly equals the weight.
+   */
+  boolean mayHoldReverseWeights(int index, int weightIndex) {
+    if (!isUnknown(index)) {
+      return false;
+    }
+    String name = ColumnRole.normalizeName(table.getHeader().get(index));
+    String weightName = ColumnRole.normalizeName(table.getHeader().get(weightIndex));
+    List<String> values = readValues(index);
+    if (values.isEmpty()
+        || !values.stream().allMatch(value -> value.isEmpty() || NumberParser.isNumeric(value))) {
+      return false;
+    }
+    boolean hasWeightName = weightName.length() > MAX_AFFIX_LENGTH && name.contains(weightName);
+    if (hasWeightName && name.length() <= weightName.length() + MAX_AFFIX_LENGTH) {
+      return true;
+    }
+    List<String> weights = readValues(weightIndex);
+    long arcCount =
+        values.stream()
+            .filter(value -> !value.isEmpty() && !NO_ARC.matcher(value).matches())
+            .count();
+    long equalCount =
+        IntStream.range(0, Math.min(values.size(), weights.size()))
+            .filter(row -> values.get(row).equals(weights.get(row)))
+            .count();
+    boolean isMostlyEqual = 2 * equalCount > arcCount;
+    return values.stream().anyMatch(NO_ARC.asMatchPredicate())
+        ? hasWeightName || isMostlyEqual
+        : values.contains("") && isMostlyEqual;
+  }
+
+  private boolean isUnknown(int index) {
+    String name = table.getHeader().get(index);
+    return ColumnNames.findRole(name) == ColumnRole.IGNORED
+        && !ColumnNames.matchesName(ColumnNames.ROW_INDEX, name);
+  }
+
+  private List<String> readValues(int index) {
+    return table.sampleRows(index).stream().map(DirectionReader::normalizeValue).toList();
+  }
+}
