@@ -12,6 +12,7 @@ import deltaspan
 UUID = "a8e42d81-4ec6-4ae3-af14-f4175764d3b7"
 SPARK_PARTS = [f"part-0000{index}-{UUID}-c000.csv" for index in (0, 2)]
 ICEBERG = [f"t/metadata/00002-{UUID}.metadata.json", "t/data/k=1/a.csv", "t/data/k=1/b.csv"]
+DAYS = ["t/dt=1/a", "t/dt=2/a"]
 UNCOMMITTED = "allow_uncommitted_files"
 
 # The files, the paths to load, the expected error and the option that overrides it.
@@ -32,6 +33,9 @@ REFUSED_CASES = {
         "all_partitions",
     ),
     "days": (["t/year=2026/day=1/a", "t/year=2026/day=2/a"], ["t"], r"day=\*", "all_partitions"),
+    "named-days": (DAYS, ["t/dt=1", "t/dt=2"], r"dt=\*", "all_partitions"),
+    "named-day-files": (DAYS, DAYS, r"dt=\*", "all_partitions"),
+    "pig-glob": (["t/.pig_header", "t/part-0"], ["t/part-0"], "pig_header has the header", None),
     "dated-files": (["t/e_20260101.csv", "t/e_20260102.csv"], ["t"], r"e_\*", "all_partitions"),
     "direction": (["t/oneway=0/a", "t/oneway=1/a"], ["t"], r"oneway=\*.*one-way", "all_partitions"),
     "manifest": (["t/e_0000", "t/e_manifest"], ["t"], "e_manifest is not a part", None),
@@ -43,7 +47,7 @@ ACCEPTED_CASES = {
     "spark-partition": (["t/_SUCCESS", *(f"t/k=1/{part}" for part in SPARK_PARTS)], ["t/k=1"], 2),
     "regions": (["t/dt=2026-01-01/region=eu/part-00000", "t/dt=2026-01-01/region=us/a"], ["t"], 2),
     "temporary-names": (["t/a.tmp", "t/b.tmp"], ["t"], 2),
-    "named-days": (["t/dt=1/a", "t/dt=2/manifest.csv"], ["t/dt=1", "t/dt=2"], 2),
+    "named-regions": (["t/k=1/a", "t/k=2/manifest.csv"], ["t/k=1", "t/k=2"], 2),
 }
 
 
@@ -86,7 +90,7 @@ def load_paths(request, cluster, client, snapshot_name):
 def test_refuses_directory(load_paths, case):
     files, names, pattern, option = REFUSED_CASES[case]
     assert re.search(f"{pattern}.*{option or ''}", str(load_paths(files, names)))
-    if case in ("iceberg-glob", "spark", "dated"):
+    if case in ("iceberg-glob", "spark", "dated", "named-day-files"):
         assert load_paths(files, names, option) == 2
 
 

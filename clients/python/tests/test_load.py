@@ -189,7 +189,7 @@ def test_reports_bad_row_with_file_and_line(client, snapshot_name, tmp_path):
     [
         (FRAME.assign(weight=FRAME.weight.where(FRAME.index != 4)), "DataFrame, row 5"),
         (FRAME.assign(weight=object()), "uses the column 'weight', which must hold only"),
-        (duckdb.sql("select 1 u, 2 v, interval 1 month as time"), r"'1 month\(s\)' is not a num"),
+        (duckdb.sql("select 1 u, 2 v, interval 1 month as time"), "an interval has months"),
         (nx.grid_2d_graph(2, 2).to_directed(), "convert_node_labels_to_integers"),
         (nx.DiGraph([(1, "1")]), "print differently"),
         (nx.path_graph(2), "needs directed=False"),

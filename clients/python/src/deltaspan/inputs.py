@@ -15,7 +15,7 @@ from typing import IO, TYPE_CHECKING, Any, Protocol, TypeAlias
 
 from deltaspan.errors import InvalidInputError
 from deltaspan.parallel import map_in_order
-from deltaspan.parts import PartFiles, parse_path
+from deltaspan.parts import PartFiles, parse_path, require_unchanged
 from deltaspan.tables import is_table, write_parquet
 
 if TYPE_CHECKING:
@@ -58,15 +58,8 @@ class InputFile:
         with self.path.open("rb") as file:
             file.seek(start)
             content = file.read(size)
-            _require_unchanged(self.name, self.status, os.fstat(file.fileno()))
+            require_unchanged(self.name, self.status, os.fstat(file.fileno()))
         return content
-
-
-def _require_unchanged(name: str, before: os.stat_result, after: os.stat_result) -> None:
-    """A copy can keep the size and the modification time, but not the inode and the ctime."""
-    fields = ("st_size", "st_mtime_ns", "st_ctime_ns", "st_ino")
-    if any(getattr(before, field) != getattr(after, field) for field in fields):
-        raise InvalidInputError(f"cannot read {name}: the file changed during the load")
 
 
 def list_inputs(data: Input | Iterable[Input]) -> list[Any]:
@@ -81,13 +74,16 @@ def prepare_files(
     paths = [parse_path(item) for item in items if isinstance(item, str | os.PathLike)]
     parts.validate_named_files([path for path in paths if path.is_file()])
     files: list[InputFile] = []
+    stored: list[Path] = []
     for index, item in enumerate(items):
         if isinstance(item, str | os.PathLike):
-            files += _prepare_path(parse_path(item), parts, temporary_directory)
+            found = _prepare_path(parse_path(item), parts, temporary_directory)
+            files += found
+            stored += [file.path for file in found if not file.is_piped]
         elif is_table(item):
             name = (label or type(item).__name__) + (f" {index}" if len(items) > 1 else "")
             path = temporary_directory / f"{label}-{index}.parquet"
-            causes = write_parquet(name, item, path)
+            causes = write_parquet(name, item, path, parts)
             files.append(InputFile(name, path, path.stat(), causes_by_unusable_column=causes))
         elif hasattr(item, "read"):
             files.append(
@@ -98,7 +94,15 @@ def prepare_files(
                 "data must be a path, a binary file, a DataFrame, an Arrow table or dataset, a"
                 f" NetworkX graph or a list of those, not {type(item).__name__}"
             )
+    parts.validate_union(stored)
     return files
+
+
+def require_unchanged_files(files: Sequence[InputFile], parts: PartFiles) -> None:
+    """A part that changed after it was read shows that the others may be of either version."""
+    parts.require_same_listings()
+    for file in files:
+        require_unchanged(file.name, file.status, file.path.stat())
 
 
 def compute_digest(files: Sequence[InputFile]) -> str:
@@ -137,7 +141,7 @@ def _copy_stream(name: str, stream: IO[bytes], temporary_directory: Path) -> Inp
     with tempfile.NamedTemporaryFile(dir=temporary_directory, delete=False) as copy:
         shutil.copyfileobj(stream, copy)
     if status is not None and stat.S_ISREG(status.st_mode):
-        _require_unchanged(name, status, os.fstat(stream.fileno()))
+        require_unchanged(name, status, os.fstat(stream.fileno()))
     path = Path(copy.name)
     return InputFile(name, path, path.stat(), is_piped=not is_seekable)
 

@@ -12,7 +12,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from deltaspan.errors import ConflictError, InputLostError, InvalidInputError
-from deltaspan.inputs import InputFile, compute_digest, list_inputs, prepare_files
+from deltaspan.inputs import (
+    InputFile,
+    compute_digest,
+    list_inputs,
+    prepare_files,
+    require_unchanged_files,
+)
 from deltaspan.models import Job, Snapshot
 from deltaspan.parts import PartFiles
 from deltaspan.session import Session
@@ -125,12 +131,15 @@ class Load:
         return Snapshot.model_validate_json(response)
 
     @cached_property
+    def _parts(self) -> PartFiles:
+        return PartFiles(self.body["allow_uncommitted_files"], self.body["all_partitions"])
+
+    @cached_property
     def _files(self) -> list[InputFile]:
-        parts = PartFiles(self.body["allow_uncommitted_files"], self.body["all_partitions"])
         return [
             replace(file, change=change)
             for change, items in self.items_by_change.items()
-            for file in prepare_files(items, parts, self.temporary_directory, change)
+            for file in prepare_files(items, self._parts, self.temporary_directory, change)
         ]
 
     def _list_imports(self) -> list[dict[str, Any]]:
@@ -167,7 +176,9 @@ class Load:
             nodes = self.client.get_cluster_status().nodes
             addresses = [node.http_address for node in nodes if node.state == "up"]
             try:
-                return self._run_job(upload_files(self.session, files, addresses))
+                entries = upload_files(self.session, files, addresses)
+                require_unchanged_files(files, self._parts)
+                return self._run_job(entries)
             except InputLostError as error:
                 if attempt == _MAX_LOAD_ATTEMPTS:
                     raise
@@ -184,5 +195,5 @@ def _explain_unusable_column(error: InvalidInputError, files: Sequence[InputFile
             if f"{file.name}: " in str(error) and f"column '{label}' has the type" in str(error):
                 error.args = (
                     f"{file.name}: the load uses the column '{label}', which must hold only"
-                    f" numbers or only strings: {cause}",
+                    f" numbers, only durations or only strings: {cause}",
                 )

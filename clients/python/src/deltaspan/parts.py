@@ -26,11 +26,19 @@ def parse_path(name: str | os.PathLike[str]) -> Path:
     return Path(name).expanduser()
 
 
+def require_unchanged(name: str, before: os.stat_result, after: os.stat_result) -> None:
+    """A copy can keep the size and the modification time, but not the inode and the ctime."""
+    keys = ("st_size", "st_mtime_ns", "st_ctime_ns", "st_ino")
+    if any(getattr(before, key) != getattr(after, key) for key in keys):
+        raise InvalidInputError(f"cannot read {name}: the file changed during the load")
+
+
 @dataclass(frozen=True)
 class PartFiles:
     allow_uncommitted_files: bool
     all_partitions: bool
     _entries_by_directory: dict[Path, set[str]] = field(default_factory=dict)
+    _parts_by_directory: dict[Path, list[Path]] = field(default_factory=dict)
 
     def list_parts(self, directory: Path) -> list[Path]:
         files = list(_walk_parts(directory))
@@ -44,20 +52,49 @@ class PartFiles:
         for sidecar in sidecars:
             if len(sidecars) < len(files) and sidecar.stat().st_size > 0:
                 raise _create_error("sidecar_file", sidecar)
-        if not self.all_partitions:
-            paths = [file.relative_to(directory).as_posix() for file in files]
-            for pattern in _RULES["versions"]:
-                _require_one_value(directory, paths, pattern, "versions")
-            rule_name = "direction_partition"
-            _require_one_value(directory, paths, _RULES[rule_name], rule_name)
+        self._validate_partitions(directory, files, [])
+        self._parts_by_directory.setdefault(directory, files)
         return files
+
+    def require_same_listings(self) -> None:
+        for directory, files in self._parts_by_directory.items():
+            if list(_walk_parts(directory)) != files:
+                raise InvalidInputError(
+                    f"cannot read {directory}: the directory's list of files changed during the"
+                    " load"
+                )
+
+    def validate_union(self, files: Sequence[Path], column_names: Sequence[str] = ()) -> None:
+        """Check the files of all paths. A dataset's ``column_names`` include partition keys."""
+        paths = [Path(os.path.normpath(file.absolute())) for file in files]
+        if len(paths) > 1:
+            root = Path(os.path.commonpath([path.parent for path in paths]))
+            self._validate_partitions(root, paths, column_names)
+
+    def _validate_partitions(
+        self, directory: Path, files: Sequence[Path], column_names: Sequence[str]
+    ) -> None:
+        if self.all_partitions:
+            return
+        paths = [file.relative_to(directory).as_posix() for file in files]
+        for pattern in _RULES["versions"]:
+            _require_one_value(directory, paths, pattern, "versions")
+        paths = [
+            "/".join(name for name in path.split("/") if name.split("=")[0] not in column_names)
+            for path in paths
+        ]
+        _require_one_value(directory, paths, _RULES["direction_partition"], "direction_partition")
 
     def validate_named_files(self, files: Sequence[Path]) -> None:
         """Several files may be the expansion of a directory by a glob pattern."""
+        names_by_directory = _group_by_directory(files)
         if len(files) > 1 and not self.allow_uncommitted_files:
-            names_by_directory = _group_by_directory(files)
             self._refuse_tables(names_by_directory, "named_table_files")
             self._require_commits(names_by_directory)
+        for directory, names in names_by_directory.items():
+            header = directory / _RULES["header_file"]
+            if header.exists() and names[0] != header.name:
+                raise _create_error("unnamed_header", header)
 
     def _refuse_tables(self, directories: Iterable[Path], message_name: str) -> None:
         for root in sorted({root for path in directories for root in (path, *path.parents)}):
@@ -93,7 +130,7 @@ class PartFiles:
 
 def _walk_parts(directory: Path) -> Iterator[Path]:
     for path in sorted(directory.iterdir()):
-        if not path.name.startswith((".", "_")):
+        if path.name == _RULES["header_file"] or not path.name.startswith((".", "_")):
             yield from _walk_parts(path) if path.is_dir() and not path.is_symlink() else [path]
 
 

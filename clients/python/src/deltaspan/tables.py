@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Iterable, Iterator
-from decimal import Decimal
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from deltaspan.errors import InvalidInputError
+from deltaspan.objects import convert_column
+from deltaspan.parts import PartFiles, require_unchanged
 from deltaspan.transport import logger
 
 if TYPE_CHECKING:
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 _ROW_GROUP_SIZE = 1 << 18
 _CONVERSION_ERRORS = (ValueError, TypeError, OverflowError, NotImplementedError)
 _ENDPOINT_NAMES = ("source", "target")
+_NANOSECONDS_PER_DAY = 86_400 * 10**9
 
 
 def is_table(item: object) -> bool:
@@ -37,30 +39,50 @@ def _is_instance(item: object, module_name: str, class_name: str) -> bool:
     return module is not None and isinstance(item, getattr(module, class_name))
 
 
-def write_parquet(name: str, table: Any, path: Path) -> dict[str, str]:
+def write_parquet(name: str, table: Any, path: Path, parts: PartFiles) -> dict[str, str]:
     """Return the cause for each column that Parquet cannot hold.
 
     Such a column is written with a time type, which the nodes refuse if it gets a role. Without the
     column, another one could take that role unnoticed.
     """
-    import pyarrow as pa
     import pyarrow.parquet as pq
 
     causes: dict[str, str] = {}
     try:
-        reader = _open_batches(name, table, causes)
-        arrays = [pa.nulls(0, field.type) for field in reader.schema]
-        empty = _convert_batch(pa.record_batch(arrays, reader.schema), causes)
-        with pq.ParquetWriter(
-            path, empty.schema, compression="none", use_dictionary=False, write_statistics=False
-        ) as writer:
-            for batches in _group_batches(_convert_batch(batch, causes) for batch in reader):
-                writer.write_table(pa.Table.from_batches(batches), _ROW_GROUP_SIZE)
+        if _write_batches(_open_batches(name, table, parts, causes), path, causes):
+            draft = path.rename(path.with_suffix(".draft"))
+            with pq.ParquetFile(draft) as file:
+                _write_batches(_create_reader(file.schema_arrow, file.iter_batches()), path, causes)
+            draft.unlink()
     except InvalidInputError:
         raise
     except _CONVERSION_ERRORS as error:
         raise InvalidInputError(f"cannot convert {name} to Arrow: {error}") from error
     return causes
+
+
+def _write_batches(reader: pa.RecordBatchReader, path: Path, causes: dict[str, str]) -> bool:
+    """Return whether a column proved unusable only after its type was written."""
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    arrays = [pa.nulls(0, field.type) for field in reader.schema]
+    empty = _convert_batch(pa.record_batch(arrays, reader.schema), causes, {})
+    late_causes: dict[str, str] = {}
+    converted = (_convert_batch(batch, causes, late_causes) for batch in reader)
+    with pq.ParquetWriter(
+        path, empty.schema, compression="none", use_dictionary=False, write_statistics=False
+    ) as writer:
+        for batches in _group_batches(converted):
+            writer.write_table(pa.Table.from_batches(batches), _ROW_GROUP_SIZE)
+    causes.update(late_causes)
+    return bool(late_causes)
+
+
+def _create_reader(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> pa.RecordBatchReader:
+    import pyarrow as pa
+
+    return pa.RecordBatchReader.from_batches(schema, batches)
 
 
 def _group_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
@@ -76,7 +98,9 @@ def _group_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[list[pa.Record
         yield group
 
 
-def _open_batches(name: str, table: Any, causes: dict[str, str]) -> pa.RecordBatchReader:
+def _open_batches(
+    name: str, table: Any, parts: PartFiles, causes: dict[str, str]
+) -> pa.RecordBatchReader:
     import pyarrow as pa
 
     if is_graph(table):
@@ -84,8 +108,24 @@ def _open_batches(name: str, table: Any, causes: dict[str, str]) -> pa.RecordBat
     elif _is_instance(table, "pandas", "DataFrame"):
         table = _create_table(_list_frame_columns(name, table), causes)
     elif _is_dataset(table):
-        return (table.scanner() if hasattr(table, "scanner") else table).to_reader()
+        scanner = table.scanner() if hasattr(table, "scanner") else table
+        return _create_reader(scanner.projected_schema, _scan_files(table, scanner, parts))
     return pa.RecordBatchReader.from_stream(table)
+
+
+def _scan_files(dataset: Any, scanner: Any, parts: PartFiles) -> Iterator[pa.RecordBatch]:
+    """Applies the rules for named files to those that have rows, since a filter may select one."""
+    files = [Path(name) for name in getattr(dataset, "files", [])]
+    versions = {file: file.stat() for file in files if file.is_file()}
+    scanned: dict[Path, None] = {}
+    for batch, fragment in scanner.scan_batches():
+        if batch.num_rows > 0 and hasattr(fragment, "path"):
+            scanned[Path(fragment.path)] = None
+        yield batch
+    for file, status in versions.items():
+        require_unchanged(str(file), status, file.stat())
+    parts.validate_named_files([file for file in scanned if file.is_file()])
+    parts.validate_union(list(scanned), scanner.projected_schema.names)
 
 
 def _list_frame_columns(name: str, frame: Any) -> dict[str, Any]:
@@ -127,7 +167,7 @@ def _create_table(columns: dict[str, Any], causes: dict[str, str]) -> pa.Table:
     arrays = {}
     for label, column in columns.items():
         try:
-            arrays[label] = pa.array(column, from_pandas=True)
+            arrays[label] = convert_column(column)
         except _CONVERSION_ERRORS as error:
             causes[label] = str(error)
             arrays[label] = _create_placeholder(len(column))
@@ -140,7 +180,9 @@ def _create_placeholder(row_count: int) -> pa.Array:
     return pa.nulls(row_count, pa.time32("ms"))
 
 
-def _convert_batch(batch: pa.RecordBatch, causes: dict[str, str]) -> pa.RecordBatch:
+def _convert_batch(
+    batch: pa.RecordBatch, causes: dict[str, str], late_causes: dict[str, str]
+) -> pa.RecordBatch:
     import pyarrow as pa
 
     arrays = []
@@ -151,8 +193,12 @@ def _convert_batch(batch: pa.RecordBatch, causes: dict[str, str]) -> pa.RecordBa
                 dictionary = dictionary.cast(pa.large_string())
             array = dictionary.take(array.indices)
         if pa.types.is_interval(array.type):
-            array = _format_seconds(array)
-        elif not _is_writable(array.type):
+            try:
+                array = _convert_intervals(array)
+            except ValueError as error:
+                late_causes[label] = str(error)
+                array = pa.nulls(len(array), pa.duration("ns"))
+        elif label in causes or not _is_writable(array.type):
             causes.setdefault(label, f"its type is {array.type}")
             array = _create_placeholder(len(array))
         arrays.append(array)
@@ -172,8 +218,8 @@ def _is_writable(arrow_type: pa.DataType) -> bool:
     return not pa.types.is_nested(arrow_type)
 
 
-def _format_seconds(intervals: pa.Array) -> pa.Array:
-    """A month has no fixed length, so a value with months becomes text that is not a number."""
+def _convert_intervals(intervals: pa.Array) -> pa.Array:
+    """Raise ValueError for months, which have no fixed length, and beyond 292 years."""
     import numpy as np
     import pyarrow as pa
     import pyarrow.compute as pc
@@ -181,11 +227,11 @@ def _format_seconds(intervals: pa.Array) -> pa.Array:
     layout = np.dtype([("months", "i4"), ("days", "i4"), ("nanoseconds", "i8")])
     fields = np.frombuffer(intervals.buffers()[1] or b"", layout)
     fields = fields[intervals.offset : intervals.offset + len(intervals)]
-    months, days, nanoseconds = (
-        pa.array(fields[name], pa.int64()).cast(pa.decimal128(19))
-        for name in ("months", "days", "nanoseconds")
+    is_null = intervals.is_null().to_numpy(zero_copy_only=False)
+    if fields["months"][~is_null].any():
+        raise ValueError("an interval has months, which have no fixed length")
+    days, nanoseconds = (
+        pa.array(fields[name].astype("i8"), mask=is_null) for name in ("days", "nanoseconds")
     )
-    seconds = pc.add(pc.multiply(days, Decimal(86_400)), pc.multiply(nanoseconds, Decimal("1e-9")))
-    month_texts = pc.binary_join_element_wise(months.cast(pa.string()), "month(s)", " ")
-    texts = pc.if_else(pc.equal(months, Decimal(0)), seconds.cast(pa.string()), month_texts)
-    return pc.if_else(intervals.is_valid(), texts, None)
+    total = pc.add_checked(pc.multiply_checked(days, _NANOSECONDS_PER_DAY), nanoseconds)
+    return total.cast(pa.duration("ns"))

@@ -68,7 +68,7 @@ final class InputSource implements FileContent, AutoCloseable {
   /** Opens {@code path}, where {@code -} is standard input. */
   static InputSource open(Path path) {
     boolean isStandardInput = path.toString().equals("-");
-    String name = isStandardInput ? "standard input" : path.toString();
+    String name = formatName(path);
     try (InputStream input = isStandardInput ? System.in : openFile(path)) {
       if (!isStandardInput && Files.isRegularFile(path)) {
         return new InputSource(name, path, false, false);
@@ -92,6 +92,10 @@ final class InputSource implements FileContent, AutoCloseable {
     } catch (IOException failure) {
       throw LocalFiles.describeFailure("cannot read " + name, failure);
     }
+  }
+
+  static String formatName(Path path) {
+    return path.toString().equals("-") ? "standard input" : path.toString();
   }
 
   /** Unlike a channel's stream, a {@code FileInputStream} also reads named pipes. */

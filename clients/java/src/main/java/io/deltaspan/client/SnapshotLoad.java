@@ -10,6 +10,7 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.ContentDigest;
+import io.deltaspan.tables.FileVersion;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,7 @@ public final class SnapshotLoad implements AutoCloseable {
         List<LoadRequest.InputFile> files =
             new ChunkUploader(transport)
                 .uploadFiles(openInputs(), listServingAddresses(), listener);
+        requireUnchangedInputs();
         return runJob(
             IntStream.range(0, files.size())
                 .mapToObj(index -> files.get(index).withChange(changes.get(index)))
@@ -173,6 +175,20 @@ public final class SnapshotLoad implements AutoCloseable {
       }
     }
     return inputs;
+  }
+
+  /** A part that changed after it was read shows that the others may be of either version. */
+  private void requireUnchangedInputs() {
+    inputs.forEach(InputSource::requireUnchanged);
+    List<String> names = inputs.stream().map(InputSource::getName).toList();
+    if (!paths.stream()
+        .flatMap(group -> InputSource.expandDirectories(group.paths(), options.request()).stream())
+        .map(InputSource::formatName)
+        .toList()
+        .equals(names)) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "cannot read the input: " + FileVersion.LISTING_CHANGE_MESSAGE);
+    }
   }
 
   private List<String> listServingAddresses() {

@@ -21,6 +21,9 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
    */
   private record ThousandsRule(Predicate<FileLayout> files, List<Set<Notation>> evidence) {}
 
+  private static final List<Set<Notation>> ZERO_BESIDE_INTEGER =
+      List.of(Set.of(Notation.AMBIGUOUS_WITH_ZERO), Set.of(Notation.INTEGER));
+
   /**
    * Semicolons suggest a locale with a decimal comma. Elsewhere the evidence is 1.250 beside 400,
    * which no decimal format prints. The graph formats define the point as their decimal mark.
@@ -30,9 +33,20 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
           new ThousandsRule(
               layout -> layout.separator() == Separator.SEMICOLON,
               List.of(Set.of(Notation.AMBIGUOUS, Notation.AMBIGUOUS_WITH_ZERO))),
+          new ThousandsRule(NotationValidator::mayHaveAnyLocale, ZERO_BESIDE_INTEGER),
           new ThousandsRule(
-              layout -> !layout.isGraphFormat(),
-              List.of(Set.of(Notation.AMBIGUOUS_WITH_ZERO), Set.of(Notation.INTEGER))));
+              layout ->
+                  !layout.isGraphFormat()
+                      && !mayHaveAnyLocale(layout)
+                      && layout.separator() != Separator.SEMICOLON,
+              ZERO_BESIDE_INTEGER));
+
+  /** Commas and spaces suggest a decimal point, so their files prove nothing about these. */
+  private static boolean mayHaveAnyLocale(FileLayout layout) {
+    return layout.separator() == Separator.TAB
+        || layout.separator() == Separator.PIPE
+        || layout.dialect() == FileLayout.Dialect.PARQUET;
+  }
 
   /** A collective call. */
   void validateNotations(List<String> notes) {

@@ -66,7 +66,7 @@ class InputColumnsTest extends LoadFixture {
           """
           1,2,5 ! ! source=column 1, target=column 2, weight=column 3
           ,u,v,km,time/0,1,2,5,6 ! weight=km ! source='u', target='v', weight='km'; ignored: column 1, 'time'
-          u,v,km,a/1,2,5,x + src,v,km,b/2,3,4,y ! ! source='u' or 'src', target='v', weight='km'; ignored: 'a', 'b'
+          u,v,km,a/1,2,5,x + src,v,km,b/2,3,4,z ! ! source='u' or 'src', target='v', weight='km'; ignored: 'a', 'b'
           """)
   void reportsEveryColumn(String files, String columns, String expected) {
     LoadRequest request = createPartsRequest(files, columns);

@@ -117,7 +117,10 @@ class ParquetInputTest extends LoadFixture {
         .isEqualTo(loadSample("pandas-range-index").edges());
     assertThat(loadSample("pandas-source-index").edges())
         .containsExactly("0:-1>2:0.1", "1:0>30:1200", "2:1>1:2.25");
-    assertThat(loadSample("pandas-stale-index").edges())
+    assertThat(loadSample("pandas-stale-index").error())
+        .contains("RangeIndex of pandas for 3 rows, but the file has 2", "edge_id=-");
+    LoadRequest request = createRequest(upload("a", readSample("pandas-stale-index")));
+    assertThat(load(request.withField("columns", List.of("edge_id=-"))).edges())
         .containsExactly("0:2>30:1200", "1:30>1:2.25");
   }
 

@@ -21,7 +21,7 @@ class WeightInputTest extends LoadFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {";", "\t", "|"})
+  @ValueSource(strings = {";", "\t", "|", ",", " ", "\u0001"})
   void asksWhetherAPointSeparatesThousands(String separator) {
     String text = THOUSANDS.replace(";", separator);
     assertThat(load(upload("a", text, 30)).error()).contains("a, line 2: ", "--decimal-separator");
@@ -52,8 +52,8 @@ class WeightInputTest extends LoadFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "1,2,1.250\n1,3,400\n",
-        "1 2 1.250\n1 3 400\n",
+        "1,2,1.250\n1,3,400.000\n",
+        "1 2 1.250\n1 3 400\n1 4 0.5\n",
         "1\t2\t1.250\n1\t3\t400.000\n",
         "1;2;1.250\n1;3;1400.000\n",
         "1;2;1.25\n1;3;400\n"

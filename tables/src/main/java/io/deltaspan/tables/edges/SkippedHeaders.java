@@ -36,13 +36,20 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
 
   /** Throws if pandas may have written the row for columns without names. */
   void refuseDefaultHeader() {
-    if (isDefaultHeader()) {
-      throw head.createError(
-          firstRow,
-          quoteText(firstRow.text())
-              + " may be a row or the default header of pandas; if it is a header, remove it or name the columns, as in --columns source=0,target=1,weight=2;"
-              + " if it is a row, list the roles in order, as in --columns source,target,weight");
+    if (!isDefaultHeader()) {
+      return;
     }
+    boolean hasWeight = fields.size() > 2;
+    String cause =
+        "%s may be a row or the default header of pandas; if it is a header, remove it or name the columns, as in --columns source=0,target=1%s"
+            .formatted(quoteText(firstRow.text()), hasWeight ? ",weight=2" : "");
+    throw head.createError(
+        firstRow,
+        fields.getFirst().isEmpty()
+            ? cause
+            : cause
+                + "; if it is a row, list the roles in order, as in --columns source,target"
+                + (hasWeight ? ",weight" : ""));
   }
 
   /** Throws if a title or a comment may name other columns than the default {@code roles}. */

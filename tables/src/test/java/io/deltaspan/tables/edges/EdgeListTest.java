@@ -89,15 +89,15 @@ class EdgeListTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "0,1,2~0,2,3~2,1,-2 | 3 | pgRouting",
+        "5,1,2~0,2,3~2,1,-2 | 3 | pgRouting",
         "0,1,3~1,2,NaN | 2 | not a finite number",
         "0,1,3~1,2,inf | 2 | not a finite number",
         "0,1,3~1,2,1e999 | 2 | outside the range",
         "0,1,3~~1,2, | 3 | weight is empty",
         "0,1,~1,2,3 | 1 | weight is empty",
-        "0 1~1 2 3 | 1 | weight column is missing",
+        "5 1~1 2 3 | 1 | weight column is missing",
         "src,dst~0,1 | 1 | has no weight column",
-        "0,1~1,2 | 1 | weight column is missing",
+        "5,1~1,2 | 1 | weight column is missing",
         "x,1,~1,2,3 | 1 | weight is empty",
         "x y 3~y z 4~End | 3 | weight column is missing",
         "a,b,c~1,2,3 | 1 | --columns",

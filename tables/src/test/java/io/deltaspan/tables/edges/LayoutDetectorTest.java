@@ -170,10 +170,8 @@ class LayoutDetectorTest {
         .containsExactly("a: skipped 1 title line(s) above line 2, starting with 'Title'");
     assertThat(detectLayout("a,b,c/1,2,3", "source,target,weight", false).notes())
         .containsExactly("a: skipped line 1, 'a,b,c', as the header");
-    assertThat(detectLayout(",0,1,2/0,5,6,7", "-,source,target,weight", false).notes())
-        .singleElement()
-        .asString()
-        .contains("read line 1, ',0,1,2', as an edge", "source=0,target=1,weight=2");
+    assertThatThrownBy(() -> detectLayout(",0,1,2/0,5,6,7", "-,source,target,weight", false))
+        .hasMessageContainingAll("line 1: ',0,1,2' may be", "source=0,target=1,weight=2");
   }
 
   private static FileLayout detectLayout(String head, String columns, boolean weightOptional) {

@@ -1,0 +1,49 @@
+"""Converts columns of Python objects to Arrow, which would cast all values to the type of one."""
+
+from __future__ import annotations
+
+from datetime import timedelta
+from decimal import Decimal
+from numbers import Real
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+
+def convert_column(column: Any) -> pa.Array:
+    """Convert a list, Series or Index. Raise TypeError if its values are of different kinds."""
+    import numpy as np
+    import pandas as pd
+    import pyarrow as pa
+
+    dtype = getattr(column, "dtype", np.dtype(object))
+    if isinstance(dtype, pd.CategoricalDtype):
+        dtype = dtype.categories.dtype
+    if not pd.api.types.is_object_dtype(dtype):
+        return pa.array(column, from_pandas=True)
+    values = np.fromiter(column, object, len(column))
+    is_null = pd.isna(values)
+    values[is_null] = None
+    types = set(map(type, values[~is_null]))
+    kinds = set(map(_classify_type, types))
+    if len(kinds) > 1:
+        names = sorted(value_type.__name__ for value_type in types)
+        raise TypeError(f"it mixes the types {', '.join(names)}")
+    if kinds == {"duration"} and types != {timedelta}:
+        nanoseconds = [None if value is None else pd.Timedelta(value).value for value in values]
+        return pa.array(nanoseconds, pa.duration("ns"))
+    if kinds == {"number"} and len(types) > 1 and not types <= {int, float, np.int64, np.float64}:
+        return pa.array([None if value is None else str(value) for value in values], pa.string())
+    return pa.array(values.tolist(), from_pandas=True)
+
+
+def _classify_type(value_type: type) -> str:
+    """The order matters: bool and numpy.timedelta64 are subclasses of integers."""
+    import numpy as np
+
+    if issubclass(value_type, bool | np.bool_):
+        return "boolean"
+    if issubclass(value_type, timedelta | np.timedelta64):
+        return "duration"
+    return "number" if issubclass(value_type, Real | Decimal) else "other"

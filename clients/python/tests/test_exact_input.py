@@ -1,0 +1,113 @@
+"""Python objects and local files load as exactly one graph, or are refused."""
+
+import os
+from datetime import timedelta
+from decimal import Decimal
+
+import duckdb
+import networkx as nx
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pytest
+
+import deltaspan
+from deltaspan import loading
+
+
+def create_graph(weights):
+    return nx.DiGraph([(index + 5, index + 6, {"weight": w}) for index, w in enumerate(weights)])
+
+
+def create_frame(weights):
+    sources = range(5, 5 + len(weights))
+    return pd.DataFrame(
+        {"source": sources, "target": 1, "weight": pd.Series(weights, dtype=object)}
+    )
+
+
+def read_column(client, snapshot, name):
+    return client.select_edges(snapshot).to_arrow().sort_by("edge_id")[name].to_pylist()
+
+
+@pytest.mark.parametrize("create_input", [create_graph, create_frame])
+@pytest.mark.parametrize(
+    "weights",
+    [[timedelta(minutes=1), 90], [np.timedelta64(1, "m"), 90], [1.5, False], [1.5, np.True_]],
+)
+def test_refuses_weights_of_different_kinds(client, snapshot_name, create_input, weights):
+    with pytest.raises(deltaspan.InvalidInputError, match=r"column 'weight'.*mixes the types"):
+        client.load_snapshot(snapshot_name, create_input(weights), directed=True)
+
+
+@pytest.mark.parametrize("create_input", [create_graph, create_frame])
+@pytest.mark.parametrize(
+    ("weights", "expected"),
+    [
+        ([np.float16(2.5), 1], ["2.5", "1"]),
+        ([np.float32(0.1), 0.2], ["0.1", "0.2"]),
+        ([np.float32(0.1), float("nan")], ["0.1"]),
+        ([timedelta(seconds=2), pd.Timedelta(1_000_000_001, "ns")], ["2", "1.000000001"]),
+    ],
+)
+def test_keeps_every_digit_of_mixed_scalars(client, snapshot_name, create_input, weights, expected):
+    snapshot = client.load_snapshot(
+        snapshot_name, create_input(weights), directed=True, skip_missing_weights=True
+    )
+    assert read_column(client, snapshot, "weight") == list(map(Decimal, expected))
+
+
+def test_refuses_intervals_beside_numbers(client, snapshot_name):
+    relation = duckdb.sql("select 1 u, 2 v, interval 90 minute as cost, 90 as reverse_cost")
+    with pytest.raises(deltaspan.InvalidInputError, match="all weight columns as durations"):
+        client.load_snapshot(snapshot_name, relation)
+
+
+def test_refuses_boolean_column_of_unknown_name(client, snapshot_name):
+    frame = create_frame([5, 7]).assign(Einbahn=[True, False])
+    with pytest.raises(deltaspan.InvalidInputError, match="'Einbahn' may say"):
+        client.load_snapshot(snapshot_name, frame, directed=True)
+
+
+def test_refuses_dataset_of_dated_partitions(client, snapshot_name, tmp_path):
+    table = pa.table({"u": [1, 1], "v": [2, 2], "km": [8, 9], "day": [1, 2]})
+    ds.write_dataset(
+        table, tmp_path, format="parquet", partitioning=["day"], partitioning_flavor="hive"
+    )
+    dataset = ds.dataset(tmp_path, partitioning="hive")
+    for data in (dataset, dataset.scanner()):
+        with pytest.raises(deltaspan.InvalidInputError, match=r"day=\*.*all_partitions"):
+            client.load_snapshot(snapshot_name, data, directed=True)
+    snapshot = client.load_snapshot(
+        snapshot_name, dataset.filter(ds.field("day") == 2), directed=True
+    )
+    assert read_column(client, snapshot, "weight") == [9]
+
+
+def replace_part(directory):
+    """Keeps the size and the modification time, as ``cp -p`` and ``rsync`` can."""
+    status = (directory / "a").stat()
+    (directory / ".new").write_text("1,2,4\n")
+    os.utime(directory / ".new", ns=(status.st_atime_ns, status.st_mtime_ns))
+    (directory / ".new").replace(directory / "a")
+
+
+def add_part(directory):
+    (directory / "b").write_text("2,3,4\n")
+
+
+@pytest.mark.parametrize("change_directory", [replace_part, add_part])
+def test_refuses_directory_that_changes_during_upload(
+    client, snapshot_name, tmp_path, monkeypatch, change_directory
+):
+    upload_files = loading.upload_files
+
+    def change_and_upload(*arguments):
+        change_directory(tmp_path)
+        return upload_files(*arguments)
+
+    (tmp_path / "a").write_text("1,2,3\n")
+    monkeypatch.setattr(loading, "upload_files", change_and_upload)
+    with pytest.raises(deltaspan.InvalidInputError, match="changed during the load"):
+        client.load_snapshot(snapshot_name, tmp_path, directed=True)

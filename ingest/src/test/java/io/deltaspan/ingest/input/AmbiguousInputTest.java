@@ -1,0 +1,118 @@
+package io.deltaspan.ingest.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.LoadRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Input with two readings is refused until an option settles it. A slash stands for a line feed.
+ */
+class AmbiguousInputTest extends LoadFixture {
+  private static final int LARGE_ROW_COUNT = 60_000;
+
+  private Outcome loadText(String text, String columns) {
+    return load(
+        createRequest(upload("a", text.replace('/', '\n')))
+            .withField("columns", columns == null ? null : List.of(columns.split(","))));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          0,1,2/1,2,9 ! line 1: '0,1,2' may be a row ! source=0,target=1,weight=2 ! 0:1>2:9
+          0 1 2/1 2 9 ! line 1: '0 1 2' may be a row ! source,target,weight ! 0:0>1:2
+          id,u,v,km/100,1,2,5/101a,2,3,5 ! line 3: edge_id '101a' ! edge_id=- ! 0:1>2:5
+          4 6 0/2 3 4/1 3 4/1 2 4/1 2 3 ! METIS ! source,target,weight ! 0:4>6:0
+          3 3 10/7 2 3/8 1 3/9 1 2 ! METIS ! source,target,weight ! 0:3>3:10
+          u,v,km,Einbahn/1,2,5,no/2,3,7,yes ! 'Einbahn' may say ! direction=Einbahn ! 0:1>2:5/5
+          u,v,km,sens_unique/1,2,5,0/2,3,7,1 ! 'sens_unique' may say ! direction=- ! 0:1>2:5
+          u,v,km,Richtung/1,2,5,both/2,3,7,forward ! 'Richtung' may say ! direction=Richtung ! 0:1>2:5/5
+          u,v,cost,b_cost/1,2,5,6/2,3,7,8 ! 'b_cost' may hold ! reverse_weight=b_cost ! 0:1>2:5/6
+          u,v,km,retour/1,2,5,-1/2,3,7,7 ! 'retour' may hold ! reverse_weight=retour ! 0:1>2:5/-
+          u,v,km,retour/1,2,5,/2,3,7,7 ! 'retour' may hold ! reverse_weight=- ! 0:1>2:5
+          to from travel time/2 1 50/3 2 70 ! line 1: 'to from travel time' may be a header ! target,source,weight ! 0:1>2:50
+          length (km)  source  target/50 1 2/70 2 3 ! may be a header ! weight,source,target ! 0:1>2:50
+          Roads/from node  km  to node/1 50 2/2 70 3 ! line 2: ! source,weight,target ! 0:1>2:50
+          nach,von,km/2 1 50/3 2 70 ! may be a header ! target,source,weight ! 0:1>2:50
+          % toll,source,target/50,1,2/70,2,3 ! may be a header ! weight,source,target ! 0:1>2:50
+          """)
+  void refusesUntilColumnsDecide(String text, String error, String columns, String firstEdge) {
+    assertThat(loadText(text, null).error()).startsWith("INVALID_INPUT a, line").contains(error);
+    assertThat(loadText(text, columns).edges()).startsWith(firstEdge);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Nodes: 3/1 2 5/2 3 7",
+        "# Distances from each depot to source vertices/1 2 5/2 3 7",
+        "# Format: source target toll/1 2 5/2 3 7",
+        "# each line has source target weight/1 2 5/2 3 7",
+        "from to travel time/1 2 5/2 3 7",
+        "My road network/1,2,5/2,3,7",
+        "u,v,km,toll,bridge,lanes/1,2,5,yes,0,1/2,3,7,no,1,2",
+        "u,v,cost,fuel_cost,maxspeed/1,2,5,2,-1/2,3,7,3,50",
+        "id,u,v,km/e1,1,2,5/e2,2,3,7",
+      })
+  void loadsOrdinaryFiles(String text) {
+    assertThat(loadText(text, null).edges()).containsExactly("0:1>2:5", "1:2>3:7");
+  }
+
+  @Test
+  void loadsWhatOnlyResemblesAnotherForm() {
+    assertThat(loadText("# SNAP/0 1 2/1 2 9", null).edges()).hasSize(2);
+    assertThat(loadText("4 6 0/2 3 4/1 3 4/1 2 4/1 2 9", null).edges()).hasSize(5);
+    LoadRequest undirected =
+        createRequest(upload("a", "u,v,km,flag\n1,2,5,no\n")).withField("directed", false);
+    assertThat(load(undirected).edges()).containsExactly("0:1>2:5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source=von,target=nach,weight=km", "von,nach,km"})
+  void keepsEdgeIdsWhenColumnsNamesTheOtherRoles(String columns) {
+    assertThat(loadText("edge_id,von,nach,km/100,1,2,5", columns).edges())
+        .containsExactly("100:1>2:5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "Total,%d,%d,9 ! true",
+        "Grand total,%d.0,%d.0,9.0//# end/ ! true",
+        "x,Total,%2$d,9 ! true",
+        "Total,%d,7,9 ! false"
+      })
+  void refusesTheTotalRowOfALargeFile(String lastRow, boolean isTotal) {
+    long sum = (long) LARGE_ROW_COUNT * (LARGE_ROW_COUNT - 1) / 2;
+    String text =
+        IntStream.range(0, LARGE_ROW_COUNT)
+            .mapToObj(row -> "road," + row + "," + (row + 1) + ",1/")
+            .collect(
+                Collectors.joining(
+                    "", "name,u,v,km/", lastRow.formatted(sum, sum + LARGE_ROW_COUNT)));
+    assertThat(loadText(text, null).error())
+        .matches(isTotal ? "INVALID_INPUT a, line 60002: the row is a total.*" : "");
+  }
+
+  @Test
+  void readsTheHeaderOfPig() throws IOException {
+    Path parts = Files.createDirectory(importDirectory.resolve("pig"));
+    Files.writeString(parts.resolve(".pig_header"), "weight\tsource\ttarget\n");
+    Files.writeString(parts.resolve("part-0"), "50\t1\t2\n");
+    assertThat(load(new LoadRequest.InputFile("pig", null)).edges()).containsExactly("0:1>2:50");
+  }
+}
