@@ -65,6 +65,8 @@ Findings 1 to 11 were wrong answers with exit code 0.
 
 ## Left as it is
 
+Most of these were [fixed later](bug-loader-guesses.md).
+
 | Input | Reading | Reason |
 |---|---|---|
 | Dated partitions named one by one, by a shell pattern too, or as a `pyarrow.dataset` | Their union | Naming them is how a user asks for it |

@@ -144,7 +144,10 @@ final class CatalogGrowthCommand implements Callable<Integer> {
         IntStream.range(0, VERTEX_COUNT / 2)
             .mapToObj(edge -> 2 * edge + "," + (2 * edge + 1) + "," + random.nextInt(1000))
             .toList());
-    client.loadFiles(List.of(file), new LoadOptions(SNAPSHOT, false), ProgressListener.NONE);
+    client.loadFiles(
+        List.of(file),
+        new LoadOptions(SNAPSHOT, false).withColumns(List.of("source", "target", "weight")),
+        ProgressListener.NONE);
   }
 
   private static Job runDepots(DeltaspanClient client, Random random) {

@@ -98,6 +98,10 @@ final class Workload {
   Job loadSnapshot(DeltaspanClient client) throws IOException {
     if (edgesFile != null) {
       LoadOptions options = new LoadOptions(SNAPSHOT, directed).withWeightType(weightType);
+      if (edgesFile.toString().endsWith(".wel")) {
+        // The format has no header, also if its first row is 0 1 2.
+        options = options.withColumns(List.of("source", "target", "weight"));
+      }
       return client.loadFiles(List.of(edgesFile), options, ProgressListener.NONE);
     }
     if (findSkewedWorkload().isPresent()) {

@@ -138,7 +138,7 @@ class CommandLineTest {
   @Test
   void confinesServerSideLoadsToImportDirectory() throws IOException {
     Path inside =
-        Files.writeString(cluster.getImportDirectory().resolve("edges.csv"), "0,1,2\n1,2,3\n");
+        Files.writeString(cluster.getImportDirectory().resolve("edges.csv"), "1,2,3\n0,1,2\n");
     String name = cluster.loadFile(inside, "--server-side", "--undirected");
     assertThat(cluster.runJob("mst", name).summary().totalWeight()).isEqualTo("5");
 

@@ -145,7 +145,7 @@ class EdgeCasesTest {
 
   @Test
   void filtersExports() {
-    String name = cluster.loadText("0,1,2\n1,2,3\n", "--directed");
+    String name = cluster.loadText("u,v,w\n0,1,2\n1,2,3\n", "--directed");
     Job job = cluster.runJob("sssp", name, "--source=0", "--source=1", "--source=0");
     assertThat(job.summary().sources())
         .extracting(Job.SourceSummary::source)

@@ -128,7 +128,7 @@ class OpenApiTest {
 
   @Test
   void describesEveryRequestAndResponse() throws Exception {
-    String chunk = callOperation(200, "POST /v1/uploads", "0,1,2\n1,2,3\n7,8,1\n");
+    String chunk = callOperation(200, "POST /v1/uploads", "u,v,w\n0,1,2\n1,2,3\n7,8,1\n");
     runJob(
         "load",
         "{'name': 'described', 'directed': false, 'files': [{'name': 'a', 'chunks': [%s]}]}"

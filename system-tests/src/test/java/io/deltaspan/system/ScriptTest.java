@@ -176,7 +176,7 @@ class ScriptTest {
       assertThat(runScript("cluster status --json", "").decodeJson(ClusterStatus.class).nodes())
           .extracting(ClusterStatus.Node::pid)
           .containsExactlyInAnyOrder(firstNode.pid(), secondNode.pid());
-      runScript("load - --name piped --undirected", "0 1 2\n1 2 3\n").requireSuccess();
+      runScript("load - --name piped --undirected", "u v w\n0 1 2\n1 2 3\n").requireSuccess();
       Job job = runScript("sssp piped --source 2 --json", "").decodeJson(Job.class);
       assertThat(runScript("distance " + job.jobId() + " 2 0", ""))
           .isEqualTo(new CommandResult(0, "5\n", ""));

@@ -137,6 +137,7 @@ public final class InputReader {
         ParsedInput input = new ParallelParser(worker, plan, reader, memory).parseInput();
         // A part that changed after it was read shows that the others may be of either version.
         var _ = listFiles(worker.getExchange(), request, context);
+        InputScanner.requireDecodedNewlines(request, input);
         return input;
       }
     }

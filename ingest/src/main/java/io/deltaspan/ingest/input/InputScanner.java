@@ -12,6 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -94,5 +97,34 @@ public final class InputScanner {
           });
     }
     failures.throwFirstFailure();
+  }
+
+  /**
+   * The same holds for text that a pipe has compressed, since the compressor ends normally, and for
+   * pzstd, which cuts its frames anywhere. Called after parsing, which decodes the text.
+   */
+  static void requireDecodedNewlines(LoadRequest request, ParsedInput input) {
+    if (Boolean.TRUE.equals(request.allowMissingNewline())) {
+      return;
+    }
+    Set<String> pipeNames =
+        request.files().stream()
+            .filter(file -> Boolean.TRUE.equals(file.piped()))
+            .map(LoadRequest.InputFile::name)
+            .collect(Collectors.toSet());
+    Optional<String> row =
+        input.locateFirstRow(
+            (chunk, parsed) ->
+                parsed.lacksFinalNewline()
+                        && (pipeNames.contains(input.getFile(chunk).getName())
+                            || TextDecoder.isParallelZstd(input.getFile(chunk)))
+                    ? OptionalInt.of(parsed.getRowCount() - 1)
+                    : OptionalInt.empty());
+    if (row.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          row.get()
+              + ": the decompressed text does not end with a newline, so it may be truncated; check the program that wrote it, or pass --allow-missing-newline");
+    }
   }
 }

@@ -9,6 +9,7 @@ import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import io.deltaspan.tables.edges.InvalidRowException;
@@ -57,6 +58,10 @@ final class ParsedInput {
 
   int getChunkCount() {
     return plan.getChunks().size();
+  }
+
+  FileContent getFile(Chunk chunk) {
+    return plan.getFile(chunk.fileIndex());
   }
 
   FileLayout getLayout(Chunk chunk) {

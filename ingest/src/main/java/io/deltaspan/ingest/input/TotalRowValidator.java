@@ -35,7 +35,7 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
         .forEach(
             (chunk, parsed) -> {
               if (chunk.fileIndex() == fileIndex) {
-                new TotalRow(input.getLayout(chunk), parsed).addIds(ownSums);
+                new TotalRow(parsed).addIds(ownSums);
               }
             });
     long[] sums = exchange.allReduce(ownSums, Exchange.Reducer.SUM);
@@ -44,7 +44,7 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
             (chunk, parsed) ->
                 chunk.fileIndex() == fileIndex
                         && endsWithLabel(chunk, parsed)
-                        && new TotalRow(input.getLayout(chunk), parsed).matchesSums(sums)
+                        && new TotalRow(parsed).matchesSums(sums)
                     ? OptionalInt.of(parsed.getRowCount() - 1)
                     : OptionalInt.empty());
     if (row.isPresent()) {

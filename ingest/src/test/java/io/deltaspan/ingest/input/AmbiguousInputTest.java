@@ -109,6 +109,13 @@ class AmbiguousInputTest extends LoadFixture {
   }
 
   @Test
+  void refusesTheTotalRowOfASmallFileOnlyIfBothIdsAreSums() {
+    assertThat(loadText("u,v,km,name/1,2,5,a/2,3,4,b/3,5,9,Total", null).error())
+        .contains("line 4: the row is a total");
+    assertThat(loadText("u,v,km,name/1,2,5,a/2,3,4,b/3,4,9,Total", null).edges()).hasSize(3);
+  }
+
+  @Test
   void readsTheHeaderOfPig() throws IOException {
     Path parts = Files.createDirectory(importDirectory.resolve("pig"));
     Files.writeString(parts.resolve(".pig_header"), "weight\tsource\ttarget\n");

@@ -173,8 +173,10 @@ class EncodedInputTest extends LoadFixture {
     for (String ending : List.of("", "\n", "\r\n", "\r")) {
       LoadRequest.InputFile file = upload("a", encode(encoding, "1,2,3\n2,3,4" + ending), 3);
       Outcome outcome = load(new LoadRequest.InputFile("pipe", file.chunks(), true));
-      if (ending.isEmpty() && !encoding.equals("gzip")) {
-        assertThat(outcome.error()).contains("pipe: the piped text does not end with a newline");
+      if (ending.isEmpty()) {
+        assertThat(outcome.error())
+            .containsPattern(
+                "pipe(: the piped|, line 2: the decompressed) text does not end with a newline");
       } else {
         assertThat(outcome.edges()).hasSize(2);
       }

@@ -42,6 +42,9 @@ public final class ChunkParser {
         offset = scanner.scanRows(parseRecord(offset));
       }
       inspectLastRow();
+      if (endsFile && output.getRowCount() > 0 && !Lines.isTerminator(bytes[bytes.length - 1])) {
+        output.markMissingNewline();
+      }
     } catch (InvalidRowException e) {
       boolean hasEscape =
           Lines.decodeText(bytes, offset, Lines.findTerminator(bytes, offset)).contains("\\\"");
@@ -52,7 +55,7 @@ public final class ChunkParser {
   }
 
   private void inspectLastRow() {
-    if (output.getRowCount() == 0) {
+    if (output.getRowCount() == 0 || !layout.hasColumn(ColumnRole.SOURCE)) {
       return;
     }
     int skippedCount = output.getLineCount() - output.getLineIndex(output.getRowCount() - 1);

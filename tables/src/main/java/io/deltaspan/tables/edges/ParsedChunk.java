@@ -35,6 +35,7 @@ public final class ParsedChunk {
   private int lineCount;
   private int storedRowCount;
   private boolean endsWithTotalLabel;
+  private boolean lacksFinalNewline;
   private OptionalInt firstCommentedRow = OptionalInt.empty();
   private byte[] remainder = new byte[0];
   private @Nullable String error;
@@ -93,6 +94,15 @@ public final class ParsedChunk {
 
   void markTotalLabel() {
     endsWithTotalLabel = true;
+  }
+
+  /** Returns whether the chunk ends its file with a row that has no line ending. */
+  public boolean lacksFinalNewline() {
+    return lacksFinalNewline;
+  }
+
+  void markMissingNewline() {
+    lacksFinalNewline = true;
   }
 
   public EndpointColumns getEndpoints() {

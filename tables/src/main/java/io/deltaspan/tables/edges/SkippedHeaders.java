@@ -26,10 +26,13 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+");
   private static final Pattern PREPOSITION = Pattern.compile("(?i)from|to");
 
-  /** Returns whether the row is 0, 1, 2 and so on, after the empty name of an index. */
+  /**
+   * Returns whether the row is 0, 1, 2 and so on, after the empty name of an index, above a row.
+   */
   private boolean isDefaultHeader() {
     List<String> names = fields.stream().dropWhile(String::isEmpty).toList();
     return names.size() > 1
+        && !head.getContent().getLast().equals(firstRow)
         && head.getLines().stream().limit(firstRow.index()).allMatch(line -> line.text().isBlank())
         && IntStream.range(0, names.size()).allMatch(i -> names.get(i).equals(Integer.toString(i)));
   }

@@ -288,9 +288,7 @@ final class TableDetector {
       table = table.addRowNames();
     }
     List<ColumnRole> roles = columns.resolveRoles(table);
-    if (roles.contains(ColumnRole.SOURCE)) {
-      table.refuseTotalRow(roles.indexOf(ColumnRole.SOURCE), roles.indexOf(ColumnRole.TARGET));
-    } else if (roles.contains(ColumnRole.WEIGHT)) {
+    if (!roles.contains(ColumnRole.SOURCE) && roles.contains(ColumnRole.WEIGHT)) {
       table.refuseTotalRow(roles.indexOf(ColumnRole.EDGE_ID), roles.indexOf(ColumnRole.WEIGHT));
     }
     HeadLine first = start.row().line();

@@ -4,12 +4,14 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
@@ -30,6 +32,11 @@ public final class TextDecoder {
 
   /** A frame, or the skippable frame with which pzstd begins. */
   private static final Pattern ZSTD = Pattern.compile("\\x28\\xb5\\x2f\\xfd|[P-_]\\x2a\\x4d\\x18");
+
+  private static final Pattern PARALLEL_ZSTD = Pattern.compile("P\\x2a\\x4d\\x18\\x04\\x00");
+
+  /** The header of a member of bgzip, whose last member is always empty. */
+  private static final Pattern BGZF = Pattern.compile("(?s)\\x1f\\x8b\\x08\\x04.{8}BC\\x02\\x00");
 
   private static final Pattern XZ = Pattern.compile("\\xfd7zX");
 
@@ -60,13 +67,27 @@ public final class TextDecoder {
             });
   }
 
+  public static boolean isParallelZstd(FileContent file) {
+    return hasSignature(file.readRange(0, SIGNATURE_BYTES), PARALLEL_ZSTD);
+  }
+
+  private static void requireEndMarker(FileContent file) throws IOException {
+    // A member ends with the size of its text.
+    if (hasSignature(file.readRange(0, MAX_INSPECTED_BYTES), BGZF)
+        && ByteBuffer.wrap(file.readRange(file.getSizeBytes() - Integer.BYTES, Integer.BYTES))
+                .getInt()
+            != 0) {
+      throw new EOFException("it lacks the empty member with which bgzip ends a file");
+    }
+  }
+
   private static boolean isCompressed(byte[] head) {
     return Stream.of(GZIP, ZSTD, XZ, BZIP2).anyMatch(signature -> hasSignature(head, signature));
   }
 
   /**
    * Returns whether {@code file} is empty, or is uncompressed text whose last line has no ending.
-   * The other formats have their own end marker.
+   * Parquet has its own end marker, and compressed text is checked once it is decoded.
    */
   public static boolean lacksFinalNewline(FileContent file) {
     byte[] head = file.readRange(0, MAX_INSPECTED_BYTES);
@@ -152,6 +173,7 @@ public final class TextDecoder {
     }
     InputStream input = new BufferedInputStream(file.openStream(), BUFFER_BYTES);
     if (hasSignature(head, GZIP)) {
+      requireEndMarker(file);
       // The JDK's reader takes a truncated or damaged header of a later member for the end.
       return GzipCompressorInputStream.builder()
           .setInputStream(input)

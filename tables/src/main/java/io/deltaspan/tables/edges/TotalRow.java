@@ -7,11 +7,11 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Recognizes the row in which a spreadsheet has summed a table, by the ids of a file's chunks. */
-public record TotalRow(FileLayout layout, ParsedChunk chunk) {
+public record TotalRow(ParsedChunk chunk) {
   public static final String MESSAGE =
       "the row is a total, whose id is the sum of those above it; remove the row";
 
-  /** The sums of up to two columns, and the row count. */
+  /** The sums of the sources and of the targets, and the row count. */
   public static final int SUM_COUNT = 3;
 
   private static final int ROW_COUNT_INDEX = SUM_COUNT - 1;
@@ -47,11 +47,8 @@ public record TotalRow(FileLayout layout, ParsedChunk chunk) {
                 });
   }
 
-  /** A table of changes has no endpoints. */
-  private List<LongArrayList> listIdColumns(EndpointColumns endpoints) {
-    return layout.hasColumn(ColumnRole.SOURCE)
-        ? ColumnResolver.ENDPOINT_ROLES.stream().map(endpoints::getColumn).toList()
-        : List.of(chunk.getEdgeIds());
+  private static List<LongArrayList> listIdColumns(EndpointColumns endpoints) {
+    return ColumnResolver.ENDPOINT_ROLES.stream().map(endpoints::getColumn).toList();
   }
 
   private static OptionalLong findInteger(EndpointColumns endpoints, long id) {

@@ -132,7 +132,6 @@ class LayoutDetectorTest {
           Source,Target,Type,Weight/1,2,Directed,5/2,3,Undirected,4 ! ! 'Type' may say
           `"from" "to" "km" "note"/"1" 1 2 5 /"2" 2 3 4 ` ! ! end with an empty field
           u,v,length_ft,length_reverse ! ! reverse_weight=NAME
-          u,v,km,name/1,2,5,a/2,3,4,b/3,5,9,Total ! ! line 4: the row is a total
           u,v,w ! weight=- ! needs --default-weight
           from,to,weight,note/1,1,2,5,/2,2,3,4, ! ! row_names=true
           from,to,weight/1,2,0,5/2,3,1,5 ! ! row_names=true

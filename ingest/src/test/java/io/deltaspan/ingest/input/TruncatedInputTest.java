@@ -1,0 +1,76 @@
+package io.deltaspan.ingest.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.testing.ExpectedFailure;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+
+class TruncatedInputTest extends LoadFixture {
+  private static final int GZIP_HEADER_BYTES = 10;
+
+  private static byte[] compressGzip(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Adds to each member the extra field BC, which holds the member's size less one. */
+  private static byte[] compressBgzip(String... texts) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (String text : texts) {
+      byte[] plain = compressGzip(text);
+      ByteBuffer member = ByteBuffer.allocate(plain.length + 8).order(ByteOrder.LITTLE_ENDIAN);
+      member.put(plain, 0, GZIP_HEADER_BYTES).put(3, (byte) 4).putShort((short) 6);
+      member.put("BC".getBytes(UTF_8)).putShort((short) 2).putShort((short) (member.limit() - 1));
+      bytes.write(member.put(plain, GZIP_HEADER_BYTES, member.remaining()).array());
+    }
+    return bytes.toByteArray();
+  }
+
+  private LoadRequest createPipeRequest(byte[] bytes) {
+    return createRequest(new LoadRequest.InputFile("a", upload("a", bytes).chunks(), true));
+  }
+
+  @Test
+  void refusesBgzipFileThatIsCutBetweenMembers() throws IOException {
+    assertThat(load(upload("a", compressBgzip("1,2,3\n", "2,3,4\n", ""))).edges()).hasSize(2);
+    assertThat(load(upload("a", compressBgzip("1,2,3\n"))).error()).contains("truncated", "bgzip");
+  }
+
+  @Test
+  void refusesPzstdFileThatIsCutInsideARow() {
+    byte[] frame = Zstd.compress("1,2,3\n2,3,4".getBytes(UTF_8));
+    ByteBuffer file = ByteBuffer.allocate(12 + frame.length).order(ByteOrder.LITTLE_ENDIAN);
+    file.putInt(0x184d2a50).putInt(4).putInt(frame.length).put(frame);
+    assertThat(load(upload("a", file.array())).error())
+        .contains("line 2", "--allow-missing-newline");
+    assertThat(load(upload("a", frame)).edges()).hasSize(2);
+  }
+
+  @Test
+  void refusesCompressedPipeThatIsCutInsideARow() throws IOException {
+    LoadRequest request = createPipeRequest(compressGzip("1,2,3\n2,3,4"));
+    assertThat(load(request).error()).contains("line 2", "--allow-missing-newline");
+    assertThat(load(request.withField("allow_missing_newline", true)).edges()).hasSize(2);
+    assertThat(load(createPipeRequest(compressGzip("1,2,3\n2,3,45\n"))).edges()).hasSize(2);
+  }
+
+  /** The bytes are also those of a complete input; see journal/bug-cut-input.md. */
+  @Test
+  @ExpectedFailure("the error of a cut pipe")
+  void refusesPipeThatIsCutAtTheEndOfARow() {
+    byte[] prefix = "1,2,3\n2,3,4\n".substring(0, 6).getBytes(UTF_8);
+    assertThat(load(createPipeRequest(prefix)).error()).as("the error of a cut pipe").isNotEmpty();
+  }
+}
