@@ -33,7 +33,7 @@ class EdgeCasesTest {
           small delta          | 0,1,1 1,2,2000000000                         | 2 | 2000000001
           sum above 32 bits    | 0,1,2000000000 1,2,2000000000                | 2 | 4000000000
           losing wide sum      | 0,1,2000000000 1,2,2000000000 0,2,2100000000 | 2 | 2100000000
-          parallel edges       | 0,1,2 0,1,1                                  | 1 | 1
+          parallel edges       | 0,1,3 0,1,1                                  | 1 | 1
           zero-weight cycle    | 0,1,1 0,2,1 1,2,0 2,1,0 1,1,0                | 2 | 1
           exact decimals       | 0,1,0.1 1,2,0.2                              | 2 | 0.3
           unreachable          | 0,1,30000 2,3,1                              | 3 | unreachable
@@ -92,7 +92,7 @@ class EdgeCasesTest {
   @ParameterizedTest
   @ValueSource(strings = {"2,1,-2", "2,1,NaN", "2,1,inf", "2,1,", "2,1"})
   void refusesBadRowAndLeavesNoSnapshot(String badRow) {
-    Path file = cluster.writeFile("0,1,2\n".repeat(100_000) + badRow + "\n0,2,3\n");
+    Path file = cluster.writeFile("0,1,3\n".repeat(100_000) + badRow + "\n0,2,3\n");
     String name = TestCluster.createName();
     cluster
         .run("load", file, "--name", name, "--directed")
