@@ -128,10 +128,10 @@ class OpenApiTest {
 
   @Test
   void describesEveryRequestAndResponse() throws Exception {
-    String chunk = callOperation(200, "POST /v1/uploads", "u,v,w\n0,1,2\n1,2,3\n7,8,1\n");
+    String chunk = callOperation(200, "POST /v1/uploads", "0,1,2\n1,2,3\n7,8,1\n");
     runJob(
         "load",
-        "{'name': 'described', 'directed': false, 'files': [{'name': 'a', 'chunks': [%s]}]}"
+        "{'name': 'described', 'directed': false, 'columns': ['source', 'target', 'weight'], 'files': [{'name': 'a', 'chunks': [%s]}]}"
             .formatted(chunk));
     runJob(
         "derive",
@@ -148,7 +148,7 @@ class OpenApiTest {
       getBody("/v1/" + path);
     }
     String comparison =
-        "{'load': {'name': 'described', 'directed': false, 'files': []}, 'content_digest': '%s'}";
+        "{'load': {'name': 'described', 'directed': false, 'columns': ['source', 'target', 'weight'], 'files': []}, 'content_digest': '%s'}";
     callOperation(409, "POST /v1/snapshots/described/compare", comparison.formatted("0"));
     // The SHA-256 of 16 zero bytes and the upload, which is one block. Snapshots store it.
     callOperation(
