@@ -51,7 +51,7 @@ final class ArcCollector {
   /** The columns that only osmnx writes beside its column oneway. */
   private static final Set<String> OSMNX_COLUMNS = Set.of("osmid", "key");
 
-  /** osm2po's reverse_cost of a one-way row. Its real costs are hours, so most are below 1. */
+  /** osm2po's reverse_cost of a one-way row. It is suspect beside any far smaller weight. */
   private static final long OSM2PO_MARKER = 1_000_000;
 
   private final Exchange exchange;
@@ -167,9 +167,9 @@ final class ArcCollector {
         return;
       }
       long marker = encodeWeight(OSM2PO_MARKER, format);
-      long one = encodeWeight(1, format);
+      long limit = encodeWeight(OSM2PO_MARKER / 2, format);
       IntStream.range(0, forward.length)
-          .filter(row -> reverse[row] == marker && forward[row] != NO_ARC && forward[row] < one)
+          .filter(row -> reverse[row] == marker && forward[row] != NO_ARC && forward[row] < limit)
           .findFirst()
           .ifPresent(row -> firstMarkedRows.put(chunk, row));
     } else {

@@ -174,13 +174,13 @@ class DirectionInputTest extends LoadFixture {
 
   @Test
   void asksAboutTheOneWayMarkerOfOsm2po() {
-    String text = "source,target,cost,reverse_cost\n1,2,5,1000000\n2,3,0.25,1000000.0\n";
+    String text = "source,target,cost,reverse_cost\n1,2,900000,1000000\n2,3,1.25,1000000.0\n";
     for (String type : List.of("auto", "float64")) {
       assertThat(load(createRequest(text).withField("weight_type", type)).error())
           .contains("a, line 3: ", "osm2po", "reverse_weight=NAME");
     }
     assertThat(load(createRequest(text, "reverse_weight=reverse_cost")).edges())
-        .containsExactly("0:1>2:5/1000000", "1:2>3:0.25/1000000");
+        .containsExactly("0:1>2:900000/1000000", "1:2>3:1.25/1000000");
   }
 
   @Test

@@ -97,7 +97,7 @@ final class ColumnNames {
               + "|hazmat|hgv|truck|bike|bicycle|foot|wheelchair|electrified|codeshare|international|domestic"
               + "|active|enabled|valid|verified|public|private|lane|stop|transfer|count|speed|capacity|power"
               + "|layer|level|grade|slope|class|type|kind|category|mode|group|cluster|component|zone|region"
-              + "|part|label|name|note|comment|colou?r|index|rank|priority|score|sign|rating|version).*"
+              + "|part|label|name|note|comment|colou?r|index|rank|priority|score|sign|rating|version|fixedpoint).*"
               + "|.*(id|lat|lon)|(is|has)?(lit|key|row|[xyz][12]?)");
 
   /** The values of a column named direction that describes a row without restricting travel. */
