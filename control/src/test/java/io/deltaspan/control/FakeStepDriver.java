@@ -28,6 +28,9 @@ final class FakeStepDriver implements StepDriver {
   /** The user whose jobs turn out to need more disk than exists. */
   static final String LARGE_OUTPUT_USER = "large-output";
 
+  /** The user for whose jobs the scheduler's calls of the driver throw. */
+  static final String UNREADABLE_USER = "unreadable";
+
   /** Runs on each participant before it reads. It may throw, or block until it is aborted. */
   interface Hook {
     void interceptStep(StepAssignment assignment, int rank, BooleanSupplier isAborted);
@@ -60,7 +63,14 @@ final class FakeStepDriver implements StepDriver {
 
   @Override
   public boolean mayPlanTasks(JobRecord job) {
+    checkReadable(job);
     return job.request().user().startsWith(FakeTasks.USER);
+  }
+
+  private static void checkReadable(JobRecord job) {
+    if (job.request().user().equals(UNREADABLE_USER)) {
+      throw new IllegalStateException("the outputs are unreadable");
+    }
   }
 
   @Override
@@ -128,6 +138,7 @@ final class FakeStepDriver implements StepDriver {
 
   @Override
   public long estimateRemainingBytes(JobRecord job) {
+    checkReadable(job);
     return job.request().user().equals(LARGE_OUTPUT_USER) && !job.steps().isEmpty()
         ? 1L << 55
         : job.request().diskBytes();

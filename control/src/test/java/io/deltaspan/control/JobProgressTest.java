@@ -19,7 +19,6 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.testing.ExpectedFailure;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -68,7 +67,6 @@ class JobProgressTest {
   }
 
   @Test
-  @ExpectedFailure("state after the last attempt")
   void boundsTheAttemptsThatFailBeforeTheStageOpens() {
     AtomicInteger failureCount = new AtomicInteger();
     cluster.setHook(
@@ -92,7 +90,27 @@ class JobProgressTest {
   }
 
   @Test
-  @ExpectedFailure("users of the first collective stages")
+  void failsOnlyTheJobThatCannotBeScheduled() {
+    JobRecord broken = control.submitJob(createQuery(FakeStepDriver.UNREADABLE_USER, snapshot, 1));
+    assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).state())
+        .isEqualTo(JobState.COMPLETE);
+    assertThat(cluster.awaitJob(broken).failure().message()).contains("the outputs are unreadable");
+  }
+
+  @Test
+  void repeatsAStageThatFoundItsMemoryInUse() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    cluster.setHook(
+        (_, _, _) -> {
+          if (attemptCount.incrementAndGet() <= 3) {
+            throw new DeltaspanException(ErrorCode.BUSY, "reads hold the memory");
+          }
+        });
+    assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).state())
+        .isEqualTo(JobState.COMPLETE);
+  }
+
+  @Test
   void givesALargeJobItsTurnBesideSmallJobsOfItsUser() {
     CompletableFuture<Boolean> submitted = new CompletableFuture<>();
     List<String> users = new CopyOnWriteArrayList<>();
@@ -117,24 +135,25 @@ class JobProgressTest {
   }
 
   @Test
-  @ExpectedFailure("state of the urgent job")
   void runsAnUrgentJobBeforeAnUnrelatedLoadOfLowPriority() {
     JobRequest request = createQuery("bo", loadWithQueuedIndex(), 1);
-    String jobId = control.submitJob(withPriority(request, Priority.HIGH)).jobId();
-    assertThat(control.awaitJob(jobId, Duration.ofSeconds(3)).state())
+    assertThat(cluster.runJob(withPriority(request, Priority.HIGH)).state())
         .as("state of the urgent job")
-        .isNotEqualTo(JobState.QUEUED);
+        .isEqualTo(JobState.COMPLETE);
+    assertThat(control.getSnapshot("small").index()).isNotNull();
   }
 
   @Test
-  @ExpectedFailure("progress of the queued job")
   void showsWhyAJobWaitsBeforeItsFirstStage() {
     JobRequest request = createQuery("bo", loadWithQueuedIndex(), 1);
     String jobId = control.submitJob(withPriority(request, Priority.LOW)).jobId();
-    assertThat(control.awaitJob(jobId, Duration.ofSeconds(1)).state()).isEqualTo(JobState.QUEUED);
-    JobRecord.Progress progress = control.getJobStatus(jobId).progress();
-    assertThat(progress).as("progress of the queued job").isNotNull();
-    assertThat(progress.phase()).startsWith(JobRecord.Progress.WAITING_PREFIX);
+    waitUntil("the queued job has progress", () -> control.getJobStatus(jobId).progress() != null);
+    assertThat(control.getJobStatus(jobId).state()).isEqualTo(JobState.QUEUED);
+    assertThat(control.getJobStatus(jobId).progress().phase())
+        .isEqualTo("waiting: the index of snapshot small is being built");
+    String buildId = control.getSnapshot("small").indexJobId();
+    assertThat(control.getJobStatus(buildId).progress().phase())
+        .isEqualTo("waiting: other jobs of its priority have their turn");
   }
 
   /** Returns a snapshot whose index build waits for another load, which never ends. */

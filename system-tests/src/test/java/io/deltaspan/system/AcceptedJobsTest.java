@@ -42,7 +42,6 @@ class AcceptedJobsTest {
   }
 
   @Test
-  @ExpectedFailure("error beside the small node")
   void completesAfterASmallNodeHasJoined() {
     try (TestCluster cluster = startNode("small-node", "96m", "random", 16)) {
       assertThat(runSearch(cluster, 1).error()).isNull();

@@ -93,13 +93,13 @@ final class Admission {
         ErrorCode.INSUFFICIENT_CAPACITY,
         "memory",
         request.memoryBytes(),
-        Member.sumMemoryBytes(active),
+        WorkerAllocation.computeCapacity(request, active, settings.countReplicas()),
         "in the cluster; add nodes or give them more memory");
     checkLimit(
         ErrorCode.BUSY,
         "memory",
         request.memoryBytes(),
-        Member.sumMemoryBytes(up),
+        WorkerAllocation.computeCapacity(request, up, settings.countReplicas()),
         "on the nodes that are up; retry when the others have returned");
     long diskBytes =
         (request.diskBytes() + request.getFollowUpDiskBytes()) * settings.countReplicas();

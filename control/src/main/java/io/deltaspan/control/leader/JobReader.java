@@ -64,8 +64,11 @@ record JobReader(Catalog catalog, Membership membership, Scheduler scheduler, St
   }
 
   private JobRecord.@Nullable Progress findProgress(JobEntry entry) {
-    return entry.status().state() == JobState.RUNNING
-        ? scheduler.getProgress(entry.status().jobId())
-        : null;
+    String jobId = entry.status().jobId();
+    return switch (entry.status().state()) {
+      case QUEUED -> scheduler.describeWait(jobId).orElse(null);
+      case RUNNING -> scheduler.getProgress(jobId);
+      default -> null;
+    };
   }
 }

@@ -33,6 +33,12 @@ final class RetryPolicy {
   private long retryAtNanos;
   private @Nullable String blockedReason;
   private long blockedSinceNanos;
+  private long minWorkerBytes;
+
+  /** The code of the present reason, if no node that returns can remove it. */
+  private @Nullable ErrorCode permanentCode;
+
+  private long permanentSinceNanos;
 
   RetryPolicy(ControlTimings timings) {
     this.timings = timings;
@@ -48,13 +54,18 @@ final class RetryPolicy {
     return exclusive;
   }
 
+  WorkerAllocation.Demand getDemand() {
+    return new WorkerAllocation.Demand(exclusive, minWorkerBytes);
+  }
+
   /** Returns whether an attempt has found no copy of an uploaded chunk. */
   boolean hasMissedInput() {
     return inputLossCount > 0;
   }
 
-  /** Returns the job's failure if {@code attemptCount} attempts are too many. */
-  Optional<JobRecord.Failure> checkAttemptCount(int attemptCount) {
+  /** Returns the job's failure after too many attempts, of which some may have opened no stage. */
+  Optional<JobRecord.Failure> checkAttemptCount(int openedCount) {
+    int attemptCount = Math.max(openedCount, failureCount);
     return attemptCount < MAX_ATTEMPTS
         ? Optional.empty()
         : Optional.of(
@@ -66,6 +77,7 @@ final class RetryPolicy {
 
   void recordUnblocked() {
     blockedReason = null;
+    permanentCode = null;
   }
 
   /** Returns why no attempt can start, if none can. */
@@ -80,8 +92,14 @@ final class RetryPolicy {
       blockedSinceNanos = nowNanos;
     }
     blockedReason = reason.getMessage();
-    Duration timeout = isPermanent ? timings.replacementDelay() : timings.blockedTimeout();
-    return nowNanos - blockedSinceNanos <= timeout.toNanos()
+    if (permanentCode != reason.getCode()) {
+      permanentSinceNanos = nowNanos;
+    }
+    permanentCode = isPermanent ? reason.getCode() : null;
+    boolean isConfirmed =
+        isPermanent && nowNanos - permanentSinceNanos > timings.replacementDelay().toNanos();
+    Duration timeout = isConfirmed ? timings.replacementDelay() : timings.blockedTimeout();
+    return !isConfirmed && nowNanos - blockedSinceNanos <= timeout.toNanos()
         ? Optional.empty()
         : Optional.of(
             new JobRecord.Failure(
@@ -104,10 +122,17 @@ final class RetryPolicy {
           case DATA_LOST ->
               attempt.getPlan().hasAbsentHolders() || ++dataLossCount < MAX_DATA_LOSSES;
           case INPUT_LOST -> ++inputLossCount < MAX_INPUT_LOSSES;
-          case INSUFFICIENT_CAPACITY -> sharedMemory;
+          case INSUFFICIENT_CAPACITY -> sharedMemory || enlargeWorkers(attempt.getPlan());
+          case BUSY -> true;
           default -> false;
         };
     exclusive |= failure.code() == ErrorCode.INSUFFICIENT_CAPACITY;
     return retries ? Optional.empty() : Optional.of(failure);
+  }
+
+  /** Returns whether the next attempt can have more memory than one that had all of its plan's. */
+  private boolean enlargeWorkers(StepPlanner.Plan plan) {
+    minWorkerBytes = plan.largerWorkerBytes();
+    return minWorkerBytes > 0;
   }
 }

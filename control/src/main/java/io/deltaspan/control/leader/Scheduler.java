@@ -6,6 +6,7 @@ import io.deltaspan.common.Priority;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import java.time.Duration;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,12 @@ final class Scheduler {
   private static final class Task {
     /** When the job was first seen or last served, on the scheduler's logical clock. */
     long turn;
+
+    /** The job's request, with the priority that it has inherited from jobs that wait for it. */
+    JobRequest request;
+
+    /** The turn that the next or running stage takes. */
+    @Nullable TurnKey turnKey;
 
     RetryPolicy retryPolicy;
     @Nullable StepAttempt attempt;
@@ -50,11 +59,18 @@ final class Scheduler {
     JobRecord.@Nullable Failure failure;
     @Nullable String restartCause;
 
-    Task(long turn, RetryPolicy retryPolicy) {
+    /** Why the next stage did not start in the latest pass. */
+    @Nullable String waitReason;
+
+    Task(long turn, JobRequest request, RetryPolicy retryPolicy) {
       this.turn = turn;
+      this.request = request;
       this.retryPolicy = retryPolicy;
     }
   }
+
+  /** A stage costs its user the turn for the slots of its own class only. */
+  private record TurnKey(String user, StageSlots.SlotClass slotClass) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
   private static final Duration TICK = Duration.ofMillis(50);
@@ -70,7 +86,7 @@ final class Scheduler {
   private final StepAttempt.Services services;
   private final LeaderContext context;
   private final Map<String, Task> tasks = new HashMap<>();
-  private final Map<String, Long> userTurns = new HashMap<>();
+  private final Map<TurnKey, Long> userTurns = new HashMap<>();
   private long lastTurn;
 
   Scheduler(StepAttempt.Services services) {
@@ -85,7 +101,7 @@ final class Scheduler {
   JobRecord.Progress getProgress(String jobId) {
     return findAttempt(jobId)
         .flatMap(StepAttempt::findProgress)
-        .or(() -> describeBlockage(jobId))
+        .or(() -> describeWait(jobId))
         .orElse(JobRecord.Progress.STARTING)
         .withRestartCause(findRestartCause(jobId));
   }
@@ -95,9 +111,10 @@ final class Scheduler {
     return task == null ? null : task.restartCause;
   }
 
-  private synchronized Optional<JobRecord.Progress> describeBlockage(String jobId) {
+  /** Returns the phase of a job whose next stage cannot start. */
+  synchronized Optional<JobRecord.Progress> describeWait(String jobId) {
     return Optional.ofNullable(tasks.get(jobId))
-        .flatMap(task -> task.retryPolicy.findBlockedReason())
+        .map(task -> task.waitReason)
         .map(reason -> new JobRecord.Progress(JobRecord.Progress.WAITING_PREFIX + reason, 0));
   }
 
@@ -152,17 +169,14 @@ final class Scheduler {
     boolean awaitsMemory = false;
     for (JobEntry entry : sortByTurn(entries)) {
       Task task = getTask(entry);
-      boolean expectsTasks = expectsTasks(entry.job(), task);
-      if ((expectsTasks || !awaitsMemory) && isRunnable(entry.job(), task)) {
-        task.failure = task.retryPolicy.checkAttemptCount(entry.stepAttemptCount()).orElse(null);
-        StepPlanner.Plan plan = task.failure == null ? planStep(entry.job(), task) : null;
-        if (plan != null) {
-          task.memoryShare = 0;
-          if (expectsTasks || grantMemory(entry.job().request(), task, plan)) {
-            startAttempt(entry.job(), task, plan);
-          } else {
-            awaitsMemory = true;
+      if (task.attempt == null && task.failure == null) {
+        try {
+          awaitsMemory |= !scheduleStage(entry, task, awaitsMemory);
+        } catch (RuntimeException failure) {
+          if (task.retryPolicy.findBlockedReason().isEmpty()) {
+            LOG.warn("cannot schedule {}", entry.job().jobId(), failure);
           }
+          blockTask(task, DeltaspanException.from(failure), true);
         }
       }
     }
@@ -174,56 +188,134 @@ final class Scheduler {
     return failures;
   }
 
+  /**
+   * Starts the job's next stage or records why it waits; returns false if it waits for memory.
+   *
+   * @param memoryIsClaimed whether a stage with an earlier turn waits for memory
+   */
+  private boolean scheduleStage(JobEntry entry, Task task, boolean memoryIsClaimed) {
+    JobRecord job = entry.job().withRequest(task.request);
+    boolean expectsTasks = expectsTasks(job, task);
+    task.failure = task.retryPolicy.checkAttemptCount(entry.stepAttemptCount()).orElse(null);
+    task.waitReason = findWaitReason(job, task, expectsTasks, memoryIsClaimed);
+    // A blocked job is checked out of turn too, so that its bound does not count other waits.
+    if (task.failure != null
+        || (task.waitReason != null && task.retryPolicy.findBlockedReason().isEmpty())) {
+      return true;
+    }
+    StepPlanner.Plan plan = planStep(job, task);
+    if (plan == null || task.waitReason != null) {
+      return true;
+    }
+    task.memoryShare = 0;
+    if (!expectsTasks && !grantMemory(job.request(), task, plan)) {
+      task.waitReason = "other jobs hold the memory that it needs";
+      return false;
+    }
+    startAttempt(job, task, plan);
+    return true;
+  }
+
   private void updateTasks(List<JobEntry> entries) {
     Set<String> jobIds = new HashSet<>();
     Set<String> users = new HashSet<>();
+    Map<String, Priority> awaitedPriorities = new HashMap<>();
+    for (JobEntry entry : entries) {
+      JobRequest request = entry.job().request();
+      if (waitsForIndex(entry.job())) {
+        awaitedPriorities.merge(
+            request.snapshotName(),
+            request.priority(),
+            BinaryOperator.maxBy(Comparator.<Priority>naturalOrder()));
+      }
+    }
     for (JobEntry entry : entries) {
       jobIds.add(entry.job().jobId());
       users.add(entry.job().request().user());
-      tasks.computeIfAbsent(entry.job().jobId(), _ -> createTask(entry.job()));
-      userTurns.computeIfAbsent(entry.job().request().user(), _ -> ++lastTurn);
+      Task task = tasks.computeIfAbsent(entry.job().jobId(), _ -> createTask(entry.job()));
+      if (task.attempt == null) {
+        updateTurnKey(entry.job(), task, awaitedPriorities);
+      }
     }
     tasks
         .entrySet()
         .removeIf(entry -> entry.getValue().attempt == null && !jobIds.contains(entry.getKey()));
-    userTurns.keySet().retainAll(users);
+    userTurns.keySet().removeIf(key -> !users.contains(key.user()));
+  }
+
+  /**
+   * @param awaitedPriorities by snapshot name, the highest priority of the jobs that wait for its
+   *     index; its build inherits that
+   */
+  private void updateTurnKey(JobRecord job, Task task, Map<String, Priority> awaitedPriorities) {
+    JobRequest request = job.request();
+    Priority awaited = awaitedPriorities.getOrDefault(request.snapshotName(), Priority.LOW);
+    task.request =
+        request.kind() == JobKind.INDEX && awaited.exceeds(request.priority())
+            ? request.withPriority(awaited)
+            : request;
+    boolean expectsTasks;
+    try {
+      expectsTasks = expectsTasks(job, task);
+    } catch (RuntimeException _) {
+      // Scheduling the stage reports the failure.
+      expectsTasks = false;
+    }
+    task.turnKey =
+        new TurnKey(request.user(), StageSlots.SlotClass.classifyStage(task.request, expectsTasks));
+    userTurns.computeIfAbsent(task.turnKey, _ -> ++lastTurn);
   }
 
   private Task createTask(JobRecord job) {
-    Task task = new Task(++lastTurn, new RetryPolicy(context.timings()));
+    Task task = new Task(++lastTurn, job.request(), new RetryPolicy(context.timings()));
     task.servedAtNanos = context.getNanos();
-    task.remainingDiskBytes = services.driver().estimateRemainingBytes(job);
+    task.remainingDiskBytes = estimateRemainingBytes(job);
     return task;
   }
 
-  private List<JobEntry> sortByTurn(List<JobEntry> entries) {
-    long overdueNanos = context.getNanos() - MAX_PRIORITY_DELAY.toNanos();
-    return entries.stream()
-        .sorted(
-            Comparator.comparing(
-                    (JobEntry entry) ->
-                        getTask(entry).servedAtNanos - overdueNanos < 0
-                            ? Priority.HIGH
-                            : entry.job().request().priority())
-                .reversed()
-                .thenComparingLong(
-                    entry -> userTurns.getOrDefault(entry.job().request().user(), 0L))
-                .thenComparingLong(entry -> getTask(entry).turn))
-        .toList();
+  /** One job's unreadable outputs must not stop the scheduling and admission of the others. */
+  private long estimateRemainingBytes(JobRecord job) {
+    try {
+      return services.driver().estimateRemainingBytes(job);
+    } catch (RuntimeException failure) {
+      LOG.warn("cannot estimate the remaining output of {}", job.jobId(), failure);
+      return job.request().diskBytes();
+    }
   }
 
-  private boolean isRunnable(JobRecord job, Task task) {
+  /** Overdue jobs go first, then those of a higher priority. */
+  private List<JobEntry> sortByTurn(List<JobEntry> entries) {
+    long overdueNanos = context.getNanos() - MAX_PRIORITY_DELAY.toNanos();
+    Predicate<Task> isOverdue = task -> task.servedAtNanos - overdueNanos < 0;
+    Comparator<Task> order =
+        Comparator.<Task, Boolean>comparing(isOverdue::test)
+            .thenComparing(task -> isOverdue.test(task) ? Priority.HIGH : task.request.priority())
+            .reversed()
+            .thenComparingLong(task -> userTurns.getOrDefault(task.turnKey, 0L))
+            .thenComparingLong(task -> task.turn);
+    return entries.stream().sorted(Comparator.comparing(this::getTask, order)).toList();
+  }
+
+  private boolean waitsForIndex(JobRecord job) {
     JobRequest request = job.request();
-    boolean waitsForIndex =
-        request.usesIndex()
-            && !request.kind().isBuild()
-            && job.steps().isEmpty()
-            && context.catalog().hasPendingIndex(request.snapshotName());
-    return task.attempt == null
-        && task.failure == null
-        && task.retryPolicy.isDue()
-        && !waitsForIndex
-        && StageSlots.hasFreeSlot(request, expectsTasks(job, task), listGrants());
+    return request.usesIndex()
+        && !request.kind().isBuild()
+        && job.steps().isEmpty()
+        && context.catalog().hasPendingIndex(request.snapshotName());
+  }
+
+  private @Nullable String findWaitReason(
+      JobRecord job, Task task, boolean expectsTasks, boolean memoryIsClaimed) {
+    if (waitsForIndex(job)) {
+      return "the index of snapshot %s is being built".formatted(job.request().snapshotName());
+    }
+    if (!task.retryPolicy.isDue()) {
+      return "the last attempt failed because " + task.restartCause;
+    }
+    if (!StageSlots.hasFreeSlot(job.request(), expectsTasks, listGrants())) {
+      return "other jobs of its priority have their turn";
+    }
+    return memoryIsClaimed && !expectsTasks ? "a job with an earlier turn waits for memory" : null;
   }
 
   /** A step that ran out of memory beside others waits for its turn like a collective one. */
@@ -252,7 +344,7 @@ final class Scheduler {
       if (inputLoss.isPresent()) {
         throw inputLoss.get();
       }
-      StepPlanner.Plan plan = services.planner().planStep(job);
+      StepPlanner.Plan plan = services.planner().planStep(job, task.retryPolicy.getDemand());
       task.retryPolicy.recordUnblocked();
       return plan;
     } catch (DeltaspanException reason) {
@@ -266,9 +358,14 @@ final class Scheduler {
                       member ->
                           member.live()
                               || member.entry().lifecycle() == NodeEntry.Lifecycle.DRAINED);
-      task.failure = task.retryPolicy.recordBlocked(reason, isPermanent).orElse(null);
+      blockTask(task, reason, isPermanent);
       return null;
     }
+  }
+
+  private static void blockTask(Task task, DeltaspanException reason, boolean isPermanent) {
+    task.waitReason = reason.getMessage();
+    task.failure = task.retryPolicy.recordBlocked(reason, isPermanent).orElse(null);
   }
 
   /**
@@ -278,8 +375,7 @@ final class Scheduler {
     double minShare =
         task.retryPolicy.isExclusive()
             ? 1
-            : Math.min(
-                1, (double) request.memoryBytes() / Member.sumMemoryBytes(plan.participants()));
+            : Math.min(1, (double) request.memoryBytes() / plan.workers().capacityBytes());
     List<StageSlots.Grant> grants = listGrants();
     task.memoryShare = StageSlots.grantMemory(request, minShare, grants);
     if (task.memoryShare > 0) {
@@ -345,7 +441,7 @@ final class Scheduler {
     }
     task.turn = ++lastTurn;
     task.servedAtNanos = context.getNanos();
-    userTurns.put(job.request().user(), ++lastTurn);
+    userTurns.put(Objects.requireNonNull(task.turnKey), ++lastTurn);
     if (failure == null) {
       task.retryPolicy = new RetryPolicy(context.timings());
       task.preemptionCount = 0;
@@ -353,9 +449,7 @@ final class Scheduler {
           .catalog()
           .findJob(job.jobId())
           .filter(entry -> !entry.status().state().isTerminal())
-          .ifPresent(
-              entry ->
-                  task.remainingDiskBytes = services.driver().estimateRemainingBytes(entry.job()));
+          .ifPresent(entry -> task.remainingDiskBytes = estimateRemainingBytes(entry.job()));
     } else if (attempt.wasPreempted()) {
       LOG.info("an attempt of {} gave its memory to a job of a higher priority", job.jobId());
       task.preemptionCount++;

@@ -1,5 +1,6 @@
 package io.deltaspan.control.leader;
 
+import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.JobRequest;
 import java.util.List;
 
@@ -13,6 +14,17 @@ final class StageSlots {
   /** A running stage. A task stage has no share, since each of its tasks reserves memory. */
   record Grant(JobRequest request, double memoryShare) {}
 
+  /** The stages of one class compete for the same slots. */
+  record SlotClass(Priority priority, boolean interactive, boolean isBuild, boolean isTaskStage) {
+    static SlotClass classifyStage(JobRequest request, boolean isTaskStage) {
+      return new SlotClass(
+          request.priority(),
+          request.interactive(),
+          request.kind().isBuild(),
+          isTaskStage && !request.interactive());
+    }
+  }
+
   /** Each open task stage holds intermediate values on every node, and costs the leader polls. */
   private static final int MAX_TASK_STAGES = 4;
 
@@ -23,20 +35,19 @@ final class StageSlots {
   private static final double INTERACTIVE_SHARE = 1.0 / 16;
 
   /** A stage with only its least memory would spill, or search one source at a time. */
-  private static final int ESTIMATE_FACTOR = 2;
+  static final int ESTIMATE_FACTOR = 2;
 
   private StageSlots() {}
 
   static boolean hasFreeSlot(JobRequest request, boolean isTaskStage, List<Grant> running) {
+    SlotClass slotClass = SlotClass.classifyStage(request, isTaskStage);
     List<JobRequest> sameClass =
         running.stream()
-            .filter(grant -> request.interactive() || (grant.memoryShare() == 0) == isTaskStage)
-            .map(Grant::request)
             .filter(
-                other ->
-                    other.priority() == request.priority()
-                        && other.interactive() == request.interactive()
-                        && other.kind().isBuild() == request.kind().isBuild())
+                grant ->
+                    SlotClass.classifyStage(grant.request(), grant.memoryShare() == 0)
+                        .equals(slotClass))
+            .map(Grant::request)
             .toList();
     if (!request.interactive()) {
       return sameClass.size() < (isTaskStage ? MAX_TASK_STAGES : 1);

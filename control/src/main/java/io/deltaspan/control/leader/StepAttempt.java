@@ -213,7 +213,7 @@ final class StepAttempt {
         artifactId,
         this::isOpen,
         () -> {
-          plan = services.planner().planStep(getJob());
+          plan = services.planner().planStep(getJob(), plan.demand());
           return createAssignment(artifactId, stage);
         });
   }
@@ -244,7 +244,10 @@ final class StepAttempt {
     }
   }
 
-  /** The driver's failures are those of the job, like a node's. */
+  /**
+   * The failures of the driver, and of reading the job's inputs, are those of the job, like a
+   * node's.
+   */
   private static <T> T callDriver(Supplier<T> call) {
     try {
       return call.get();
@@ -259,7 +262,8 @@ final class StepAttempt {
   }
 
   private @Nullable JobRecord findInputJob() {
-    return request.inputJobId() == null ? null : services.control().getJob(request.inputJobId());
+    String inputJobId = request.inputJobId();
+    return inputJobId == null ? null : callDriver(() -> services.control().getJob(inputJobId));
   }
 
   private StepAssignment createAssignment(
@@ -278,7 +282,7 @@ final class StepAttempt {
         inputs.isEmpty()
             ? Map.of()
             : services.reconciler().getMovingGroups(inputs.getFirst().table().id()),
-        plan.participants().stream().map(member -> member.entry().toRecord(true)).toList(),
+        plan.workers().listRecords(),
         plan.readableNodes().stream().map(member -> member.entry().toStorageNode()).toList(),
         context.catalog().getSettings().countReplicas());
   }
@@ -302,8 +306,9 @@ final class StepAttempt {
     return Duration.ofNanos(context.getNanos() - startNanos).toMillis();
   }
 
+  /** The attempt's request may have inherited a priority. */
   private JobRecord getJob() {
-    return context.catalog().getEntry(jobId).job();
+    return context.catalog().getEntry(jobId).job().withRequest(request);
   }
 
   private boolean isOpen() {

@@ -29,8 +29,18 @@ final class StepPlanner {
    * The nodes of a step.
    *
    * @param hasAbsentHolders whether a copy of the step's input is on a node that it may not read
+   * @param largerWorkerBytes the next larger budget of a worker that other workers could have, or 0
    */
-  record Plan(List<Member> participants, List<Member> readableNodes, boolean hasAbsentHolders) {}
+  record Plan(
+      WorkerAllocation workers,
+      WorkerAllocation.Demand demand,
+      List<Member> readableNodes,
+      boolean hasAbsentHolders,
+      long largerWorkerBytes) {
+    List<Member> participants() {
+      return workers.participants();
+    }
+  }
 
   /** What a step may read; the checkpoints are last. */
   record Inputs(@Nullable SnapshotRecord snapshot, List<ArtifactRecord> artifacts) {}
@@ -55,20 +65,27 @@ final class StepPlanner {
   }
 
   /** Fails, with the reason, if the step cannot run now. */
-  Plan planStep(JobRecord job) {
+  Plan planStep(JobRecord job, WorkerAllocation.Demand demand) {
     Map<Integer, Member> members = membership.getMembers();
     ReplicaView view = inventories.getView(members);
-    List<Member> participants = selectParticipants(job.request(), members.values());
-    List<ArtifactRecord> artifacts = getInputs(job).artifacts();
+    JobRequest request = job.request();
+    List<Member> candidates = selectCandidates(request, members.values());
+    List<ArtifactRecord> artifacts = new ArrayList<>(getInputs(job).artifacts());
+    // The leader reads the details of the input job before it opens the stage.
+    long detailsId =
+        request.inputJobId() == null ? 0 : catalog.getEntry(request.inputJobId()).detailsId();
+    if (detailsId != 0) {
+      artifacts.add(catalog.getArtifact(detailsId));
+    }
     // Excluded nodes may be slow or cut off, so they serve reads only if a part has no other
     // holder.
-    Set<Member> participantSet = Set.copyOf(participants);
+    Set<Member> candidateSet = Set.copyOf(candidates);
     List<Member> liveNodes = members.values().stream().filter(Member::live).toList();
     List<Member> readableNodes =
         liveNodes.stream()
             .filter(
                 member ->
-                    participantSet.contains(member)
+                    candidateSet.contains(member)
                         || !member.entry().isActive()
                         || member.getUsableBytes() == 0)
             .toList();
@@ -85,13 +102,20 @@ final class StepPlanner {
     boolean hasAbsentHolders =
         readableNodes.size() < members.size()
             && hasAbsentHolders(artifacts, getIds(readableNodes), members.keySet());
-    return new Plan(participants, readableNodes, hasAbsentHolders);
+    int replicaCount = catalog.getSettings().countReplicas();
+    WorkerAllocation workers = WorkerAllocation.select(request, candidates, replicaCount, demand);
+    return new Plan(
+        workers,
+        demand,
+        readableNodes,
+        hasAbsentHolders,
+        workers.findLargerWorkerBytes(request, candidates, replicaCount).orElse(0L));
   }
 
   /** Returns whether a new step of {@code request} would leave out {@code member}. */
   boolean isAvoidable(JobRequest request, Member member) {
     try {
-      return !getIds(selectParticipants(request, membership.getMembers().values()))
+      return !getIds(selectCandidates(request, membership.getMembers().values()))
           .contains(member.getId());
     } catch (DeltaspanException _) {
       return false;
@@ -121,7 +145,7 @@ final class StepPlanner {
     return faults;
   }
 
-  private List<Member> selectParticipants(JobRequest request, Collection<Member> members) {
+  private List<Member> selectCandidates(JobRequest request, Collection<Member> members) {
     int replicaCount = catalog.getSettings().countReplicas();
     List<Member> candidates = members.stream().filter(Member::isUp).toList();
     checkMachineCount(candidates, replicaCount, ErrorCode.UNAVAILABLE, "are up");
@@ -130,7 +154,7 @@ final class StepPlanner {
       checkMachineCount(
           candidates, replicaCount, ErrorCode.INSUFFICIENT_CAPACITY, "have free disk");
     }
-    long memoryBytes = Member.sumMemoryBytes(candidates);
+    long memoryBytes = WorkerAllocation.computeCapacity(request, candidates, replicaCount);
     if (request.memoryBytes() > memoryBytes) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
@@ -140,7 +164,10 @@ final class StepPlanner {
                   Admission.formatMebibytes(memoryBytes)));
     }
     List<Member> selected = excludeFaultyNodes(candidates);
-    return request.memoryBytes() <= Member.sumMemoryBytes(selected) ? selected : candidates;
+    return request.memoryBytes()
+            <= WorkerAllocation.computeCapacity(request, selected, replicaCount)
+        ? selected
+        : candidates;
   }
 
   private List<Member> excludeFaultyNodes(List<Member> candidates) {

@@ -35,6 +35,10 @@ public record JobRecord(JobStatus status, JobDetails details) {
     return details.steps();
   }
 
+  public JobRecord withRequest(JobRequest request) {
+    return new JobRecord(status, new JobDetails(request, details.steps(), details.checkpoints()));
+  }
+
   /** Why a job failed. */
   public record Failure(ErrorCode code, String message) {
     public static Failure fromThrowable(Throwable failure) {

@@ -83,6 +83,25 @@ public record JobRequest(
     return followUp == null ? 0 : followUp.diskBytes();
   }
 
+  public JobRequest withPriority(Priority newPriority) {
+    return new JobRequest(
+        kind,
+        user,
+        idempotencyKey,
+        requestDigest,
+        snapshotName,
+        snapshotArtifactId,
+        inputJobId,
+        followUp,
+        usesIndex,
+        interactive,
+        memoryBytes,
+        diskBytes,
+        spec,
+        newPriority,
+        requestId);
+  }
+
   /** Returns this build as the job that the cluster enqueues after {@code previous} has ended. */
   public JobRequest followJob(JobStatus previous, long builtSnapshotId) {
     // A line feed cannot occur in an HTTP header, so this key collides with no client's key.

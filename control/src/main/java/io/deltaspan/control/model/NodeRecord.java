@@ -13,6 +13,11 @@ public record NodeRecord(
     long pid,
     String dataDirectory) {
 
+  public NodeRecord withThreadCount(int count) {
+    return new NodeRecord(
+        node, state, httpAddress, count, memoryBytes, incarnation, pid, dataDirectory);
+  }
+
   /** Whether a node serves. A draining node serves reads and gets no new work or blobs. */
   public enum State {
     UP,

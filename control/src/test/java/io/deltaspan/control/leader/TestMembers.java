@@ -50,6 +50,24 @@ final class TestMembers {
     return createMember(new NodeEntry(id, registration, NodeEntry.Lifecycle.ACTIVE), true, false);
   }
 
+  static Member createWithMemory(int id, long memoryBytes, int threadCount) {
+    NodeEntry.Registration registration =
+        new NodeEntry.Registration(
+            "disk" + id,
+            "process",
+            "machine" + id,
+            "",
+            "address" + id,
+            "http",
+            threadCount,
+            1,
+            memoryBytes,
+            0,
+            0,
+            "/data");
+    return createMember(new NodeEntry(id, registration, NodeEntry.Lifecycle.ACTIVE), true, false);
+  }
+
   static Member createDown(int id, boolean overdue) {
     return createMember(id, NodeEntry.Lifecycle.ACTIVE, false, overdue);
   }

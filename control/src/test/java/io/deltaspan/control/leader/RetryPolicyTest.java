@@ -1,0 +1,52 @@
+package io.deltaspan.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlTimings;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class RetryPolicyTest {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private final AtomicLong nanos = new AtomicLong();
+  private final RetryPolicy policy =
+      new RetryPolicy(
+          new ControlTimings(
+              SECOND,
+              SECOND,
+              Duration.ofSeconds(10),
+              SECOND,
+              Duration.ofMinutes(3),
+              SECOND,
+              SECOND,
+              SECOND,
+              SECOND,
+              nanos::get));
+
+  private boolean failsAt(int seconds, boolean isPermanent) {
+    nanos.set(Duration.ofSeconds(seconds).toNanos());
+    return policy
+        .recordBlocked(new DeltaspanException(ErrorCode.DATA_LOST, "no copy"), isPermanent)
+        .isPresent();
+  }
+
+  @Test
+  void startsTheShortBoundWhenTheLastNodeReturns() {
+    assertThat(failsAt(0, false)).isFalse();
+    assertThat(failsAt(60, true)).isFalse();
+    assertThat(failsAt(70, true)).isFalse();
+    assertThat(failsAt(71, true)).isTrue();
+  }
+
+  @Test
+  void boundsReasonsThatAlternate() {
+    for (int seconds = 0; seconds <= 180; seconds += 6) {
+      assertThat(failsAt(seconds, seconds % 12 == 0)).isFalse();
+    }
+    assertThat(failsAt(181, false)).isTrue();
+  }
+}

@@ -1,0 +1,85 @@
+package io.deltaspan.control.leader;
+
+import static io.deltaspan.control.leader.TestMembers.createWithMemory;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.PackedJson;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.NodeRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WorkerAllocationTest {
+  private static final WorkerAllocation.Demand FIRST = new WorkerAllocation.Demand(false, 0);
+  private static final List<Member> WITH_SMALL_NODE =
+      List.of(
+          createWithMemory(1, 2000, 4), createWithMemory(2, 2000, 4), createWithMemory(3, 280, 4));
+
+  private static JobRequest createRequest(long memoryBytes) {
+    return new JobRequest(
+        JobKind.MST,
+        "ana",
+        "",
+        0,
+        "g",
+        1,
+        null,
+        null,
+        false,
+        false,
+        memoryBytes,
+        0,
+        PackedJson.EMPTY_OBJECT);
+  }
+
+  private static List<Integer> listWorkerCounts(
+      long memoryBytes, List<Member> nodes, int replicaCount, WorkerAllocation.Demand demand) {
+    return WorkerAllocation.select(createRequest(memoryBytes), nodes, replicaCount, demand)
+        .listRecords()
+        .stream()
+        .map(NodeRecord::threadCount)
+        .toList();
+  }
+
+  @Test
+  void usesEveryThreadOfEqualNodes() {
+    List<Member> nodes = List.of(createWithMemory(1, 1001, 4), createWithMemory(2, 1001, 4));
+    JobRequest request = createRequest(2002);
+    assertThat(listWorkerCounts(2002, nodes, 1, new WorkerAllocation.Demand(true, 0)))
+        .containsExactly(4, 4);
+    assertThat(WorkerAllocation.computeCapacity(request, nodes, 1)).isEqualTo(2002);
+    assertThat(
+            WorkerAllocation.select(request, nodes, 1, FIRST)
+                .findLargerWorkerBytes(request, nodes, 1))
+        .isEmpty();
+  }
+
+  @Test
+  void givesASmallNodeFewerWorkersAsTheJobGrows() {
+    assertThat(listWorkerCounts(400, WITH_SMALL_NODE, 2, FIRST)).containsExactly(4, 4, 4);
+    assertThat(listWorkerCounts(1000, WITH_SMALL_NODE, 2, FIRST)).containsExactly(4, 4, 1);
+    assertThat(listWorkerCounts(3000, WITH_SMALL_NODE, 2, FIRST)).containsExactly(4, 4);
+  }
+
+  @Test
+  void keepsASmallNodeThatTheCopiesNeed() {
+    assertThat(listWorkerCounts(2000, WITH_SMALL_NODE, 3, FIRST)).containsExactly(4, 4, 1);
+    assertThat(WorkerAllocation.computeCapacity(createRequest(0), WITH_SMALL_NODE, 3))
+        .isEqualTo(9 * 280);
+  }
+
+  @Test
+  void endsWithTheLargestWorkersAfterRepeatedFailures() {
+    List<Member> nodes =
+        List.of(
+            createWithMemory(1, 800, 1), createWithMemory(2, 100, 1), createWithMemory(3, 100, 16));
+    JobRequest request = createRequest(100);
+    long largerBytes =
+        WorkerAllocation.select(request, nodes, 1, FIRST)
+            .findLargerWorkerBytes(request, nodes, 1)
+            .orElseThrow();
+    assertThat(listWorkerCounts(100, nodes, 1, new WorkerAllocation.Demand(true, largerBytes)))
+        .containsExactly(1);
+  }
+}
