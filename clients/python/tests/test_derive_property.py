@@ -172,12 +172,13 @@ def test_chain_equals_a_load(cluster, client, snapshot_name, tmp_path, interface
 @pytest.mark.parametrize(
     ("columns", "options"),
     [
+        ({"u": ["A", "A ", " A", " ", "\ufeffA", "A\u00a0", "A\r\n", "\t1", "1 "], "v": "1"}, {}),
         ({"u": ["NA", "a,b"], "v": "c,d"}, {"id_type": "auto"}),
         ({"u": ["a"], "w": 0.5, "back": 1e6}, {"columns": {"reverse_weight": "back"}}),
         ({"u": ["a"] * 1000, "w": "12345678.123456789"}, {"weight_decimals": 9}),
         ({"id": [0, 2**63 - 1], "u": ["a", "b"], "w": [None, 1]}, {"skip_missing_weights": True}),
     ],
-    ids=["NA", "osm2po marker", "no headroom", "largest edge id"],
+    ids=["padding", "NA", "osm2po marker", "no headroom", "largest edge id"],
 )
 def test_export_loads_as_the_same_graph(client, snapshot_name, tmp_path, columns, options, suffix):
     table = pa.table(pd.DataFrame({"v": "z", "w": 1} | columns))

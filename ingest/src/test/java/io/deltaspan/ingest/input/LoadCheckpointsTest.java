@@ -29,14 +29,7 @@ class LoadCheckpointsTest extends LoadFixture {
             .collect(Collectors.joining("\n", lines[0] + "\n", "\n"));
     LoadRequest request = createRequest(upload("edges.csv", text, 1000, 2000));
     MemoryArtifact parts = new MemoryArtifact();
-    LoadCheckpoints.Edges written =
-        TestWorkers.runWorkers(
-                3,
-                1,
-                parts,
-                worker -> LoadCheckpoints.writeEdges(worker, readEdges(worker, request)))
-            .getFirst();
-    LoadCheckpoints.Edges stored = Json.decode(Json.encode(written), LoadCheckpoints.Edges.class);
+    LoadCheckpoints.Edges stored = writeCheckpoint(request, parts);
 
     Outcome expected = load(request);
     assertThat(expected.edges()).hasSize(300);
@@ -51,14 +44,7 @@ class LoadCheckpointsTest extends LoadFixture {
     LoadRequest request =
         createRequest(upload("edges.csv", "u,v,cost,reverse_cost\n1,2,3,4\n7,8,-1,-1\n"));
     MemoryArtifact parts = new MemoryArtifact();
-    LoadCheckpoints.Edges written =
-        TestWorkers.runWorkers(
-                3,
-                1,
-                parts,
-                worker -> LoadCheckpoints.writeEdges(worker, readEdges(worker, request)))
-            .getFirst();
-    LoadCheckpoints.Edges stored = Json.decode(Json.encode(written), LoadCheckpoints.Edges.class);
+    LoadCheckpoints.Edges stored = writeCheckpoint(request, parts);
 
     List<LoadedEdges> shares =
         TestWorkers.runWorkers(
@@ -66,12 +52,23 @@ class LoadCheckpointsTest extends LoadFixture {
             1,
             new MemoryArtifact(),
             worker -> LoadCheckpoints.readEdges(worker, createMemory(worker), stored, parts));
-    assertThat(shares.getFirst().schema()).isNotNull().isEqualTo(written.schema());
+    assertThat(shares.getFirst().schema()).extracting(InputSchema::maxEdgeId).isEqualTo(1L);
     assertThat(
             shares.stream()
                 .flatMap(share -> share.skippedRows().stream())
                 .flatMap(chunk -> chunk.columns().stream())
                 .map(column -> column.readLongs()[0]))
         .containsExactly(7L, 8L);
+  }
+
+  private LoadCheckpoints.Edges writeCheckpoint(LoadRequest request, MemoryArtifact parts) {
+    LoadCheckpoints.Edges written =
+        TestWorkers.runWorkers(
+                3,
+                1,
+                parts,
+                worker -> LoadCheckpoints.writeEdges(worker, readEdges(worker, request)))
+            .getFirst();
+    return Json.decode(Json.encode(written), LoadCheckpoints.Edges.class);
   }
 }

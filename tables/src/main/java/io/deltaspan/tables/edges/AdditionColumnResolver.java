@@ -13,23 +13,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns the roles in a list of edges that a derivation adds, as the load of its base did. */
-public final class AdditionColumnResolver extends ColumnResolver {
+public final class AdditionColumnResolver extends DerivationColumnResolver {
   private final List<String> entries;
-  private final BaseColumns base;
-  private final boolean directed;
 
   public AdditionColumnResolver(
       @Nullable List<String> columns, boolean weightOptional, BaseColumns base, boolean directed) {
-    super(columns, weightOptional);
+    super(new ColumnResolver(columns, weightOptional), base, directed);
     entries = Objects.requireNonNullElse(columns, List.of());
-    this.base = base;
-    this.directed = directed;
-  }
-
-  @Override
-  public boolean isSameWeight(String name, String otherName) {
-    return super.isSameWeight(name, otherName)
-        || (base.hasName(WEIGHT, name) && base.hasName(WEIGHT, otherName));
   }
 
   @Override
@@ -74,7 +64,7 @@ public final class AdditionColumnResolver extends ColumnResolver {
     }
     selection.selectBaseColumn(DIRECTION);
     selection.selectReverseWeight();
-    List<ColumnRole> roles = selection.completeEdgeList(table, entries);
+    List<ColumnRole> roles = selection.completeEdgeList(table, entries, directed);
     for (ColumnRole role : base.parseOption().getDisabledRoles()) {
       if (role != EDGE_ID && roles.contains(role) && !listed.contains(role)) {
         throw new InvalidRowException(

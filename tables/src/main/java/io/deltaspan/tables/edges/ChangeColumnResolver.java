@@ -13,28 +13,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Assigns the roles in a table that names edges by id: a list of ids, or a table of new weights.
  */
-public final class ChangeColumnResolver extends ColumnResolver {
+public final class ChangeColumnResolver extends DerivationColumnResolver {
   private final List<ColumnRole> usedRoles;
-  private final BaseColumns base;
-  private final boolean directed;
 
   public ChangeColumnResolver(
       @Nullable List<String> columns, boolean hasWeights, BaseColumns base, boolean directed) {
-    super(new ColumnOption(Objects.requireNonNullElse(columns, List.of()), List.of()), false);
+    super(
+        new ColumnResolver(
+            new ColumnOption(Objects.requireNonNullElse(columns, List.of()), List.of()), false),
+        base,
+        directed);
     usedRoles = hasWeights ? List.of(EDGE_ID, WEIGHT, REVERSE_WEIGHT) : List.of(EDGE_ID);
-    this.base = base;
-    this.directed = directed;
   }
 
   @Override
   public List<ColumnRole> listUniformRoles() {
     return usedRoles;
-  }
-
-  @Override
-  public boolean isSameWeight(String name, String otherName) {
-    return super.isSameWeight(name, otherName)
-        || (base.hasName(WEIGHT, name) && base.hasName(WEIGHT, otherName));
   }
 
   @Override

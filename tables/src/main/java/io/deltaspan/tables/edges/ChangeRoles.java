@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Fills the open roles of one change table. A role goes to the column with the name that it had in
@@ -22,6 +21,9 @@ import java.util.stream.Stream;
  */
 record ChangeRoles(
     ColumnResolver resolver, BaseColumns base, List<String> header, List<ColumnRole> roles) {
+
+  /** Hides a column that the base ignored from the rules of a load. */
+  private static final String IGNORED_NAME = "(ignored)";
 
   /** Takes the column that has the base's name for {@code role}, if there is one. */
   void selectBaseColumn(ColumnRole role) {
@@ -114,7 +116,7 @@ record ChangeRoles(
   }
 
   /** Leaves the remaining optional roles of an edge list to the rules of a load. */
-  List<ColumnRole> completeEdgeList(Table table, List<String> entries) {
+  List<ColumnRole> completeEdgeList(Table table, List<String> entries, boolean directed) {
     List<String> completed = new ArrayList<>(entries);
     List<ColumnRole> listed = resolver.assignListedRoles(table);
     List<String> visibleNames = new ArrayList<>(header);
@@ -125,13 +127,13 @@ record ChangeRoles(
         completed.add(role.getName() + "=" + name);
       } else if (role == IGNORED
           && (base.hasOtherUse(EDGE_ID, name) && base.hasOtherUse(DIRECTION, name))) {
-        visibleNames.set(index, "(ignored)");
+        visibleNames.set(index, IGNORED_NAME);
       }
     }
-    Stream.of(WEIGHT, REVERSE_WEIGHT)
-        .filter(this::isOpen)
-        .forEach(role -> completed.add(role.getName() + "=-"));
-    return new ColumnResolver(completed, resolver.isWeightOptional())
+    if (isOpen(WEIGHT)) {
+      completed.add("weight=-");
+    }
+    return ColumnResolver.createForLoad(completed, resolver.isWeightOptional(), !directed)
         .resolveRoles(new RenamedTable(table, visibleNames));
   }
 
@@ -149,6 +151,11 @@ record ChangeRoles(
     @Override
     public List<String> sampleColumn(int index) {
       return table.sampleColumn(index);
+    }
+
+    @Override
+    public List<String> sampleRows(int index) {
+      return names.get(index).equals(IGNORED_NAME) ? List.of() : table.sampleRows(index);
     }
 
     @Override

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Assigns a role to each column, from a file's header and the {@code --columns} option. A role that
  * the option leaves open goes to the one column whose name means it; two such columns are an error.
  */
-public sealed class ColumnResolver permits AdditionColumnResolver, ChangeColumnResolver {
+public sealed class ColumnResolver permits DerivationColumnResolver {
   static final List<ColumnRole> DEFAULT_ROLES = List.of(SOURCE, TARGET, WEIGHT);
   static final List<ColumnRole> ENDPOINT_ROLES = List.of(SOURCE, TARGET);
   static final String UNIT_WEIGHT_HINT = "pass --default-weight 1 to give every edge the weight 1";

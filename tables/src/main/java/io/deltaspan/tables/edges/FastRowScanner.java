@@ -249,7 +249,11 @@ final class FastRowScanner {
     while (last >= start && bytes[last] == ' ') {
       last--;
     }
-    if (last < start || bytes[start] == ' ' || isColumnName(start, last + 1, column)) {
+    // Whether padding in quotes belongs to the id depends on the header.
+    if (last < start
+        || bytes[start] == ' '
+        || (quoted && last + 1 < end)
+        || isColumnName(start, last + 1, column)) {
       return DECLINED;
     }
     if (bytes[start] < 0 || bytes[last] < 0) {

@@ -8,6 +8,7 @@ final class RecordParser {
   private final FileLayout layout;
   private final ParsedChunk output;
   private final boolean dimacs;
+  private final boolean isExport;
 
   /** Negative if the file has no weight column. */
   private final int weightIndex;
@@ -15,6 +16,7 @@ final class RecordParser {
   RecordParser(FileLayout layout, ParsedChunk output) {
     this.layout = layout;
     this.output = output;
+    isExport = ExportHeader.isExport(layout);
     weightIndex = layout.roles().indexOf(ColumnRole.WEIGHT);
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
   }
@@ -51,7 +53,7 @@ final class RecordParser {
 
   /** Adds the edge in {@code record}. Returns false for an empty row or a repeated header. */
   boolean parseRecord(String record) {
-    List<String> fields = layout.separator().splitRecord(record);
+    List<String> fields = splitRecord(record);
     if (fields.stream().allMatch(String::isEmpty) || isRepeatedHeader(fields)) {
       return false;
     }
@@ -74,6 +76,19 @@ final class RecordParser {
     }
     output.addRow(source, target, edgeId);
     return true;
+  }
+
+  private List<String> splitRecord(String record) {
+    if (!isExport) {
+      return layout.separator().splitRecord(record);
+    }
+    List<String> fields = layout.separator().splitVerbatim(record);
+    for (int column = 0; column < Math.min(fields.size(), layout.roles().size()); column++) {
+      if (!ColumnResolver.ENDPOINT_ROLES.contains(layout.roles().get(column))) {
+        fields.set(column, Separator.trimField(fields.get(column)));
+      }
+    }
+    return fields;
   }
 
   /** A header of numbers, such as 0,1,2, cannot be told from a row, so it is not repeated. */
