@@ -2,6 +2,7 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.attribute.FileTime;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.Json;
 import java.net.http.HttpResponse;
@@ -62,6 +63,21 @@ class RepeatedRequestTest {
     assertThat(post("/v1/jobs/derive", request, name).path("job_id").asText()).isEqualTo(jobId);
     loadReplacement(base);
     assertConflict(post("/v1/jobs/derive", request, name), "another snapshot");
+  }
+
+  @Test
+  void keyOfImportRefusesChangedFile() throws Exception {
+    Path file = writeImport("edges", EDGES);
+    Map<String, Object> request =
+        Map.of("name", name, "directed", true, "files", List.of(Map.of("name", file.toString())));
+    String jobId = awaitJob(post("/v1/jobs/load", request, name));
+    FileTime modifiedAt = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(writeImport("edges", EDGES.replace("2,3,5", "2,3,6")), modifiedAt);
+    assertConflict(post("/v1/jobs/load", request, name), "other content");
+    writeImport("edges", EDGES);
+    assertThat(post("/v1/jobs/load", request, name).path("job_id").asText()).isEqualTo(jobId);
+    Files.delete(file);
+    assertThat(post("/v1/jobs/load", request, name).path("job_id").asText()).isEqualTo(jobId);
   }
 
   @Test

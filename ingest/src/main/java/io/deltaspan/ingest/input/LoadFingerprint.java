@@ -1,5 +1,10 @@
 package io.deltaspan.ingest.input;
 
+import io.deltaspan.tables.FileVersion;
+import io.deltaspan.common.Hashing;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
@@ -83,6 +88,32 @@ public record LoadFingerprint(
         SourceFile.listFiles(request, directories).stream()
             .map(file -> new ImportedFile(file, directories))
             .toList());
+  }
+
+  /**
+   * Returns a digest of the names and versions of the imported files, without reading them; null if
+   * all files are uploads. Nodes that have their own copies get different digests.
+   */
+  public static @Nullable String digestVersions(LoadRequest request, ImportDirectories directories) {
+    List<String> versions = new ArrayList<>();
+    for (SourceFile file : SourceFile.listFiles(request, directories)) {
+      try {
+        if (file.uploads() == null) {
+          FileVersion version = FileVersion.readVersion(directories.resolveFile(file.name()));
+          versions.add(file.name() + new TreeMap<>(version.attributes()));
+        }
+      } catch (IOException failure) {
+        throw ImportedFile.createImportError(file.name(), failure);
+      }
+    }
+    return versions.isEmpty() ? null : HexFormat.of().formatHex(Hashing.computeSha256(Json.encode(versions)));
+  }
+
+  /** Returns whether the files of {@code request} are all imports, with this content and these changes. */
+  public boolean matchesImports(LoadRequest request, ImportDirectories directories) {
+    return request.files().stream().allMatch(file -> file.chunks() == null)
+        && (derivation == null || derivation.changes().equals(describeChanges(request, directories)))
+        && contentDigest.equals(digestImports(request, directories));
   }
 
   /** Describes each option in which {@code request} differs from this load of so many edges. */

@@ -1,5 +1,6 @@
 package io.deltaspan.server.job;
 
+import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.LoadRequest;
@@ -126,7 +127,7 @@ public record JobSubmitter(
               submission,
               request.name(),
               inputBytes / ESTIMATED_ROW_BYTES,
-              new LoadSpec(request, null));
+              createSpec(request));
         });
   }
 
@@ -148,7 +149,7 @@ public record JobSubmitter(
               submission,
               request.name(),
               generator.estimateEdgeCount(),
-              new LoadSpec(null, request));
+              new LoadSpec(null, request, null));
         });
   }
 
@@ -239,6 +240,10 @@ public record JobSubmitter(
     return earlier;
   }
 
+  private LoadSpec createSpec(LoadRequest request) {
+    return new LoadSpec(request, null, LoadFingerprint.digestVersions(request, imports));
+  }
+
   private static JobRequest prepareLoad(
       Submission submission, String name, long edgeCount, LoadSpec spec) {
     return prepareBuild(
@@ -264,7 +269,7 @@ public record JobSubmitter(
         Footprint.estimateLoad(layout.edgeCount() + inputBytes / ESTIMATED_ROW_BYTES)
             .scaleDisk(changedShare),
         Footprint.estimateIndex(layout.edgeCount()).scaleDisk(changedShare),
-        new LoadSpec(request.withField("base_id", base.load().artifactId()), null));
+        createSpec(request.withField("base_id", base.load().artifactId())));
   }
 
   /**

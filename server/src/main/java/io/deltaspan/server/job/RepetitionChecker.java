@@ -1,5 +1,9 @@
 package io.deltaspan.server.job;
 
+import io.deltaspan.server.record.LoadDetail;
+import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.ingest.input.LoadFingerprint;
+import java.time.Duration;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.LoadRequest;
@@ -31,6 +35,9 @@ record RepetitionChecker(
     Caller caller,
     JobRecord earlier) {
 
+  /** Below the time that clients wait for a submission's response. */
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(20);
+
   /** Fails with {@code CONFLICT} unless {@code request} repeats that of the earlier job. */
   void requireSameRequest(JobKind kind, JobSubmission request) {
     if (caller.requestId() != null && caller.requestId().equals(earlier.request().requestId())) {
@@ -51,9 +58,45 @@ record RepetitionChecker(
         if (load.base() != null) {
           requireSameSnapshot(load.base(), resolveId(load.base(), load.baseId()));
         }
+        requireSameImports(load);
       }
       default -> {}
     }
+  }
+
+  /** A queued job will read the files as they are now, and only a complete one has their digest. */
+  private void requireSameImports(LoadRequest request) {
+    if (earlier.state() == JobState.QUEUED || isAbandoned() || !mayHaveChanged(request)) {
+      return;
+    }
+    JobRecord job = control.awaitJob(earlier.jobId(), LOAD_TIMEOUT);
+    if (!job.state().isTerminal()) {
+      throw new DeltaspanException(
+          ErrorCode.BUSY,
+          "idempotency key %s created %s from files that may have changed since; repeat the request when that job has finished"
+              .formatted(caller.idempotencyKey(), job.jobId()));
+    }
+    LoadFingerprint fingerprint =
+        job.state() == JobState.COMPLETE
+            ? StepOutput.decodeDetail(job.steps().getLast(), LoadDetail.class).fingerprint()
+            : null;
+    if (fingerprint != null && !fingerprint.matchesImports(request, imports)) {
+      throw createConflict("files with other content");
+    }
+  }
+
+  /** Files that are gone are no difference. */
+  private boolean mayHaveChanged(LoadRequest request) {
+    String versions;
+    try {
+      versions = LoadFingerprint.digestVersions(request, imports);
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() != ErrorCode.INVALID_INPUT) {
+        throw failure;
+      }
+      return false;
+    }
+    return versions != null && !versions.equals(decodeLoadSpec().importVersions());
   }
 
   private @Nullable Long resolveId(String name, @Nullable Long snapshotId) {
