@@ -9,5 +9,6 @@ import java.util.List;
  * @param logAddresses all nodes that were found with a log
  * @param suspended whether those are too few to have every commit, so that jobs and garbage
  *     collection wait for an administrator
+ * @param generation that of the best log; every rebuild starts a later one
  */
-public record CatalogRebuild(String sourceAddress, List<String> logAddresses, boolean suspended) {}
+public record CatalogRebuild(String sourceAddress, List<String> logAddresses, boolean suspended, long generation) {}

@@ -3,6 +3,8 @@ package io.deltaspan.system;
 import static io.deltaspan.system.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.ClusterStatus;
@@ -74,7 +76,7 @@ class CatalogLossTest {
   }
 
   @Test
-  void rebuildsFromOneOutdatedVoterAtNewAddresses() throws IOException {
+  void rebuildsFromOneOutdatedVoterAtNewAddresses() throws Exception {
     awaitFullRedundancy();
     cluster.run("cluster", "rebuild").requireFailure(2, "needs no rebuild");
     Job deletedJob = cluster.runJob("mst", snapshot);
@@ -91,8 +93,15 @@ class CatalogLossTest {
 
     waitUntil(
         "the log is found", () -> cluster.run("cluster", "rebuild", "--dry-run").exitCode() == 0);
+    long generation =
+        cluster.run("cluster", "rebuild", "--dry-run", "--json").decodeJson(CatalogRebuild.class).generation();
+    HttpRequest.Builder otherPlan =
+        TestCluster.createRequest(
+            survivor.getHttpAddress(), "POST", "/v1/cluster/rebuild?generation=" + (generation + 1), "");
+    assertThat(cluster.sendAsRoot(otherPlan, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("CONFLICT", "no longer of generation");
     assertThat(cluster.run("cluster", "rebuild", "--json").decodeJson(CatalogRebuild.class))
-        .isEqualTo(new CatalogRebuild(survivor.getAddress(), List.of(survivor.getAddress()), true));
+        .isEqualTo(new CatalogRebuild(survivor.getAddress(), List.of(survivor.getAddress()), true, generation));
     cluster.run("job", "delete", deletedJob.jobId()).requireSuccess();
     waitUntil(
         "five nodes are voters",

@@ -101,10 +101,15 @@ public final class DeltaspanClient {
 
   /** The last resort of docs/voter-recovery.md; {@code dryRun} only finds the logs. */
   public CatalogRebuild rebuildCatalog(boolean dryRun) {
+    CatalogRebuild plan = sendRebuild("GET", "");
+    return dryRun ? plan : sendRebuild("POST", "?generation=" + plan.generation());
+  }
+
+  private CatalogRebuild sendRebuild(String method, String query) {
     return transport.send(
         new HttpCall<>(
-            dryRun ? "GET" : "POST",
-            "/v1/cluster/rebuild",
+            method,
+            "/v1/cluster/rebuild" + query,
             null,
             null,
             HttpCall.DATA_TIMEOUT,

@@ -151,13 +151,12 @@ final class ApiRequest implements AutoCloseable {
     return HexFormat.of().formatHex(Hashing.computeSha256(Json.encode(scope)), 0, REQUEST_ID_BYTES);
   }
 
-  /** Returns the id that the snapshot of the path must have, if the query states one. */
-  @Nullable Long findSnapshotId() {
-    String text = findQueryParameter("snapshot_id").orElse(null);
+  /** Returns the query parameter {@code name}, the id that the request's target must have. */
+  @Nullable Long findId(String name) {
+    String text = findQueryParameter(name).orElse(null);
     if (text != null && !text.matches("\\d{1,18}")) {
       throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "snapshot_id must be an integer of 1 to 18 digits, not '" + text + "'");
+          ErrorCode.INVALID_INPUT, name + " must be an integer of 1 to 18 digits, not '" + text + "'");
     }
     return text == null ? null : Long.valueOf(text);
   }

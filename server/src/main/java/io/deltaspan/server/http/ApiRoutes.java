@@ -220,7 +220,7 @@ public record ApiRoutes(
   }
 
   private SnapshotRecord getSnapshot(ApiRequest request) {
-    Long snapshotId = request.findSnapshotId();
+    Long snapshotId = request.findId("snapshot_id");
     return node.getControlPlane().getSnapshot(request.getPathParameter()).requireId(snapshotId);
   }
 
@@ -229,7 +229,7 @@ public record ApiRoutes(
         submitter.submitReindex(
             request.getCaller(),
             new ReindexRequest(
-                request.getPathParameter(), request.findSnapshotId(), request.findPriority()),
+                request.getPathParameter(), request.findId("snapshot_id"), request.findPriority()),
             snapshot -> checkOwner(request, snapshot)));
   }
 

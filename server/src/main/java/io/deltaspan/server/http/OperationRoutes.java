@@ -6,6 +6,9 @@ import static io.deltaspan.common.Role.READER;
 import static io.deltaspan.server.http.Route.declare;
 import static io.deltaspan.server.http.Route.declarePublic;
 
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.DeltaspanException;
+import org.jspecify.annotations.Nullable;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.DashboardToken;
 import io.deltaspan.api.DashboardTokenRequest;
@@ -73,11 +76,11 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
             .serve(_ -> rebuildCatalog(true)),
         declare(
                 ADMIN,
-                "POST /v1/cluster/rebuild",
+                "POST /v1/cluster/rebuild?[generation]",
                 "rebuildCatalog",
                 "Rebuilds the catalog from the surviving voters, if no leader can be elected.")
             .withResponse(CatalogRebuild.class)
-            .serve(_ -> rebuildCatalog(false)),
+            .serve(request -> rebuildGeneration(request.findId("generation"))),
         declare(
                 ADMIN,
                 "POST /v1/cluster/resume",
@@ -166,7 +169,18 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
 
   private CatalogRebuild rebuildCatalog(boolean dryRun) {
     ReplicatedLog.Rebuild rebuild = node.rebuildCatalog(dryRun);
-    return new CatalogRebuild(rebuild.sourceAddress(), rebuild.logAddresses(), !rebuild.complete());
+    return new CatalogRebuild(rebuild.sourceAddress(), rebuild.logAddresses(), !rebuild.complete(), rebuild.generation());
+  }
+
+  /** A delayed request must not rebuild the catalog again in a later outage. */
+  private CatalogRebuild rebuildGeneration(@Nullable Long generation) {
+    if (generation != null && generation != rebuildCatalog(true).generation()) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "the best log is no longer of generation %d; check the cluster, and plan the rebuild again"
+              .formatted(generation));
+    }
+    return rebuildCatalog(false);
   }
 
   private Health checkReady() {
