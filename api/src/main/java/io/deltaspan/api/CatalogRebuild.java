@@ -11,4 +11,5 @@ import java.util.List;
  *     collection wait for an administrator
  * @param generation that of the best log; every rebuild starts a later one
  */
-public record CatalogRebuild(String sourceAddress, List<String> logAddresses, boolean suspended, long generation) {}
+public record CatalogRebuild(
+    String sourceAddress, List<String> logAddresses, boolean suspended, long generation) {}

@@ -103,7 +103,8 @@ final class LogRebuilder {
                 .hasQuorum(
                     logs.stream().filter(log -> !log.damaged()).map(LogSummary::member).toList())
             && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
-    return new Rebuild(source.address(), listAddresses(holders), complete, best.last().generation());
+    return new Rebuild(
+        source.address(), listAddresses(holders), complete, best.last().generation());
   }
 
   private static LogSummary findBestLog(List<VoterReport> reports) {

@@ -41,7 +41,8 @@ public interface ReplicatedLog extends AutoCloseable {
    * @param complete whether these are a majority of the voters, so that no commit is lost
    * @param generation that of the best log's last entry
    */
-  record Rebuild(String sourceAddress, List<String> logAddresses, boolean complete, long generation) {}
+  record Rebuild(
+      String sourceAddress, List<String> logAddresses, boolean complete, long generation) {}
 
   /** Commits and applies {@code command}. After a failure it may or may not have been committed. */
   CompletableFuture<byte[]> submitCommand(byte[] command);

@@ -3,8 +3,6 @@ package io.deltaspan.system;
 import static io.deltaspan.system.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.ClusterStatus;
@@ -18,6 +16,8 @@ import io.deltaspan.client.ClientConfig;
 import io.deltaspan.common.Json;
 import java.io.File;
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,14 +94,22 @@ class CatalogLossTest {
     waitUntil(
         "the log is found", () -> cluster.run("cluster", "rebuild", "--dry-run").exitCode() == 0);
     long generation =
-        cluster.run("cluster", "rebuild", "--dry-run", "--json").decodeJson(CatalogRebuild.class).generation();
+        cluster
+            .run("cluster", "rebuild", "--dry-run", "--json")
+            .decodeJson(CatalogRebuild.class)
+            .generation();
     HttpRequest.Builder otherPlan =
         TestCluster.createRequest(
-            survivor.getHttpAddress(), "POST", "/v1/cluster/rebuild?generation=" + (generation + 1), "");
+            survivor.getHttpAddress(),
+            "POST",
+            "/v1/cluster/rebuild?generation=" + (generation + 1),
+            "");
     assertThat(cluster.sendAsRoot(otherPlan, HttpResponse.BodyHandlers.ofString()).body())
         .contains("CONFLICT", "no longer of generation");
     assertThat(cluster.run("cluster", "rebuild", "--json").decodeJson(CatalogRebuild.class))
-        .isEqualTo(new CatalogRebuild(survivor.getAddress(), List.of(survivor.getAddress()), true, generation));
+        .isEqualTo(
+            new CatalogRebuild(
+                survivor.getAddress(), List.of(survivor.getAddress()), true, generation));
     cluster.run("job", "delete", deletedJob.jobId()).requireSuccess();
     waitUntil(
         "five nodes are voters",

@@ -1,16 +1,16 @@
 package io.deltaspan.ingest.input;
 
-import io.deltaspan.tables.FileVersion;
-import io.deltaspan.common.Hashing;
-import java.io.IOException;
-import java.util.HexFormat;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
 import io.deltaspan.tables.ContentDigest;
+import io.deltaspan.tables.FileVersion;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -94,7 +94,8 @@ public record LoadFingerprint(
    * Returns a digest of the names and versions of the imported files, without reading them; null if
    * all files are uploads. Nodes that have their own copies get different digests.
    */
-  public static @Nullable String digestVersions(LoadRequest request, ImportDirectories directories) {
+  public static @Nullable String digestVersions(
+      LoadRequest request, ImportDirectories directories) {
     List<String> versions = new ArrayList<>();
     for (SourceFile file : SourceFile.listFiles(request, directories)) {
       try {
@@ -106,13 +107,19 @@ public record LoadFingerprint(
         throw ImportedFile.createImportError(file.name(), failure);
       }
     }
-    return versions.isEmpty() ? null : HexFormat.of().formatHex(Hashing.computeSha256(Json.encode(versions)));
+    return versions.isEmpty()
+        ? null
+        : HexFormat.of().formatHex(Hashing.computeSha256(Json.encode(versions)));
   }
 
-  /** Returns whether the files of {@code request} are all imports, with this content and these changes. */
+  /**
+   * Returns whether the files of {@code request} are all imports, with this content and these
+   * changes.
+   */
   public boolean matchesImports(LoadRequest request, ImportDirectories directories) {
     return request.files().stream().allMatch(file -> file.chunks() == null)
-        && (derivation == null || derivation.changes().equals(describeChanges(request, directories)))
+        && (derivation == null
+            || derivation.changes().equals(describeChanges(request, directories)))
         && contentDigest.equals(digestImports(request, directories));
   }
 

@@ -156,7 +156,8 @@ final class ApiRequest implements AutoCloseable {
     String text = findQueryParameter(name).orElse(null);
     if (text != null && !text.matches("\\d{1,18}")) {
       throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, name + " must be an integer of 1 to 18 digits, not '" + text + "'");
+          ErrorCode.INVALID_INPUT,
+          name + " must be an integer of 1 to 18 digits, not '" + text + "'");
     }
     return text == null ? null : Long.valueOf(text);
   }

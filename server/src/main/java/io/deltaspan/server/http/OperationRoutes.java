@@ -6,9 +6,6 @@ import static io.deltaspan.common.Role.READER;
 import static io.deltaspan.server.http.Route.declare;
 import static io.deltaspan.server.http.Route.declarePublic;
 
-import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.DeltaspanException;
-import org.jspecify.annotations.Nullable;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.DashboardToken;
 import io.deltaspan.api.DashboardTokenRequest;
@@ -18,6 +15,8 @@ import io.deltaspan.api.JobTrace;
 import io.deltaspan.api.ScrapeTarget;
 import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
@@ -31,6 +30,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that operate a cluster: health, tokens, metrics, traces and the dashboard. */
 public record OperationRoutes(ControlNode node, Authenticator authenticator, NodeMetrics metrics) {
@@ -169,7 +169,8 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
 
   private CatalogRebuild rebuildCatalog(boolean dryRun) {
     ReplicatedLog.Rebuild rebuild = node.rebuildCatalog(dryRun);
-    return new CatalogRebuild(rebuild.sourceAddress(), rebuild.logAddresses(), !rebuild.complete(), rebuild.generation());
+    return new CatalogRebuild(
+        rebuild.sourceAddress(), rebuild.logAddresses(), !rebuild.complete(), rebuild.generation());
   }
 
   /** A delayed request must not rebuild the catalog again in a later outage. */

@@ -1,6 +1,5 @@
 package io.deltaspan.server.job;
 
-import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.LoadRequest;
@@ -19,6 +18,7 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.input.ImportDirectories;
+import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.input.LoadRequestValidator;
 import io.deltaspan.server.query.DistanceResult;
 import io.deltaspan.server.query.ResultCatalog;
@@ -124,10 +124,7 @@ public record JobSubmitter(
             throw new DeltaspanException(ErrorCode.INVALID_INPUT, "'base_id' needs a 'base'");
           }
           return prepareLoad(
-              submission,
-              request.name(),
-              inputBytes / ESTIMATED_ROW_BYTES,
-              createSpec(request));
+              submission, request.name(), inputBytes / ESTIMATED_ROW_BYTES, createSpec(request));
         });
   }
 

@@ -1,9 +1,5 @@
 package io.deltaspan.server.job;
 
-import io.deltaspan.server.record.LoadDetail;
-import io.deltaspan.server.record.StepOutput;
-import io.deltaspan.ingest.input.LoadFingerprint;
-import java.time.Duration;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.LoadRequest;
@@ -18,9 +14,13 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.ingest.input.ImportDirectories;
+import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.server.query.VertexResolver;
+import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.server.record.SsspSpec;
+import io.deltaspan.server.record.StepOutput;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param importVersions see {@code LoadFingerprint.digestVersions}; as of the submission
  */
-public record LoadSpec(@Nullable LoadRequest files, @Nullable GenerateRequest generator, @Nullable String importVersions) {
+public record LoadSpec(
+    @Nullable LoadRequest files,
+    @Nullable GenerateRequest generator,
+    @Nullable String importVersions) {
   public List<UploadedChunk> listUploads() {
     return Stream.ofNullable(files)
         .flatMap(request -> request.files().stream())
