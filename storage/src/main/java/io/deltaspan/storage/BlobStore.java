@@ -156,11 +156,15 @@ public final class BlobStore {
         markUnreadable(id, failure.toString());
         throw describeFailure("read " + id + " from", failure);
       }
-      if (blobs.removeBlob(id) || unreadableBlobs.removeBlob(id)) {
+      boolean wasListed = blobs.removeBlob(id);
+      if (wasListed || unreadableBlobs.removeBlob(id)) {
         damagedBlobs.addBlob(id);
         boolean retained = file.toFile().renameTo(resolveFile(id, DAMAGED_SUFFIX).toFile());
-        LOG.warn("lost the copy of {} (file retained: {}): {}", id, retained, failure.getMessage());
-        lossCount.incrementAndGet();
+        if (wasListed) {
+          LOG.warn(
+              "lost the copy of {} (file retained: {}): {}", id, retained, failure.getMessage());
+          lossCount.incrementAndGet();
+        }
       }
       throw new DeltaspanException(ErrorCode.DATA_LOST, "no intact copy: " + failure.getMessage());
     }
