@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class LongSourceListTest {
-  private static final int SOURCE_COUNT = 6000;
-  private static final int ID_BYTES = 500;
+  private static final int SOURCE_COUNT = 20_000;
+  private static final int ID_BYTES = 150;
 
   /** Each list takes 6 MB, of a heap of 256 MiB. */
   @Test
@@ -42,7 +42,7 @@ class LongSourceListTest {
       String name = cluster.loadText(ring, "--undirected", "--wait-for-index");
       SsspRequest request = new SsspRequest(name, ids, null, false);
       List<Job> jobs = new ArrayList<>();
-      for (int round = 0; round < 4; round++) {
+      for (int round = 0; round < 6; round++) {
         Stream.generate(
                 () ->
                     CompletableFuture.supplyAsync(
