@@ -119,6 +119,11 @@ public final class TaskExecutor implements AutoCloseable {
           candidates.removeFirst();
         }
       }
+      return peekEntries();
+    }
+
+    /** Drops nothing, so the task that {@link #getEntries} found stays first if it is cancelled. */
+    private Deque<Entry<?>> peekEntries() {
       return urgentEntries.isEmpty() ? entries : urgentEntries;
     }
 
@@ -194,7 +199,7 @@ public final class TaskExecutor implements AutoCloseable {
     try {
       // Waiting for memory could mean waiting for the suspended task.
       return startRun(
-          queue, memory.reserveBytes(queue.getEntries().getFirst().memoryBytes(), Duration.ZERO));
+          queue, memory.reserveBytes(queue.peekEntries().getFirst().memoryBytes(), Duration.ZERO));
     } catch (DeltaspanException _) {
       return null;
     }
@@ -221,7 +226,7 @@ public final class TaskExecutor implements AutoCloseable {
   }
 
   private Run<?> startRun(Queue queue, MemoryPool.@Nullable Reservation reservation) {
-    Run<?> run = new Run<>(queue.getEntries().removeFirst(), reservation);
+    Run<?> run = new Run<>(queue.peekEntries().removeFirst(), reservation);
     virtualNanos = Math.max(virtualNanos, queue.usedVirtualNanos);
     // Charging in advance keeps the idle threads from all choosing one queue.
     run.chargeQueue(queue.estimateNanos);

@@ -57,6 +57,19 @@ class TaskExecutorTest {
   }
 
   @Test
+  void keepsItsThreadWhenATaskIsCancelledAsItStarts() {
+    TaskExecutor.Queue queue = executor.createQueue(Priority.NORMAL);
+    for (int index = 0; index < 300_000; index++) {
+      CompletableFuture<Boolean> result = queue.submitTask(0, () -> true);
+      for (int spin = index % 200; spin > 0; spin--) {
+        Thread.onSpinWait();
+      }
+      result.cancel(false);
+    }
+    assertThat(queue.submitTask(0, () -> true)).succeedsWithin(Duration.ofSeconds(60));
+  }
+
+  @Test
   void reservesMemoryWhileTaskRunsAndReleasesItAfterFailure() {
     CompletableFuture<?> result =
         executor
