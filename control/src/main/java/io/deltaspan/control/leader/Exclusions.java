@@ -2,12 +2,14 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.control.model.NodeFault;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -20,8 +22,25 @@ import org.slf4j.LoggerFactory;
  * passed and the node passes a check. That duration doubles if the fault soon returns. Thread-safe.
  */
 final class Exclusions {
-  /** {@code timeNanos} is the start of a current exclusion, or the end of a former one. */
-  record Exclusion(NodeFault fault, long timeNanos) {}
+  /**
+   * An excluded machine's latest fault.
+   *
+   * @param timeNanos the start of a current exclusion, or the end of a former one
+   * @param peerAddresses the other ends of all links that were found broken during the exclusion
+   */
+  record Exclusion(NodeFault fault, long timeNanos, Set<String> peerAddresses) {
+    Exclusion(NodeFault fault, long timeNanos) {
+      this(fault, timeNanos, Stream.ofNullable(fault.peerAddress()).collect(Collectors.toSet()));
+    }
+
+    Exclusion replaceFault(NodeFault latest) {
+      return new Exclusion(
+          latest.replaceRepeatCount(fault.repeatCount()),
+          timeNanos,
+          Stream.concat(peerAddresses.stream(), Stream.ofNullable(latest.peerAddress()))
+              .collect(Collectors.toSet()));
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(Exclusions.class);
   private static final int MAX_REPEAT_COUNT = 4;
@@ -50,10 +69,7 @@ final class Exclusions {
   synchronized void recordFault(String machine, NodeFault fault, long nowNanos) {
     Exclusion current = currentByMachine.get(machine);
     if (current != null) {
-      currentByMachine.put(
-          machine,
-          new Exclusion(
-              fault.replaceRepeatCount(current.fault().repeatCount()), current.timeNanos()));
+      currentByMachine.put(machine, current.replaceFault(fault));
       if (current.fault().kind() != fault.kind()) {
         LOG.warn("machine {} stays excluded: {}", machine, describeFault(fault));
       }
@@ -114,22 +130,67 @@ final class Exclusions {
 
   /**
    * Returns {@code candidates} without the excluded machines, but on at least {@code
-   * minimumMachineCount} machines. The newest exclusions take precedence.
+   * minimumMachineCount} machines. It then retains machines without a known broken link between
+   * them, preferring working disks, and then the oldest exclusions.
    */
   static List<Member> removeExcluded(List<Member> candidates, int minimumMachineCount) {
-    Set<String> excludedMachines =
-        candidates.stream()
-            .filter(Member::isFaulty)
-            .sorted(
-                Comparator.comparingLong(
-                    member -> -Objects.requireNonNull(member.exclusion()).timeNanos()))
-            .map(member -> member.entry().getMachine())
-            .distinct()
-            .limit(Math.max(0, Member.countMachines(candidates) - minimumMachineCount))
+    List<Member> healthy = candidates.stream().filter(member -> !member.isFaulty()).toList();
+    if (healthy.size() == candidates.size()
+        || Member.countMachines(healthy) >= minimumMachineCount) {
+      return healthy;
+    }
+    Map<String, List<Member>> membersByMachine = new LinkedHashMap<>();
+    Stream.concat(
+            healthy.stream(),
+            candidates.stream()
+                .filter(Member::isFaulty)
+                .sorted(
+                    Comparator.comparing(
+                        member -> Objects.requireNonNull(member.exclusion()),
+                        Comparator.comparing(Exclusions::preventsWrites)
+                            .thenComparingLong(Exclusion::timeNanos))))
+        .forEach(
+            member ->
+                membersByMachine
+                    .computeIfAbsent(member.entry().getMachine(), _ -> new ArrayList<>())
+                    .add(member));
+    List<List<Member>> machines = List.copyOf(membersByMachine.values());
+    Set<Member> retained =
+        findConnected(machines, minimumMachineCount)
+            .orElseGet(() -> machines.stream().limit(minimumMachineCount).flatMap(List::stream))
             .collect(Collectors.toSet());
-    return candidates.stream()
-        .filter(member -> !excludedMachines.contains(member.entry().getMachine()))
-        .toList();
+    return candidates.stream().filter(retained::contains).toList();
+  }
+
+  private static boolean preventsWrites(Exclusion exclusion) {
+    return exclusion.fault().kind() == NodeFault.Kind.HUNG_DISK
+        || exclusion.fault().kind() == NodeFault.Kind.FAILING_DISK;
+  }
+
+  /** Returns the nodes of the first {@code count} machines of which no two have a broken link. */
+  private static Optional<Stream<Member>> findConnected(List<List<Member>> machines, int count) {
+    if (count == 0) {
+      return Optional.of(Stream.empty());
+    }
+    for (int index = 0; index + count <= machines.size(); index++) {
+      List<Member> first = machines.get(index);
+      List<List<Member>> reachable =
+          machines.stream()
+              .skip(index + 1L)
+              .filter(other -> !hasBrokenLink(first, other) && !hasBrokenLink(other, first))
+              .toList();
+      Optional<Stream<Member>> others = findConnected(reachable, count - 1);
+      if (others.isPresent()) {
+        return Optional.of(Stream.concat(first.stream(), others.get()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean hasBrokenLink(List<Member> machine, List<Member> other) {
+    Exclusion exclusion = machine.getFirst().exclusion();
+    return exclusion != null
+        && other.stream().map(Member::getAddress).anyMatch(exclusion.peerAddresses()::contains);
   }
 
   private Duration getDuration(NodeFault fault) {
