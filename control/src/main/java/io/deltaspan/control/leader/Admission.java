@@ -129,7 +129,8 @@ final class Admission {
 
   /**
    * Refuses to drain a node that is up if the voters would then need machines that have been down
-   * for the replacement delay. The catalog checks the rest, but does not know which nodes are down.
+   * for the replacement delay, or since this leader's election. The catalog checks the rest, but
+   * does not know which nodes are down.
    */
   static void checkDrain(int nodeId, ClusterSettings settings, Collection<Member> members) {
     List<Member> others =
@@ -137,7 +138,10 @@ final class Admission {
             .filter(member -> member.getId() != nodeId && member.entry().isActive())
             .toList();
     int machineCount =
-        Member.countMachines(others.stream().filter(member -> !member.overdue()).toList());
+        Member.countMachines(
+            others.stream()
+                .filter(member -> member.live() || (member.wasLive() && !member.overdue()))
+                .toList());
     if (members.stream().anyMatch(member -> member.getId() == nodeId && member.isUp())
         && machineCount < Math.min(settings.countVoters(), Member.countMachines(others))) {
       throw new DeltaspanException(

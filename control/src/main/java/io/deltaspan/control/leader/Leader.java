@@ -188,6 +188,7 @@ final class Leader implements AutoCloseable {
 
   JsonNode commitCommand(Command command) {
     if (command instanceof Command.RunOnce(_, Command.StartDrain drain)) {
+      awaitReady();
       Admission.checkDrain(drain.nodeId(), catalog.getSettings(), membership.getMembers().values());
     }
     return context.commitCommand(command);

@@ -36,6 +36,11 @@ record Member(
     return entry.getAddress();
   }
 
+  /** Returns whether this process has answered the current leader. */
+  boolean wasLive() {
+    return liveSinceNanos != 0;
+  }
+
   Member markDown() {
     return new Member(entry, false, overdue, exclusion, liveSinceNanos, freeBytes, lossCount);
   }

@@ -38,4 +38,13 @@ class AdmissionTest {
     members.addAll(TestMembers.createUp(7));
     assertThatCode(() -> Admission.checkDrain(1, SETTINGS, members)).doesNotThrowAnyException();
   }
+
+  /** A new leader does not know how long the node has been down. */
+  @Test
+  void refusesADrainThatNeedsANodeThatThisLeaderHasNeverSeen() {
+    List<Member> members = TestMembers.createUp(1, 2, 3, 4, 5);
+    members.add(TestMembers.createDown(6, false));
+    assertThatThrownBy(() -> Admission.checkDrain(1, SETTINGS, members))
+        .hasMessageContaining("would leave 4 machines that are up");
+  }
 }
