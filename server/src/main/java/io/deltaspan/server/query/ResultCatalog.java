@@ -77,7 +77,7 @@ public final class ResultCatalog {
   }
 
   /** Names a result in a call, with the node that has checked it and can describe it. */
-  record Reference(String jobId, String address) {}
+  record Reference(String jobId, long finishedAtMillis, String address) {}
 
   private record Description(
       JobRecord job, SnapshotRecord snapshot, CatalogLocator.Placements placements) {}
@@ -149,11 +149,42 @@ public final class ResultCatalog {
 
   /** Like {@link #openResult}, but runs {@code reader} while the leader answers. */
   <T> T readResult(String jobId, Function<Result, T> reader) {
-    return checker.runChecked(jobId, () -> reader.apply(loadResult(jobId)));
+    Result cached = results.getIfPresent(jobId);
+    Supplier<T> read = () -> checker.runChecked(jobId, () -> reader.apply(loadResult(jobId)));
+    try {
+      T value = read.get();
+      if (cached == null || isCached(cached)) {
+        return value;
+      }
+    } catch (DeltaspanException failure) {
+      if (cached == null || isCached(cached)) {
+        throw failure;
+      }
+    }
+    return read.get();
+  }
+
+  private boolean isCached(Result result) {
+    Result current = results.getIfPresent(result.job().jobId());
+    return current != null && getFinishTime(current) == getFinishTime(result);
+  }
+
+  /** A rebuilt catalog may have lost a job's completion, and the job then has a second result. */
+  private void dropOtherResult(String jobId, long finishedAtMillis) {
+    Result cached = results.getIfPresent(jobId);
+    if (cached != null && getFinishTime(cached) != finishedAtMillis) {
+      results.invalidate(jobId);
+      descriptions.invalidate(jobId);
+    }
+  }
+
+  private static long getFinishTime(Result result) {
+    return result.job().status().finishedAtMillis();
   }
 
   private void checkJob(String jobId) {
     JobStatus job = control.getJobStatus(jobId);
+    dropOtherResult(jobId, job.finishedAtMillis());
     JobKind kind = job.kind();
     if (kind != JobKind.SSSP && kind != JobKind.MST) {
       throw new DeltaspanException(
@@ -172,13 +203,14 @@ public final class ResultCatalog {
   }
 
   Reference createReference(Result result) {
-    return new Reference(result.job().jobId(), endpoint.getAddress());
+    return new Reference(result.job().jobId(), getFinishTime(result), endpoint.getAddress());
   }
 
   Result loadResult(Reference reference) {
     if (reference.address().equals(endpoint.getAddress())) {
       return loadResult(reference.jobId());
     }
+    dropOtherResult(reference.jobId(), reference.finishedAtMillis());
     return loads.getOrLoad(
         results.asMap(),
         reference.jobId(),
