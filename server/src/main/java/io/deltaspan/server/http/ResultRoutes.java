@@ -74,7 +74,7 @@ public record ResultRoutes(
             .serveJson(
                 ExportRequest.class,
                 BodyLimit.TARGETS,
-                (request, export) -> planner.planExport(request.getPathParameter(), export)),
+                (request, export) -> planner.planDownload(request.getPathParameter(), export)),
         declare(
                 READER,
                 "POST /v1/jobs/{job_id}/export-piece",
@@ -151,8 +151,9 @@ public record ResultRoutes(
         getContentType(export), output -> planner.pieces().writeExport(jobId, plan, output));
   }
 
-  private Route.Content exportPiece(ApiRequest request, ExportPiece piece) {
+  private Route.Content exportPiece(ApiRequest request, ExportPiece planned) {
     String jobId = request.getPathParameter();
+    ExportPiece piece = planner.decodePiece(jobId, planned);
     request.holdReservation(planner.pieces().reservePiece(jobId, piece));
     return new Route.Content(
         getContentType(piece.export()), planner.pieces().fetchPiece(jobId, piece));

@@ -37,6 +37,16 @@ public record ExportPlanner(
     return planExport(results.openResult(jobId), request);
   }
 
+  /** Returns a plan whose pieces a client passes to {@link #decodePiece}. */
+  public ExportPlan planDownload(String jobId, ExportRequest request) {
+    ResultCatalog.Result result = results.openResult(jobId);
+    return PlanCells.forJob(result.job()).encodePlan(planExport(result, request));
+  }
+
+  public ExportPiece decodePiece(String jobId, ExportPiece piece) {
+    return PlanCells.forJob(results.loadResult(jobId).job()).decodePiece(piece);
+  }
+
   ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
     ExportSelection selection = ExportSelection.parse(result, request);
     ExportRequest export = request.withoutTargets();
