@@ -3,8 +3,10 @@ package io.deltaspan.tables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The attributes that change when a file is written or replaced. A copy can keep the size and the
@@ -27,6 +29,11 @@ public record FileVersion(Map<String, Object> attributes) {
 
   public long getSizeBytes() {
     return (Long) Objects.requireNonNull(attributes.get("size"));
+  }
+
+  public long getModifiedNanos() {
+    return ((FileTime) Objects.requireNonNull(attributes.get("lastModifiedTime")))
+        .to(TimeUnit.NANOSECONDS);
   }
 
   /** Throws unless {@code path} has this version. To vouch for a read, call it after that read. */

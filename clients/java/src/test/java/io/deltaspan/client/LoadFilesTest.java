@@ -142,6 +142,19 @@ class LoadFilesTest {
   }
 
   @Test
+  void refusesDirectoryThatGainsAPartDuringTheUpload() throws IOException {
+    Files.writeString(directory.resolve("a"), "1,2,3\n");
+    Path hidden = Files.writeString(directory.resolve(".b"), "2,3,4\n");
+    ProgressListener addPart = (_, _) -> hidden.toFile().renameTo(directory.resolve("b").toFile());
+    assertThatThrownBy(
+            () ->
+                StubNode.createClient(nodes.getFirst().getAddress())
+                    .loadFiles(List.of(directory), new LoadOptions("graph", true), addPart))
+        .hasMessageContaining("list of files changed during the load");
+    assertThat(submissions).isEmpty();
+  }
+
+  @Test
   void uploadsAgainAfterInputIsLost() throws IOException {
     lostLoadCount = 12;
     LoadRequest.InputFile file =

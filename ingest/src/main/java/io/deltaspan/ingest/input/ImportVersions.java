@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -24,6 +25,10 @@ public final class ImportVersions {
     if (!versionsByName.computeIfAbsent(name, _ -> version).equals(version)) {
       throw new IOException(FileVersion.CHANGE_MESSAGE);
     }
+  }
+
+  long getModifiedNanos(String name) {
+    return Objects.requireNonNull(versionsByName.get(name)).getModifiedNanos();
   }
 
   /** Like {@link #requireSameVersion}, for the listing of a directory. */

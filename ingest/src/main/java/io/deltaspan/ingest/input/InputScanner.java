@@ -26,6 +26,7 @@ public final class InputScanner {
   public static LoadFingerprint computeFingerprint(
       Exchange exchange, LoadRequest request, InputReader.NodeContext context) {
     List<SourceFile> files = InputReader.listFiles(exchange, request, context);
+    new ImportCopyValidator(exchange, context).requireEqualCopies(files);
     Map<Integer, List<Integer>> ranksByNode =
         IntStream.range(0, exchange.getWorkerCount())
             .boxed()

@@ -3,8 +3,10 @@ package io.deltaspan.ingest.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
+import io.deltaspan.testing.LocalWorkers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,8 +14,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -74,6 +78,42 @@ class ChangedImportTest extends LoadFixture {
         .startsWith("INVALID_INPUT cannot import current")
         .endsWith("changed during the load");
     assertThat(load(request).error()).isEmpty();
+  }
+
+  @Test
+  void refusesCopiesThatDifferBetweenNodes() throws IOException {
+    Path copy = importDirectory.resolve("2/p0");
+    Files.setLastModifiedTime(copy, FileTime.fromMillis(2_000_000));
+    assertThat(digestCopies())
+        .containsOnly("cannot import p0: its content differs between the nodes 1 and 2");
+    Files.write(copy, Files.readAllBytes(importDirectory.resolve("1/p0")));
+    assertThat(digestCopies()).containsOnly("");
+  }
+
+  /** Returns the error of each worker, whose node imports from the directory named by its id. */
+  private List<String> digestCopies() {
+    int[] nodeIdOfRank = {1, 1, 2};
+    UploadStore store = stores.get(7);
+    return LocalWorkers.run(
+        nodeIdOfRank.length,
+        1,
+        exchange -> {
+          Path imports = importDirectory.resolve("" + nodeIdOfRank[exchange.getRank()]);
+          try {
+            var _ =
+                InputScanner.computeFingerprint(
+                    exchange,
+                    createRequest(new LoadRequest.InputFile("p0", null)),
+                    new InputReader.NodeContext(
+                        store,
+                        store::readFully,
+                        new ImportDirectories(List.of(imports)),
+                        nodeIdOfRank));
+            return "";
+          } catch (DeltaspanException failure) {
+            return failure.getMessage();
+          }
+        });
   }
 
   private void changeParts(String change) {

@@ -1,0 +1,78 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.runtime.DeferredFailures;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.ContentDigest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Refuses an imported file whose copies differ between nodes, as while it is being distributed.
+ * Copies of equal size and modification time count as equal, so shared storage is not read again.
+ */
+record ImportCopyValidator(Exchange exchange, InputReader.NodeContext context) {
+
+  /** A collective call, after {@link InputReader#listFiles} has recorded the versions. */
+  void requireEqualCopies(List<SourceFile> files) {
+    List<SourceFile> imports = files.stream().filter(file -> file.uploads() == null).toList();
+    if (imports.isEmpty()) {
+      return;
+    }
+    long[] times =
+        imports.stream()
+            .mapToLong(file -> context.importVersions().getModifiedNanos(file.name()))
+            .toArray();
+    long[] earliest = exchange.allReduce(times.clone(), Exchange.Reducer.MIN);
+    long[] latest = exchange.allReduce(times, Exchange.Reducer.MAX);
+    List<SourceFile> copies =
+        IntStream.range(0, imports.size())
+            .filter(index -> earliest[index] != latest[index])
+            .mapToObj(imports::get)
+            .toList();
+    if (!copies.isEmpty()) {
+      compareDigests(copies);
+    }
+  }
+
+  /** The workers of each node share the blocks of its copies. */
+  private void compareDigests(List<SourceFile> files) {
+    int[] nodeIdOfRank = context.nodeIdOfRank();
+    int nodeId = nodeIdOfRank[exchange.getRank()];
+    int[] nodeIds = Arrays.stream(nodeIdOfRank).distinct().sorted().toArray();
+    int[] localRanks =
+        IntStream.range(0, nodeIdOfRank.length)
+            .filter(rank -> nodeIdOfRank[rank] == nodeId)
+            .toArray();
+    long[] ownDigests = new long[files.size() * nodeIds.length];
+    DeferredFailures failures = new DeferredFailures(exchange);
+    failures.runAction(
+        0,
+        () -> {
+          for (int index = 0; index < files.size(); index++) {
+            var file = files.get(index).openContent(context);
+            for (long block = 0; block < ContentDigest.countBlocks(file); block++) {
+              if (localRanks[(int) ((index + block) % localRanks.length)] == exchange.getRank()) {
+                exchange.checkAborted();
+                ownDigests[index * nodeIds.length + Arrays.binarySearch(nodeIds, nodeId)] +=
+                    ContentDigest.digestBlock(file, 0, block)[0];
+              }
+            }
+          }
+        });
+    failures.throwFirstFailure();
+    long[] digests = exchange.allReduce(ownDigests, Exchange.Reducer.SUM);
+    for (int index = 0; index < digests.length; index++) {
+      int nodeIndex = index % nodeIds.length;
+      if (digests[index] != digests[index - nodeIndex]) {
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT,
+            "cannot import %s: its content differs between the nodes %d and %d"
+                .formatted(
+                    files.get(index / nodeIds.length).name(), nodeIds[0], nodeIds[nodeIndex]));
+      }
+    }
+  }
+}
