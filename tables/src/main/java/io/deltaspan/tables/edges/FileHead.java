@@ -2,6 +2,7 @@ package io.deltaspan.tables.edges;
 
 import io.deltaspan.common.DeltaspanException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,11 +44,16 @@ final class FileHead {
 
   /** Returns the records from a line on, without comments. Each has the index of its first line. */
   Stream<HeadLine> streamRecords(int firstLineIndex, Separator separator) {
+    return streamRecords(firstLineIndex, separator, Lines::isComment);
+  }
+
+  Stream<HeadLine> streamRecords(
+      int firstLineIndex, Separator separator, Predicate<String> isComment) {
     int[] endOffset = {0};
     return lines.subList(firstLineIndex, lines.size()).stream()
         .mapMulti(
             (line, output) -> {
-              if (line.startOffset() < endOffset[0] || Lines.isComment(line.text())) {
+              if (line.startOffset() < endOffset[0] || isComment.test(line.text())) {
                 return;
               }
               int start = line.startOffset();

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * and no number, so only the snapshot's id type tells a title from an id.
  */
 record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier hasTextIds) {
-  /** The form of airport, state and country codes, some of which are also column names. */
-  private static final Pattern SHORT_CODE = Pattern.compile("[A-Z]{2,3}");
+  /** The normalized headers of one column that are not also plausible as a text id. */
+  private static final Pattern CERTAIN_HEADER =
+      Pattern.compile("vertex|node|depot|customer|source|target|.*ids?");
 
   /** An integer id, and after spaces a comment or another number. */
   private static final Pattern SPACED_ROW = Pattern.compile("[0-9]+ +[0-9#]");
@@ -61,12 +62,10 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
         continue;
       }
       if (isKnown && isSingle) {
-        if (idColumn == null
-            && SHORT_CODE.matcher(fields.getFirst()).matches()
-            && hasTextIds.getAsBoolean()) {
+        if (mayBeTextId(fields.getFirst()) && hasTextIds.getAsBoolean()) {
           throw head.createError(
               line,
-              "the line may be a header or a text id; start the list with the header 'vertex'");
+              "the line may be a header or a text id; start the list with the header 'vertex', above the id or instead of the header");
         }
         return Optional.of(createColumn(fields.subList(0, 1), line.index() + 1));
       }
@@ -175,6 +174,16 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
   private boolean isIdName(String name) {
     return ColumnNames.matchesName(ColumnNames.VERTEX, name)
         || ColumnNames.matchesName(ColumnNames.LIST_KEY, name)
-        || (idColumn != null && !ColumnNames.findColumns(List.of(name), idColumn).isEmpty());
+        || isNamedByOption(name);
+  }
+
+  /** ID in capitals is also the code of a country and of a state. */
+  private boolean mayBeTextId(String name) {
+    return !isNamedByOption(name)
+        && (name.matches("IDS?") || !ColumnNames.matchesName(CERTAIN_HEADER, name));
+  }
+
+  private boolean isNamedByOption(String name) {
+    return idColumn != null && !ColumnNames.findColumns(List.of(name), idColumn).isEmpty();
   }
 }

@@ -112,9 +112,15 @@ final class TextTable implements Table {
     refuseTotalRow(index);
     int columnCount = Math.max(1, header.size());
     List<String> ids = new ArrayList<>();
-    head.streamRecords(firstLineIndex, separator)
+    head.streamRecords(
+            firstLineIndex, separator, text -> Lines.isComment(text) && !mayBeRow(text, index))
         .forEach(
             line -> {
+              if (Lines.isComment(line.text())) {
+                throw head.createError(
+                    line,
+                    "the line may be a comment or a row; quote its first field, or put a space after the comment mark");
+              }
               Row row =
                   head.locateErrors(
                       line, () -> new Row(line, separator.splitVerbatim(line.text())));
@@ -158,6 +164,16 @@ final class TextTable implements Table {
             .map(id -> Long.valueOf(id.replace(".0", "")))
             .toList();
     return ids.size() > 2 && ids.stream().mapToLong(Long::longValue).sum() == 2 * ids.getLast();
+  }
+
+  /** Returns whether {@code comment} is a row if a first field such as #12 is only a label. */
+  private boolean mayBeRow(String comment, int idIndex) {
+    return idIndex > 0
+        && !Lines.stripCommentPrefix(comment).startsWith(" ")
+        && separator.splitLeniently(comment).stream()
+            .skip(idIndex)
+            .limit(1)
+            .anyMatch(NumberParser::isNumeric);
   }
 
   /** In a single column, a repeated header may be an id. */

@@ -1,0 +1,68 @@
+package io.deltaspan.tables.edges;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A line of a list that may hold an id is never skipped as a comment or a header. */
+class AmbiguousListLineTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "store,node\nMain,5\n#12,17\n",
+        "store;node;note\nMain;5;a\n%12;17.0\n",
+        "store,node\n#11 North,\n//host,17\n",
+        "store\tnode\nMain\t5\n#\t17\n",
+        "store node\nMain 5\n#12 17\n"
+      })
+  void refusesRowThatStartsLikeComment(String text) {
+    for (String idColumn : new String[] {null, "node"}) {
+      assertThatThrownBy(() -> readIds(text, idColumn, false))
+          .hasMessageContaining("line 3: the line may be a comment or a row");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "store,node\nMain,5\n\"#12\",17\n# Closed,42\n#north, east\n",
+        "node,lat\n5,1\n#42,2\n17,3\n",
+        "store,node\n\"Main\n#12,42\n\",5\nSide,17\n"
+      })
+  void skipsOnlyCertainComments(String text) throws IOException {
+    assertThat(readIds(text, null, false)).containsExactly("5", "17");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Origin", "DEST", "Destination", "src", "Sources", "Nodes", "ID"})
+  void refusesFirstTextIdThatIsAlsoColumnName(String name) throws IOException {
+    for (String idColumn : new String[] {null, "stop"}) {
+      assertThatThrownBy(() -> readIds(name + "\nA\n", idColumn, true))
+          .hasMessageContaining("line 1: the line may be a header or a text id");
+    }
+    assertThat(readIds("vertex\n" + name + "\nA\n", null, true)).containsExactly(name, "A");
+    assertThat(readIds(name + "\nA\n", name, true)).containsExactly("A");
+    assertThat(readIds(name + "\n7\n", null, false)).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Depot", "NODE", "id", "origin_id", "Customer ID"})
+  void skipsCertainHeaderAboveTextIds(String name) throws IOException {
+    assertThat(readIds(name + "\nA\n", null, true)).containsExactly("A");
+  }
+
+  private List<String> readIds(String text, String idColumn, boolean hasTextIds)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("ids"), text);
+    return IdList.readFile(file, idColumn, () -> hasTextIds).ids();
+  }
+}
