@@ -198,7 +198,8 @@ class ScriptTest {
     String script =
         """
         echo Köln,Bonn,30 >höhe.csv && ./link load höhe.csv --name rhine --directed >&2 &&
-          ./link sssp rhine --source Köln
+          ./link sssp rhine --source Köln >&2 &&
+          LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8 ./link sssp rhine --source Köln
         """;
     assertThat(runProcess(shell, script).listLines().getLast()).matches("Köln +2 +30 +30");
   }
