@@ -128,3 +128,17 @@ def test_writes_configuration_to_descriptors(cluster, tmp_path):
             subprocess.run([*command, f"/dev/{name}"], check=True, timeout=300, **{name: file})
         content = (tmp_path / name).read_text()
         assert (content[:4], "addresses" in json.loads(content[4:])) == ("kept", True)
+
+
+def test_writes_dash_to_standard_output(run_script, tmp_path):
+    process = run_script('"$@" -')
+    assert (process.stdout, list(tmp_path.iterdir())) == (CONTENT, [])
+    process = run_script('"$@" ./-')
+    assert (process.stdout, (tmp_path / "-").read_text()) == ("", CONTENT)
+
+
+@pytest.mark.parametrize("name", ["out.csv.gz", "out.XLSX", "out.json"])
+def test_refuses_misleading_name_despite_file_format(forest, tmp_path, name):
+    with pytest.raises(deltaspan.InvalidInputError, match="uncompressed CSV"):
+        forest.select_rows().export_file(tmp_path / name, file_format="csv")
+    assert not list(tmp_path.iterdir())

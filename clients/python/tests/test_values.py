@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 
 import deltaspan
+from deltaspan import values
 
 
 def compute_distances(client, snapshot, source):
@@ -52,3 +53,10 @@ def test_error_names_the_option_that_decides(client, snapshot_name, text, option
         client.load_snapshot(snapshot_name, io.BytesIO(content), directed=True)
     snapshot = client.load_snapshot(snapshot_name, io.BytesIO(content), directed=True, **options)
     assert compute_distances(client, snapshot, "a") == {"a": 0} | expected
+
+
+def test_sorts_sets_of_ids_and_keeps_other_orders():
+    letters = list("abcdefghijklmnop")
+    assert values.format_ids("sources", set(letters)) == letters
+    assert values.format_ids("sources", frozenset([16, -3, 9])) == ["-3", "9", "16"]
+    assert values.format_ids("sources", {"b": 1, "a": 2}.keys()) == ["b", "a"]

@@ -6,10 +6,12 @@ health endpoint, and the call is abandoned when a probe fails.
 """
 
 import getpass
+import math
 import os
 import re
 import ssl
 import threading
+import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, field
@@ -25,18 +27,35 @@ from deltaspan.errors import InvalidInputError
 MAX_CONNECTION_COUNT = 32
 _MAX_NODE_COUNT = 128
 _PROBE_INTERVAL_SECONDS = 1
-_SOCKET_TIMEOUT_SECONDS = 600
+_CONTROL_TIMEOUT_SECONDS = 30
+_DATA_TIMEOUT_SECONDS = 600
+_MIN_TIMEOUT_SECONDS = 0.001
+_DATA_READ_PATH = re.compile(r"/v1/jobs/[^/]+/(distance|path)\?")
 
 T = TypeVar("T")
 
 
 @dataclass(frozen=True)
 class Request:
+    """``deadline`` is the ``time.monotonic`` at which all attempts end."""
+
     method: str
     path: str
     body: bytes | None = None
     headers: Mapping[str, str] = field(default_factory=dict)
     streamed: bool = False
+    deadline: float = math.inf
+
+    @property
+    def changes_catalog(self) -> bool:
+        return self.method == "DELETE" or "Idempotency-Key" in self.headers
+
+    @property
+    def socket_timeout(self) -> float:
+        """The longest silence of a live node, which is long only if it may read graph data."""
+        is_control = self.changes_catalog or not (self.body or _DATA_READ_PATH.match(self.path))
+        timeout = _CONTROL_TIMEOUT_SECONDS if is_control else _DATA_TIMEOUT_SECONDS
+        return max(_MIN_TIMEOUT_SECONDS, min(timeout, self.deadline - time.monotonic()))
 
 
 class NodeConnector:
@@ -71,7 +90,7 @@ class NodeConnector:
     ) -> urllib3.BaseHTTPResponse:
         """Return the response of any status. A network failure raises ``HTTPError``."""
         return self.run_with_probes(
-            address, lambda: self._send(address, request, _SOCKET_TIMEOUT_SECONDS), probe_timeout
+            address, lambda: self._send(address, request, request.socket_timeout), probe_timeout
         )
 
     def run_with_probes(self, address: str, function: Callable[[], T], probe_timeout: float) -> T:

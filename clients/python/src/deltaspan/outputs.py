@@ -19,25 +19,29 @@ FileFormat: TypeAlias = Literal["csv", "parquet"]
 
 _FORMAT_BY_SUFFIX: dict[str, FileFormat] = {".csv": "csv", ".parquet": "parquet", ".pq": "parquet"}
 _EXTENSION = re.compile(r"\.\d*[a-z][a-z\d]*")
+_UNSUPPORTED_NAME = re.compile(r"(?i).*\.(gz|zst|xz|bz2|zip|xlsx?|json)")
 _DESCRIPTOR_PATH = re.compile(r"/(?:dev|proc/(\d+)(?:/task/\d+)?)/fd/(\d+)")
 _MAX_LINK_COUNT = 40
+_STANDARD_OUTPUT = Path("/dev/fd/1")
 
 
-def infer_format(path: Path) -> FileFormat:
-    """A name without an extension, such as ``/dev/stdout`` or ``run-1.5``, gets CSV."""
+def select_format(path: Path, file_format: FileFormat | None) -> FileFormat:
+    """A name without an extension, such as ``/dev/stdout`` or ``run-1.5``, gets CSV by default."""
+    message = f"path is {path}, but only Parquet and uncompressed CSV can be written"
+    if _UNSUPPORTED_NAME.fullmatch(path.name):
+        raise InvalidInputError(f"{message}; end the name in .csv or .parquet")
+    if file_format:
+        return file_format
     suffix = path.suffix.lower()
     if suffix not in _FORMAT_BY_SUFFIX and _EXTENSION.fullmatch(suffix):
-        raise InvalidInputError(
-            f"path is {path}, but only Parquet and uncompressed CSV can be written;"
-            " end the name in .csv or .parquet, or pass file_format"
-        )
+        raise InvalidInputError(f"{message}; end the name in .csv or .parquet, or pass file_format")
     return _FORMAT_BY_SUFFIX.get(suffix, "csv")
 
 
 @contextmanager
 def open_output(path: Path) -> Iterator[IO[bytes]]:
     """Replace a regular file atomically. Append to an open descriptor, a device or a pipe."""
-    target = _resolve_links(path)
+    target = _STANDARD_OUTPUT if path == Path("-") else _resolve_links(path)
     descriptor = _DESCRIPTOR_PATH.fullmatch(str(target))
     if descriptor and descriptor[1] in (None, str(os.getpid())):
         for stream in filter(None, (sys.stdout, sys.stderr)):

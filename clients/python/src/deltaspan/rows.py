@@ -13,7 +13,7 @@ from deltaspan.connector import MAX_CONNECTION_COUNT
 from deltaspan.errors import InvalidInputError
 from deltaspan.exports import CellPieces, ExportPlan, ServerExport
 from deltaspan.messages import translate_options
-from deltaspan.outputs import FileFormat, infer_format, open_output
+from deltaspan.outputs import FileFormat, open_output, select_format
 from deltaspan.parallel import map_in_order
 from deltaspan.parts import parse_path
 from deltaspan.session import POLL_MILLIS, Session
@@ -72,12 +72,13 @@ class Rows:
     ) -> Path:
         """Write the same bytes as ``deltaspan export``. ``path`` appears only when it is whole.
 
-        An existing file keeps its permissions. ``file_format`` is required if ``path`` has an
-        extension other than ``.csv``, ``.parquet`` and ``.pq``.
+        ``"-"`` is standard output. An existing file keeps its permissions. ``file_format`` is
+        required if ``path`` has an extension other than ``.csv``, ``.parquet`` and ``.pq``.
         ``verbatim_ids`` leaves text ids in CSV unescaped even if they look like formulas.
         """
-        path = parse_path(path)
-        file_format = file_format or infer_format(path)
+        # Path would turn "./-", the name of a file, into "-".
+        path = Path.cwd() / "-" if path == "./-" else parse_path(path)
+        file_format = select_format(path, file_format)
         export = self._create_export(file_format, verbatim_ids)
         with open_output(path) as file:
             if file_format == "csv":

@@ -9,15 +9,17 @@ import time
 import uuid
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any, NoReturn
+from typing import Any
 
-from tqdm.auto import tqdm
-
+from deltaspan.connector import Request
 from deltaspan.errors import WaitTimeoutError, create_error
 from deltaspan.models import ErrorResponse, Job, Snapshot
-from deltaspan.transport import Transport, create_post, format_path, logger
+from deltaspan.progress import ProgressBar
+from deltaspan.transport import DeadlineExceededError, Transport, create_post, format_path, logger
 
 POLL_MILLIS = 900
+# How long the last poll of a wait may take, so that timeout=0 still returns a finished job.
+_POLL_GRACE_SECONDS = 5
 _BAR_DELAY_SECONDS = 0.5
 _JOB_BAR_FORMAT = "{l_bar}{bar}| [{elapsed}{postfix}]"
 _REINDEX_COMMAND = re.compile(r"run 'deltaspan snapshot reindex (\S+)'")
@@ -30,12 +32,12 @@ class Session:
     show_progress: bool | None
     _noted_job_ids: set[str] = field(default_factory=set)
 
-    def create_bar(self, description: str, total: float | None, **options: Any) -> tqdm[NoReturn]:
+    def create_bar(self, description: str, total: float | None, **options: Any) -> ProgressBar:
         """Return a progress bar. By default it is visible on a terminal and in a notebook."""
         is_visible = self.show_progress
         if is_visible is None:
             is_visible = "ipykernel" in sys.modules or bool(sys.stderr and sys.stderr.isatty())
-        return tqdm(
+        return ProgressBar(
             desc=description,
             total=total,
             disable=not is_visible,
@@ -55,18 +57,25 @@ class Session:
         path = format_path("snapshots", name, snapshot_id=snapshot_id)
         return Snapshot.model_validate_json(self.transport.fetch_path(path))
 
-    def fetch_job(self, job_id: str, wait_millis: int = 0) -> Job:
+    def fetch_job(self, job_id: str, wait_millis: int = 0, deadline: float = math.inf) -> Job:
         path = f"{format_path('jobs', job_id)}?wait_millis={wait_millis}"
-        return Job.model_validate_json(self.transport.fetch_path(path))
+        request = Request("GET", path, deadline=deadline)
+        return Job.model_validate_json(self.transport.send_request(request))
 
     def wait_until_finished(self, job_id: str, timeout: float | None = None) -> Job:
         """Return the job once it is complete, failed or cancelled."""
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         logged_restart = None
+        job = None
         with self.create_bar(job_id, 1, bar_format=_JOB_BAR_FORMAT) as bar:
             while True:
                 remaining_millis = max(0, 1000 * (deadline - time.monotonic()))
-                job = self.fetch_job(job_id, int(min(POLL_MILLIS, remaining_millis)))
+                wait_millis = int(min(POLL_MILLIS, remaining_millis))
+                try:
+                    job = self.fetch_job(job_id, wait_millis, deadline + _POLL_GRACE_SECONDS)
+                except DeadlineExceededError as cause:
+                    message = f"the state of {job_id} is unknown after {timeout} s: {cause}"
+                    raise _create_timeout_error(message, job) from None
                 _update_job_bar(bar, self._log_notes(job))
                 if job.is_finished:
                     return job
@@ -74,9 +83,7 @@ class Session:
                     logged_restart = job.progress.restart
                     logger.warning("%s: %s", job_id, logged_restart)
                 if time.monotonic() >= deadline:
-                    error = WaitTimeoutError(f"{job_id} is {job.state} after {timeout} s")
-                    error.job = job
-                    raise error
+                    raise _create_timeout_error(f"{job_id} is {job.state} after {timeout} s", job)
 
     def wait_until_complete(self, job_id: str, timeout: float | None = None) -> Job:
         """Return the complete job, or raise the error with which it ended."""
@@ -94,13 +101,19 @@ class Session:
         return job
 
 
-def _update_job_bar(bar: tqdm[NoReturn], job: Job) -> None:
+def _create_timeout_error(message: str, job: Job | None) -> WaitTimeoutError:
+    error = WaitTimeoutError(message)
+    error.job = job
+    return error
+
+
+def _update_job_bar(bar: ProgressBar, job: Job) -> None:
     status: str = job.state
     fraction = 1.0 if job.state == "complete" else bar.n
     if job.progress and not job.is_finished:
         status, fraction = job.progress.phase, job.progress.fraction
         if job.progress.remaining_seconds is not None:
-            status += f", {tqdm.format_interval(job.progress.remaining_seconds)} left"
+            status += f", {bar.format_interval(job.progress.remaining_seconds)} left"
     bar.set_description(f"{job.kind} {job.job_id}", refresh=False)
     bar.set_postfix_str(status, refresh=False)
     bar.update(fraction - bar.n)

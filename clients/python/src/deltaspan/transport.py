@@ -32,6 +32,10 @@ _BLOCK_SIZE_BYTES = 4 << 20
 _TLS_ALERT_PREFIX = "\x15\x03"
 
 
+class DeadlineExceededError(Exception):
+    """No node answered a request before its ``deadline``."""
+
+
 def format_path(*segments: str, **query: object) -> str:
     """Return the path with those parameters of ``query`` that are not None."""
     path = "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
@@ -122,6 +126,8 @@ class Transport:
         headers = {**request.headers, "Deltaspan-Request-Id": attempts.request_id}
         request = replace(request, headers=headers)
         while True:
+            if time.monotonic() >= request.deadline:
+                raise DeadlineExceededError(attempts.node_error or "no node answered in time")
             address = self._select_address(attempts, preferred, rotation)
             try:
                 response = self._connector.send_attempt(address, request, attempts.probe_timeout)
@@ -193,6 +199,11 @@ class Transport:
                 logger.warning("%s; retrying for up to %g s", message, self._busy_timeout)
         remaining_seconds = attempts.first_busy_time + self._busy_timeout - now
         if remaining_seconds <= 0:
+            if request.changes_catalog and attempts.may_have_executed:
+                raise UnavailableError(
+                    "an earlier attempt got no answer and may still take effect; the last one was"
+                    f" refused: {message}"
+                )
             raise BusyError(message)
         attempts.first_failure_time = None
         delay_seconds = float(response.headers.get("Retry-After", 1)) * random.uniform(1, 1.5)

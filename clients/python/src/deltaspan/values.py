@@ -39,13 +39,22 @@ def format_id(parameter: str, vertex_id: object) -> str:
 
 
 def format_ids(parameter: str, vertex_ids: VertexIds) -> list[str]:
-    """Accepts one id or any iterable of ids, such as a pandas Series or an Arrow array."""
+    """Accepts one id or any iterable of ids, such as a pandas Series or an Arrow array.
+
+    A set is sorted: its order differs between processes, and is part of an idempotent request.
+    """
     if hasattr(vertex_ids, "columns"):
         raise InvalidInputError(f"{parameter} must be one column of vertex ids, not a table")
     if isinstance(vertex_ids, str | bytes) or not isinstance(vertex_ids, Iterable):
         return [format_id(parameter, vertex_ids)]
+    if isinstance(vertex_ids, set | frozenset):
+        vertex_ids = sorted(vertex_ids, key=_get_sort_key)
     values = vertex_ids.to_pylist() if hasattr(vertex_ids, "to_pylist") else vertex_ids
     return [format_id(parameter, value) for value in values]
+
+
+def _get_sort_key(vertex_id: object) -> tuple[int, str]:
+    return (int(vertex_id), "") if isinstance(vertex_id, Integral) else (0, str(vertex_id))
 
 
 def format_weight(weight: Weight | str | None) -> str | None:

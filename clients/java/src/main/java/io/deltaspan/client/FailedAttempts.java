@@ -19,6 +19,7 @@ final class FailedAttempts {
   private @Nullable String nodeError;
   private String networkError = "";
   private boolean isReported;
+  private boolean mayHaveExecuted;
   private int busyCount;
   private long firstBusyNanos;
 
@@ -36,6 +37,7 @@ final class FailedAttempts {
 
   void recordNodeError(DeltaspanException failure) {
     nodeError = failure.getMessage();
+    mayHaveExecuted = true;
   }
 
   void recordNetworkError(String address, IOException failure) {
@@ -46,6 +48,7 @@ final class FailedAttempts {
             || failure.getCause() instanceof CertificateException;
     if (!wasRejected) {
       listeningAddresses.add(address);
+      mayHaveExecuted = true;
     }
   }
 
@@ -72,6 +75,16 @@ final class FailedAttempts {
     boolean isFirst = !isReported;
     isReported = true;
     return isFirst;
+  }
+
+  /** {@code BUSY} says that nothing was accepted, but does not stop a delayed earlier attempt. */
+  DeltaspanException describeBusyChange(DeltaspanException refusal) {
+    return mayHaveExecuted
+        ? new DeltaspanException(
+            ErrorCode.UNAVAILABLE,
+            "an earlier attempt got no answer and may still take effect; the last one was refused: "
+                + refusal.getMessage())
+        : refusal;
   }
 
   DeltaspanException describeOutage() {

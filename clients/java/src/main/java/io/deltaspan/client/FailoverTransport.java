@@ -87,6 +87,9 @@ final class FailoverTransport {
             waitWhileBusy(failure, attempts.getBusyCount());
             continue rounds;
           }
+          if (failure.getCode() == ErrorCode.BUSY && call.changesCatalog()) {
+            throw attempts.describeBusyChange(failure);
+          }
           if (failure.getCode() != ErrorCode.UNAVAILABLE) {
             throw failure;
           }

@@ -36,6 +36,10 @@ record HttpCall<T>(
         : readTimeout;
   }
 
+  boolean changesCatalog() {
+    return idempotencyKey != null || method.equals("DELETE");
+  }
+
   /** A request body; a {@code streamed} one is not buffered before it is sent. */
   record Body(String contentType, long sizeBytes, boolean streamed, BodyWriter content) {
     static Body encodeJson(Object value) {

@@ -25,6 +25,7 @@ final class PieceHedger {
   private static final Duration MIN_DELAY = Duration.ofSeconds(1);
   private static final int MEDIAN_FACTOR = 4;
   private static final int SAMPLE_COUNT = 15;
+  private static final int MAX_SMALL_PIECE_COUNT = 4;
   private static final long POLL_MILLIS = 100;
 
   private final Executor executor;
@@ -80,12 +81,15 @@ final class PieceHedger {
     }
   }
 
-  /** Until half of the pieces have arrived, all may be slow, and duplicates would only add load. */
+  /**
+   * Until half of many pieces have arrived, all may be slow, and duplicates would only add load.
+   */
   private synchronized boolean isLate(long startNanos) {
-    if (2 * endedCount < startedCount) {
+    if (2 * endedCount < startedCount && startedCount - endedCount > MAX_SMALL_PIECE_COUNT) {
       return false;
     }
-    long medianNanos = recentNanos.stream().sorted().toList().get(recentNanos.size() / 2);
+    long medianNanos =
+        recentNanos.stream().sorted().skip(recentNanos.size() / 2).findFirst().orElse(0L);
     return System.nanoTime() - startNanos
         > Math.max(MIN_DELAY.toNanos(), MEDIAN_FACTOR * medianNanos);
   }

@@ -72,6 +72,23 @@ class FailoverTest {
   }
 
   @Test
+  void reportsUnknownOutcomeIfBusyFollowsUnansweredSubmission() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    try (StubNode node =
+        new StubNode(
+            exchange ->
+                StubNode.sendError(
+                    exchange,
+                    requestCount.getAndIncrement() == 0
+                        ? ErrorCode.UNAVAILABLE
+                        : ErrorCode.BUSY))) {
+      assertFailure(
+          ErrorCode.UNAVAILABLE,
+          () -> StubNode.createClient(node.getAddress()).submitMst(new MstRequest("graph")));
+    }
+  }
+
+  @Test
   void doesNotRetryBusySubmission() throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
     try (StubNode node =

@@ -29,4 +29,10 @@ class PieceHedgerTest {
     assertThat(hedger.fetchPiece(List.of("slow", "c"), this::fetchPiece)).isEqualTo("c");
     assertThat(calledAddresses).containsExactly("a", "slow", "b", "c");
   }
+
+  @Test
+  void overtakesSlowNodeWithTheOnlyPiece() throws InterruptedException {
+    PieceHedger hedger = new PieceHedger(Thread::startVirtualThread);
+    assertThat(hedger.fetchPiece(List.of("slow", "b"), this::fetchPiece)).isEqualTo("b");
+  }
 }

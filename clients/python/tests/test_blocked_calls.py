@@ -1,0 +1,88 @@
+"""A stalled connection or a lock of another thread does not block a call for good."""
+
+import multiprocessing
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+from http.server import ThreadingHTTPServer
+
+import pytest
+from test_transport import JOB, ScriptedHandler, create_client, format_error, format_response
+from tqdm.auto import tqdm
+
+import deltaspan
+from deltaspan import connector, session
+
+
+class StallingHandler(ScriptedHandler):
+    """Sends nothing for a response that is None, while health probes succeed."""
+
+    def do_GET(self):  # noqa: N802
+        if self.path != "/v1/health" and self.server.responses[0] is None:
+            self.server.responses.pop(0)
+            self.server.closing.wait()
+        else:
+            super().do_GET()
+
+
+@pytest.fixture
+def server():
+    with ThreadingHTTPServer(("127.0.0.1", 0), StallingHandler) as server:
+        server.idempotency_keys = []
+        server.request_ids = []
+        server.closing = threading.Event()
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.closing.set()
+        server.shutdown()
+
+
+def call_with_timeout(function):
+    executor = ThreadPoolExecutor(1)
+    future = executor.submit(function)
+    executor.shutdown(wait=False)
+    assert wait([future], timeout=25).done
+    return future.result()
+
+
+def test_wait_ends_at_its_timeout_during_stalled_poll(server, monkeypatch):
+    monkeypatch.setattr(session, "_POLL_GRACE_SECONDS", 0.5, raising=False)
+    client = create_client(server, None, format_response(200, JOB))
+    with pytest.raises(deltaspan.WaitTimeoutError, match="j1 is unknown"):
+        call_with_timeout(lambda: client.wait_for_job("j1", timeout=0.5))
+
+
+def test_repeats_stalled_control_request(server, monkeypatch):
+    monkeypatch.setattr(connector, "_CONTROL_TIMEOUT_SECONDS", 1, raising=False)
+    client = create_client(server, None, format_response(200, JOB))
+    assert call_with_timeout(lambda: client.submit_mst("roads")).job_id == "j1"
+
+
+def test_reports_unknown_outcome_if_busy_follows_unanswered_submission(server):
+    client = create_client(server, b"", format_error(429, "BUSY"), busy_timeout=0)
+    with pytest.raises(deltaspan.UnavailableError, match="may still take effect"):
+        client.submit_mst("roads")
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+@pytest.mark.parametrize("show_progress", [False, True])
+def test_forks_while_another_thread_holds_the_lock_of_bars(server, show_progress):
+    client = create_client(server, format_response(200, JOB), show_progress=show_progress)
+    with client._session.create_bar("job", 1) as bar:
+        locks = [bar.get_lock(), tqdm.get_lock()]
+    locked, forked = threading.Event(), threading.Event()
+
+    def hold_locks():
+        with locks[0], locks[1]:
+            locked.set()
+            forked.wait()
+
+    threading.Thread(target=hold_locks, daemon=True).start()
+    locked.wait()
+    child = multiprocessing.get_context("fork").Process(target=client.wait_for_job, args=["j1"])
+    child.start()
+    child.join(25)
+    exit_code = child.exitcode
+    child.kill()
+    child.join()
+    forked.set()
+    assert exit_code == 0
