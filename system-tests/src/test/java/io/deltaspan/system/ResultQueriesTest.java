@@ -369,6 +369,7 @@ class ResultQueriesTest {
         "export-piece  | {'export': {}, 'index': 9999}",
         "export-piece  | {'export': {}, 'vertex_indexes': [-1]}",
         "export-piece  | {'export': {}, 'batch': []}",
+        "export-piece  | {'export': {}, 'batch': [null]}",
         "export-piece  | {'export': {}, 'batch': [{'cell': 0}]}",
         "export-piece  | {'export': {}, 'batch': [{'cell': 9999, 'vertex_indexes': [0]}]}",
         "server-export | {'name': 'no-size', 'max_size_bytes': 0}",

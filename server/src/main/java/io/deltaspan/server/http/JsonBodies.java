@@ -1,5 +1,7 @@
 package io.deltaspan.server.http;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -12,6 +14,7 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -42,6 +45,7 @@ final class JsonBodies {
   private static final ObjectReader READER =
       Json.MAPPER
           .copy()
+          .setDefaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
           .registerModule(new SimpleModule().setDeserializerModifier(new StringListPacker()))
           .reader()
           .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -109,6 +113,9 @@ final class JsonBodies {
                   .map(String::valueOf)
                   .sorted()
                   .collect(Collectors.joining(", ")));
+    }
+    if (failure instanceof InvalidNullException element) {
+      return "field '%s' must not be null".formatted(formatPath(element));
     }
     if (failure instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
       return "field '%s' must be %s"
