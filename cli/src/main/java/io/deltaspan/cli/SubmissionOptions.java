@@ -33,7 +33,8 @@ final class SubmissionOptions {
       return client.submitJob(kind, request, UUID.randomUUID().toString());
     }
     List<Object> keyParts = new ArrayList<>(List.of(idempotencyKey, kind, request));
-    // A new job is returned as queued, so only the failures of earlier commands are replaced.
+    // A new job is returned as queued, also to a retry, so only earlier commands' jobs are
+    // replaced.
     while (true) {
       try {
         Job job =

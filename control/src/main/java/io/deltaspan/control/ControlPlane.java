@@ -38,6 +38,9 @@ public interface ControlPlane {
    */
   void refuseRequest(String requestId, DeltaspanException refusal);
 
+  /** Returns whether an attempt under {@code requestId} has changed the catalog or been refused. */
+  boolean hasOutcome(String requestId);
+
   /** Returns the time of the leader's clock, which dates jobs and snapshots. */
   Instant getTime();
 

@@ -193,7 +193,8 @@ public final class NodeServer implements AutoCloseable {
         new ResultRoutes(
             new DistanceQuery(results, resolver, holders, resources),
             planner,
-            new ServerExports(config.exportDirectory(), planner, holders, node::getKnownNodes),
+            new ServerExports(
+                config.exportDirectory(), control, planner, holders, node::getKnownNodes),
             new SnapshotExporter(control, locator, artifacts, holders, resources));
     scheduleHourly(resultRoutes.serverExports()::deleteAbandonedExports);
     return new ApiRoutes(

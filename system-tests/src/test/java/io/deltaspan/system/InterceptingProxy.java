@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -70,10 +71,15 @@ final class InterceptingProxy implements AutoCloseable {
 
   /** Lets the node execute the next matching request, and discards the response. */
   void dropResponse(String pattern) {
+    dropResponse(pattern, _ -> {});
+  }
+
+  /** {@code action} gets the discarded body before the client can retry. */
+  void dropResponse(String pattern, Consumer<byte[]> action) {
     setInterceptor(
         pattern,
         request -> {
-          sendRequest(request);
+          action.accept(sendRequest(request).body());
           return false;
         });
   }

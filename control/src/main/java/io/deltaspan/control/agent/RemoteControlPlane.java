@@ -78,6 +78,11 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
+  public boolean hasOutcome(String requestId) {
+    return leader.callLeader(LeaderProtocol.HAS_OUTCOME, requestId);
+  }
+
+  @Override
   public Instant getTime() {
     return Instant.ofEpochMilli(leader.callLeader(LeaderProtocol.GET_TIME, true));
   }

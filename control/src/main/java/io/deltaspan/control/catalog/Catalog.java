@@ -234,6 +234,10 @@ public final class Catalog implements ReplicatedState {
     return jobs.findSubmission(user, idempotencyKey, requestDigest);
   }
 
+  public synchronized boolean hasOutcome(String requestId) {
+    return idempotency.hasOutcome(requestId);
+  }
+
   /** Returns the job that {@code request} repeats, or nothing if it may be added; else fails. */
   public synchronized Optional<JobStatus> checkSubmission(JobRequest request) {
     return jobs.checkSubmission(request);

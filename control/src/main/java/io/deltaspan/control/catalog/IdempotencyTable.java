@@ -121,6 +121,10 @@ final class IdempotencyTable {
     deletions.putIfAbsent(requestId, new Deletion(requestId, failure, nowMillis));
   }
 
+  boolean hasOutcome(String requestId) {
+    return deletions.containsKey(requestId);
+  }
+
   void checkNotRefused(String requestId) {
     Deletion outcome = deletions.get(requestId);
     if (outcome != null && outcome.failure() != null) {

@@ -75,6 +75,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(LeaderProtocol.LOCATE_UPLOAD, chunk -> getLeader().locateUpload(chunk));
     endpoint.register(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
     registerRead(LeaderProtocol.GET_TIME, _ -> System.currentTimeMillis());
+    registerRead(LeaderProtocol.HAS_OUTCOME, catalog::hasOutcome);
     registerRead(LeaderProtocol.GET_SNAPSHOT, catalog::getSnapshot);
     registerRead(LeaderProtocol.LIST_JOBS, filter -> getLeader().getJobReader().listJobs(filter));
     registerRead(LeaderProtocol.GET_TOTALS, _ -> getLeader().getJobReader().getTotals());

@@ -83,6 +83,9 @@ public final class LeaderProtocol {
   public static final RpcMethod<Boolean, Long> GET_TIME =
       RpcMethod.forJson("control.get_time", Boolean.class, Long.class);
 
+  public static final RpcMethod<String, Boolean> HAS_OUTCOME =
+      RpcMethod.forJson("control.has_outcome", String.class, Boolean.class);
+
   public static final RpcMethod<String, SnapshotRecord> GET_SNAPSHOT =
       RpcMethod.forJson("control.get_snapshot", String.class, SnapshotRecord.class);
 

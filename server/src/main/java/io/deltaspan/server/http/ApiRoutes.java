@@ -254,8 +254,8 @@ public record ApiRoutes(
   private <T> Route.BodyHandler<T> createHandler(Submission<T> submission) {
     MutationRunner mutations = new MutationRunner(node.getControlPlane());
     return (request, body) ->
-        mutations.runIdempotent(
-            request, _ -> JobViews.describeJob(submission.submitJob(request.getCaller(), body)));
+        mutations.runSubmission(
+            request, () -> JobViews.describeJob(submission.submitJob(request.getCaller(), body)));
   }
 
   private Snapshot describeSnapshot(SnapshotRecord snapshot) {

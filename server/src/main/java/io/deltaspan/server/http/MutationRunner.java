@@ -1,8 +1,11 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.api.Job;
+import io.deltaspan.common.DeletedJobConflict;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.server.job.JobViews;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,6 +29,34 @@ record MutationRunner(ControlPlane control) {
   /** Runs a change whose repetition after a success returns the same response. */
   <T> T runIdempotent(ApiRequest request, Function<ControlPlane, T> change) {
     return runChange(request, change, () -> change.apply(bindControl(request)));
+  }
+
+  /**
+   * Runs a submission. The request that created a job gets it as queued in every attempt, so a
+   * failed, cancelled or deleted job in a response is always that of an earlier request.
+   */
+  Job runSubmission(ApiRequest request, Supplier<Job> submission) {
+    return runIdempotent(
+        request,
+        _ -> {
+          try {
+            Job job = submission.get();
+            return job.hasFinished() && !job.state().equals("complete") && hasOutcome(request)
+                ? JobViews.describeAsQueued(job)
+                : job;
+          } catch (DeltaspanException refusal) {
+            String jobId = DeletedJobConflict.findJobId(refusal).orElse(null);
+            throw jobId != null && hasOutcome(request)
+                ? new DeltaspanException(
+                    ErrorCode.CONFLICT, jobId + " was accepted, and has since been deleted")
+                : refusal;
+          }
+        });
+  }
+
+  private boolean hasOutcome(ApiRequest request) {
+    String requestId = request.findRequestId();
+    return requestId != null && control.hasOutcome(requestId);
   }
 
   /** {@code afterSuccess} responds if this attempt is refused, but another one has succeeded. */

@@ -52,6 +52,26 @@ public final class JobViews {
         job, findInputId(job), JobTotals.decode(Objects.requireNonNull(job.summary())), null);
   }
 
+  /** Returns {@code job} as the response to its submission showed it. */
+  public static Job describeAsQueued(Job job) {
+    return new Job(
+        job.jobId(),
+        job.kind(),
+        "queued",
+        job.snapshot(),
+        job.snapshotId(),
+        job.user(),
+        job.priority(),
+        job.submittedAt(),
+        null,
+        null,
+        new Job.Metrics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
+        null,
+        job.indexed(),
+        job.search(),
+        job.notes());
+  }
+
   private static @Nullable Long findInputId(JobStatus job) {
     return job.kind() == JobKind.LOAD ? null : job.snapshotArtifactId();
   }

@@ -10,6 +10,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.SingleFlight;
+import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.server.auth.Authenticator;
@@ -62,6 +63,7 @@ public final class ServerExports {
   private static final Duration FAILURE_RETENTION = Duration.ofMinutes(1);
 
   private final @Nullable Path root;
+  private final ControlPlane control;
   private final ExportPlanner planner;
   private final ResultCatalog results;
   private final PieceService pieces;
@@ -74,10 +76,12 @@ public final class ServerExports {
   /** Without a {@code root} directory, every export is refused. */
   public ServerExports(
       @Nullable Path root,
+      ControlPlane control,
       ExportPlanner planner,
       ScatterGather holders,
       Supplier<List<NodeRecord>> knownNodes) {
     this.root = root;
+    this.control = control;
     this.planner = planner;
     this.holders = holders;
     this.knownNodes = knownNodes;
@@ -178,6 +182,45 @@ public final class ServerExports {
   /** Starts or resumes the export unless it is running, and waits for at most {@code timeout}. */
   public ServerExport awaitExport(
       String jobId, ServerExportRequest request, Requester requester, Duration timeout) {
+    ServerExport export;
+    try {
+      export = advanceExport(jobId, request, requester, timeout);
+    } catch (DeltaspanException refusal) {
+      if (!isRetried(refusal)) {
+        recordOutcome(request, requester, refusal);
+      }
+      throw refusal;
+    }
+    recordOutcome(request, requester, describeCancellation(request.name()));
+    return export;
+  }
+
+  /**
+   * An attempt that the client has given up on may still wait in a paused node. Once its request is
+   * answered, it must not start an export that was refused, cancelled, or published and removed.
+   *
+   * @param refusal the response to such an attempt
+   */
+  private void recordOutcome(
+      ServerExportRequest request, Requester requester, DeltaspanException refusal) {
+    if (requester.requestId() == null || Boolean.FALSE.equals(request.start())) {
+      return;
+    }
+    try {
+      control.refuseRequest(requester.requestId(), refusal);
+    } catch (DeltaspanException outcome) {
+      if (isRetried(outcome)) {
+        throw outcome;
+      }
+    }
+  }
+
+  private static boolean isRetried(DeltaspanException failure) {
+    return failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.BUSY;
+  }
+
+  private ServerExport advanceExport(
+      String jobId, ServerExportRequest request, Requester requester, Duration timeout) {
     ResultCatalog.Result result = results.openResult(jobId);
     ExportRequest export =
         Objects.requireNonNullElse(request.export(), new ExportRequest(null, null, null, null));
@@ -198,7 +241,7 @@ public final class ServerExports {
           runs.remove(directory, earlier);
         }
         if (!isStaged && !mayStart(request, requester, directory)) {
-          throw describeCancellation(directory);
+          throw describeCancellation(directory.name());
         }
         ExportRun run =
             starts.getOrLoad(
@@ -247,7 +290,7 @@ public final class ServerExports {
       boolean isStaged = directory.isStaged();
       // The run also fails when another node completes the same export first.
       if (directory.findManifest().isEmpty()) {
-        throw isStaged ? DeltaspanException.from(failure) : describeCancellation(directory);
+        throw isStaged ? DeltaspanException.from(failure) : describeCancellation(directory.name());
       }
     }
     return true;
@@ -270,7 +313,13 @@ public final class ServerExports {
     try {
       run.checkEstimatedSize(pieces);
       // A run that resumes fails if the export has been cancelled or committed meanwhile.
-      if (!isResumed) {
+      if (!isResumed
+          && requester.requestId() != null
+          && control.hasOutcome(requester.requestId())) {
+        if (!directory.isStaged() && directory.findManifest().isEmpty()) {
+          control.refuseRequest(requester.requestId(), describeCancellation(directory.name()));
+        }
+      } else if (!isResumed) {
         directory.createStaging(
             new ExportDirectory.Origin(
                 result.job().jobId(),
@@ -345,11 +394,11 @@ public final class ServerExports {
     return new ExportDirectory(root, name, fingerprint);
   }
 
-  private static DeltaspanException describeCancellation(ExportDirectory directory) {
+  private static DeltaspanException describeCancellation(String name) {
     return new DeltaspanException(
         ErrorCode.CANCELLED,
         "the export %s was cancelled; a new command, or a request with \"start\": true, starts it again"
-            .formatted(directory.name()));
+            .formatted(name));
   }
 
   private static DeltaspanException describeFailure(
