@@ -1,0 +1,14 @@
+# One stalled connection held up a table export and Python's timeouts
+
+**Found by** the independent tester of the clients.
+
+**Symptom.** When one response of a healthy node took 40 s, so did `export --targets-file` and `wait_for_job(timeout=2)`.
+
+**Cause.** `PieceHedger` repeated no piece until half had arrived, which a single piece never reaches. Python had a socket timeout of 10 minutes for every request, and checked a
+deadline only between polls.
+
+**Fix.** Up to four outstanding pieces are hedged at any time. Python has the 30 s of the Java client for requests without graph data, and a poll ends 5 s after the deadline of its wait.
+
+**Test.** `PieceHedgerTest.overtakesSlowNodeWithTheOnlyPiece`, and the two tests of stalls in `test_blocked_calls.py`.
+
+**Cost.** A table of one batch that takes more than a second is computed twice.
