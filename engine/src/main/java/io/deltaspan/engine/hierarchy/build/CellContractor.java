@@ -168,10 +168,12 @@ public final class CellContractor {
   private void runPass(int[] candidates, int threshold, boolean isFast) {
     finder.skipsRareTies = isFast;
     for (int vertex : candidates) {
-      pending[vertex] = graph.countEdges(vertex) < Region.MAX_SIZE / 2;
+      pending[vertex] = canSeedRegion(vertex);
       priorities[vertex] = BLOCKED;
     }
     for (int seed : candidates) {
+      // The earlier regions of this pass may have added shortcuts to the seed.
+      pending[seed] = pending[seed] && canSeedRegion(seed);
       if (pending[seed]) {
         checkAborted.run();
         region.growFrom(seed, pending, isFast ? Region.MAX_SIZE / 2 : Region.MAX_SIZE);
@@ -179,6 +181,11 @@ public final class CellContractor {
         contractRegion(threshold);
       }
     }
+  }
+
+  /** Returns whether the smallest region has room for {@code vertex} and its neighbors. */
+  private boolean canSeedRegion(int vertex) {
+    return graph.countEdges(vertex) < Region.MAX_SIZE / 2;
   }
 
   private void contractRegion(int threshold) {

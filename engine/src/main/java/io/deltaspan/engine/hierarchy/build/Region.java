@@ -28,7 +28,7 @@ final class Region {
 
   /**
    * Grows a new region breadth-first from {@code seed}. Its inner vertices are taken from {@code
-   * pending}, and cleared there.
+   * pending}, and cleared there. The seed must have fewer than {@code maxSize} edges.
    */
   void growFrom(int seed, boolean[] pending, int maxSize) {
     for (int index = 0; index < size; index++) {
