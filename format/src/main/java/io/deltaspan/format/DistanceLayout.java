@@ -113,17 +113,17 @@ public final class DistanceLayout {
   }
 
   /**
-   * Returns the arithmetic of the priorities by which a search orders its work. They are the keys,
-   * except with more than two words: there a few huge weights can leave most keys at zero, so they
-   * are the rounded distances.
+   * Returns the arithmetic of the priorities by which a search orders its work. They are the
+   * rounded distances, and not the keys: with several words, a few huge weights leave most keys at
+   * zero.
    */
   public DistanceLayout getPriorityLayout() {
-    return wordCount > 2 ? ROUNDED_FLOAT64 : this;
+    return wordCount > 1 ? ROUNDED_FLOAT64 : this;
   }
 
   /** Returns a value of {@link #getPriorityLayout} that does not decrease with the distance. */
   public long getPriority(long[] distances, int index) {
-    return wordCount > 2 ? roundDistance(distances, index) : distances[index * wordCount];
+    return roundDistance(distances, index);
   }
 
   /** Returns a lower bound on the keys of the distances that round to at least {@code rounded}. */

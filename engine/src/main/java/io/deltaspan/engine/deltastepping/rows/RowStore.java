@@ -118,7 +118,7 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
 
   abstract void setElement(int index, long value);
 
-  /** The SIMD form of {@link #findMinimum}. */
+  /** Returns the smallest key of {@code lanes}, with SIMD. */
   abstract long findVectorMinimum(int row, long lanes);
 
   /** The SIMD form of {@link #removeSaturatedLanes}; 64-bit lanes have none to remove. */
@@ -174,13 +174,17 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
 
   /** Returns the smallest priority of {@code lanes}. */
   public final long findMinimum(int row, long lanes) {
-    if (isVectorized) {
-      return findVectorMinimum(row, lanes);
+    long maxKey = isVectorized ? findVectorMinimum(row, lanes) : UNREACHABLE;
+    if (isVectorized && wordCount == 1) {
+      return maxKey;
     }
     long minimum = UNREACHABLE;
     for (long rest = lanes; rest != 0; rest &= rest - 1) {
-      loadDistance(findIndex(row) + Long.numberOfTrailingZeros(rest), distance, 0);
-      minimum = Math.min(minimum, layout.getPriority(distance, 0));
+      int index = findIndex(row) + Long.numberOfTrailingZeros(rest);
+      if (getElement(index) <= maxKey) {
+        loadDistance(index, distance, 0);
+        minimum = Math.min(minimum, layout.getPriority(distance, 0));
+      }
     }
     return minimum;
   }
