@@ -191,7 +191,7 @@ public final class NodeServer implements AutoCloseable {
             results, resolver, locator, new PieceService(results, artifacts, holders, resources));
     ResultRoutes resultRoutes =
         new ResultRoutes(
-            new DistanceQuery(results, resolver, holders, resources),
+            new DistanceQuery(results, resolver, holders, resources, config.dataDirectory()),
             planner,
             new ServerExports(
                 config.exportDirectory(), control, planner, holders, node::getKnownNodes),

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * from mirrors that are too heavy to be tight.
  */
 public final class CellTracer {
-  /** Bounds the vertices that one call returns without being asked for them. */
-  private static final int MAX_PREFETCH_COUNT = 4096;
-
   /** One source's stored distances in one cell. */
   public interface Distances {
     /** Returns the smallest distance, rounded, without decoding the cell. */
@@ -57,6 +54,8 @@ public final class CellTracer {
   /**
    * Returns the candidates of the distinct, reached non-hub vertices at {@code localIndexes}, and
    * those of the cell's vertices to which they lead. One call thus covers a route through the cell.
+   *
+   * @param prefetchArcCount the candidates of such further vertices after which no other is added
    */
   public static List<PathArc> traceVertices(
       SnapshotLayout snapshot,
@@ -64,22 +63,24 @@ public final class CellTracer {
       int cellIndex,
       Distances distances,
       int[] localIndexes,
-      long minHubKey) {
+      long minHubKey,
+      int prefetchArcCount) {
     IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed());
     CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubKey);
     IntArrayList queue = new IntArrayList(localIndexes);
     IntOpenHashSet queued = new IntOpenHashSet(localIndexes);
-    for (int index = 0; index < queue.size(); index++) {
+    long arcLimit = Long.MAX_VALUE;
+    for (int index = 0; index < queue.size() && tracer.arcs.size() < arcLimit; index++) {
       int firstArc = tracer.arcs.size();
       tracer.addCandidates(queue.getInt(index), distances.getDistance(queue.getInt(index)));
       for (PathArc arc : tracer.arcs.subList(firstArc, tracer.arcs.size())) {
         int tail = VertexAddress.getLocalIndex(arc.tail());
-        if (arc.tailDistance() != null
-            && tail < tracer.layout.firstHub()
-            && queue.size() < localIndexes.length + MAX_PREFETCH_COUNT
-            && queued.add(tail)) {
+        if (arc.tailDistance() != null && tail < tracer.layout.firstHub() && queued.add(tail)) {
           queue.add(tail);
         }
+      }
+      if (index == localIndexes.length - 1) {
+        arcLimit = (long) tracer.arcs.size() + prefetchArcCount;
       }
     }
     return tracer.arcs;

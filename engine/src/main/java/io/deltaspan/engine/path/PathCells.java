@@ -14,7 +14,7 @@ public interface PathCells {
   List<long[]> readDistances(List<CellVertices> vertices);
 
   /** Calls {@link CellTracer#traceVertices} for each element of {@code vertices}. */
-  List<PathArc> traceVertices(List<CellVertices> vertices, long minHubKey);
+  List<PathArc> traceVertices(List<CellVertices> vertices, long minHubKey, int prefetchArcCount);
 
   /** Calls {@link CellTracer#traceHubs} for all cells. */
   List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey);

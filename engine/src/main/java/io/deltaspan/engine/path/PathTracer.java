@@ -2,6 +2,7 @@ package io.deltaspan.engine.path;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.path.PathCells.CellVertices;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
@@ -42,7 +43,9 @@ import org.jspecify.annotations.Nullable;
  * arcs, and one for the distances of tails in other cells. The arcs that enter a hub are spread
  * over all cells, which are asked in parallel. Only tight arcs are retained: in a power-law graph,
  * the other candidates of a few hundred hubs are a large share of all edges. They are a cache,
- * which the routes of one tracer share and which is dropped when it is full.
+ * which the routes of one tracer share and which is dropped when it is full. The queue of the
+ * breadth-first search spills to disk, so a region of equal distance takes a bit of heap per
+ * vertex.
  *
  * <p>There, zero weights also join thousands of hubs in one region of equal distance. A search that
  * fills a batch of hubs therefore reads the smallest distance of any hub once, by which the cells
@@ -66,8 +69,11 @@ public final class PathTracer {
   /** Bounds a batch of vertices other than hubs, each of which has few arcs. */
   private static final int ARCS_PER_BATCH_VERTEX = 64;
 
-  /** The search of a region of equal distance keeps 12 bytes per vertex, in growing lists. */
-  private static final int REGION_VERTICES_PER_ARC = 12;
+  /** The arcs that all cells together prefetch in one round trip, if the arc limit allows it. */
+  private static final int MAX_PREFETCH_ARC_COUNT = 16_384;
+
+  /** Per arc of the limit: the heap of a region's queue, and that of its visited vertices' bits. */
+  private static final int REGION_BYTES_PER_ARC = 100;
 
   private static final long NOT_READ = -1;
 
@@ -76,21 +82,32 @@ public final class PathTracer {
   private final PathCells cells;
   private final long source;
   private final long maxArcCount;
-  private final long maxRegionSize;
+  private final SpillStore spillStore;
+  private final long maxRegionBytes;
   private final Long2ObjectOpenHashMap<List<PathArc>> tightArcsOfHead =
       new Long2ObjectOpenHashMap<>();
   private long arcCount;
   private int batchHubLimit = MIN_BATCH_HUB_COUNT;
   private long minHubKey = NOT_READ;
 
-  /** The search takes about the memory of {@code maxArcCount} arcs; a longer route is refused. */
-  public PathTracer(SnapshotLayout layout, PathCells cells, long source, long maxArcCount) {
+  /**
+   * The search takes about the memory of {@code maxArcCount} arcs; a longer route is refused. It
+   * sets the heap limit of {@code spillStore}, which the caller closes.
+   */
+  public PathTracer(
+      SnapshotLayout layout,
+      PathCells cells,
+      long source,
+      long maxArcCount,
+      SpillStore spillStore) {
     this.layout = layout;
     arithmetic = layout.weightFormat().toDistanceLayout();
     this.cells = cells;
     this.source = source;
     this.maxArcCount = maxArcCount;
-    maxRegionSize = REGION_VERTICES_PER_ARC * Math.min(maxArcCount, Integer.MAX_VALUE);
+    this.spillStore = spillStore;
+    maxRegionBytes = REGION_BYTES_PER_ARC * Math.min(maxArcCount, Integer.MAX_VALUE);
+    spillStore.setHeapLimit(maxRegionBytes);
   }
 
   public Route traceRoute(long target) {
@@ -100,7 +117,7 @@ public final class PathTracer {
     long vertex = target;
     while (length != WeightFormat.UNREACHABLE && vertex != source) {
       reversed.addAll(findDescent(vertex, distance));
-      requireCapacity(reversed.size(), maxArcCount, "the path has more than %d edges");
+      checkRouteLength(reversed.size());
       vertex = reversed.getLast().tail();
       distance = Objects.requireNonNull(reversed.getLast().tailDistance());
     }
@@ -109,10 +126,20 @@ public final class PathTracer {
 
   /** Returns the arcs, last first, from the source or from a smaller distance to {@code start}. */
   private List<PathArc> findDescent(long start, long[] distance) {
-    LongArrayList queue = LongArrayList.of(start);
-    IntArrayList heads = IntArrayList.of(0);
+    try (SpillingLongList queue = new SpillingLongList(spillStore);
+        SpillingLongList heads = new SpillingLongList(spillStore)) {
+      queue.addValue(start);
+      heads.addValue(0);
+      return searchRegion(queue, heads, distance);
+    }
+  }
+
+  private List<PathArc> searchRegion(
+      SpillingLongList queue, SpillingLongList heads, long[] distance) {
+    long start = queue.getValue(0);
     Map<Integer, BitSet> queuedOfCell = new HashMap<>();
-    for (int index = 0; index < queue.size(); index++) {
+    long bitCount = 0;
+    for (long index = 0; index < queue.getSize(); index++) {
       List<PathArc> tightArcs = getTightArcs(queue, index, distance);
       PathArc descending = findDescendingArc(tightArcs, distance);
       if (descending != null) {
@@ -125,20 +152,26 @@ public final class PathTracer {
         BitSet queued =
             queuedOfCell.computeIfAbsent(VertexAddress.getCellIndex(arc.tail()), _ -> new BitSet());
         if (arc.tail() != start && !queued.get(VertexAddress.getLocalIndex(arc.tail()))) {
+          bitCount -= queued.length();
           queued.set(VertexAddress.getLocalIndex(arc.tail()));
-          queue.add(arc.tail());
-          heads.add(index);
+          bitCount += queued.length();
+          queue.addValue(arc.tail());
+          heads.addValue(index);
         }
       }
       requireCapacity(
-          queue.size(),
-          maxRegionSize,
-          "the path crosses a region of zero-weight edges with more than %d vertices");
+          bitCount,
+          Byte.SIZE * maxRegionBytes,
+          "the path crosses a region of zero-weight edges in cells with more than %d vertices");
     }
     throw new DeltaspanException(
         ErrorCode.DATA_LOST,
         "no edge yields the stored distance "
             + layout.weightFormat().format(arithmetic.roundDistance(distance, 0)));
+  }
+
+  private void checkRouteLength(long edgeCount) {
+    requireCapacity(edgeCount, maxArcCount, "the path has more than %d edges");
   }
 
   private static void requireCapacity(long count, long maxCount, String reason) {
@@ -154,40 +187,48 @@ public final class PathTracer {
    * queue's first vertex. {@code heads} has the index of the vertex that queued each.
    */
   private List<PathArc> followHeads(
-      PathArc first, LongArrayList queue, IntArrayList heads, int index, long[] distance) {
-    LongArrayList vertices = new LongArrayList();
-    for (int tail = index; tail != 0; tail = heads.getInt(tail)) {
-      vertices.add(queue.getLong(heads.getInt(tail)));
+      PathArc first, SpillingLongList queue, SpillingLongList heads, long index, long[] distance) {
+    try (SpillingLongList vertices = new SpillingLongList(spillStore)) {
+      for (long tail = index; tail != 0; tail = heads.getValue(tail)) {
+        vertices.addValue(queue.getValue(heads.getValue(tail)));
+        checkRouteLength(vertices.getSize());
+      }
+      List<PathArc> arcs = new ArrayList<>(List.of(first));
+      for (long step = 0; step < vertices.getSize(); step++) {
+        long tail = arcs.getLast().head();
+        arcs.add(
+            getTightArcs(vertices, step, distance).stream()
+                .filter(arc -> arc.tail() == tail)
+                .findFirst()
+                .orElseThrow());
+      }
+      return arcs.reversed();
     }
-    List<PathArc> arcs = new ArrayList<>(List.of(first));
-    for (int step = 0; step < vertices.size(); step++) {
-      long tail = arcs.getLast().head();
-      arcs.add(
-          getTightArcs(vertices, step, distance).stream()
-              .filter(arc -> arc.tail() == tail)
-              .findFirst()
-              .orElseThrow());
-    }
-    return arcs.reversed();
   }
 
   /** Returns the arcs of {@code vertices[index]} by edge id. A miss also fetches the next ones. */
-  private List<PathArc> getTightArcs(LongArrayList vertices, int index, long[] distance) {
-    while (!tightArcsOfHead.containsKey(vertices.getLong(index))) {
+  private List<PathArc> getTightArcs(SpillingLongList vertices, long index, long[] distance) {
+    long vertex = vertices.getValue(index);
+    while (!tightArcsOfHead.containsKey(vertex)) {
       fetchBatch(vertices, index, distance);
     }
-    return tightArcsOfHead.get(vertices.getLong(index));
+    return tightArcsOfHead.get(vertex);
   }
 
   /** A grown batch of hubs that exceeds the arc limit is discarded, and the next one is smaller. */
-  private void fetchBatch(LongArrayList vertices, int start, long[] distance) {
+  private void fetchBatch(SpillingLongList vertices, long start, long[] distance) {
+    // The batch omits the cached vertices, so an eviction must precede its selection.
+    if (arcCount > maxArcCount) {
+      tightArcsOfHead.clear();
+      arcCount = 0;
+    }
     LongArrayList batch = new LongArrayList();
     int hubCount = 0;
     long maxSize = Math.max(MIN_BATCH_HUB_COUNT, maxArcCount / ARCS_PER_BATCH_VERTEX);
-    for (int index = start;
-        index < vertices.size() && hubCount < batchHubLimit && batch.size() - hubCount < maxSize;
+    for (long index = start;
+        index < vertices.getSize() && hubCount < batchHubLimit && batch.size() - hubCount < maxSize;
         index++) {
-      long vertex = vertices.getLong(index);
+      long vertex = vertices.getValue(index);
       if (!tightArcsOfHead.containsKey(vertex)) {
         batch.add(vertex);
         hubCount += HubAddresses.findHubIndex(layout, vertex) == HubAddresses.NOT_A_HUB ? 0 : 1;
@@ -198,10 +239,6 @@ public final class PathTracer {
     }
     long[] heads = batch.toLongArray();
     List<PathArc> candidates = fetchCandidates(heads, distance);
-    if (arcCount + candidates.size() > maxArcCount) {
-      tightArcsOfHead.clear();
-      arcCount = 0;
-    }
     if (candidates.size() <= maxArcCount || batchHubLimit == MIN_BATCH_HUB_COUNT) {
       storeTightArcs(heads, distance, candidates);
     }
@@ -274,7 +311,7 @@ public final class PathTracer {
             .map(arc -> arc.withTailDistance(distances.get(arc.tail())))
             .sorted(BY_EDGE_ID)
             .toList();
-    arcCount += tightArcs.size();
+    arcCount += Math.max(tightArcs.size(), heads.length);
     Arrays.stream(heads).forEach(head -> tightArcsOfHead.put(head, new ArrayList<>(2)));
     tightArcs.forEach(
         arc -> tightArcsOfHead.computeIfAbsent(arc.head(), _ -> new ArrayList<>(2)).add(arc));
@@ -291,7 +328,12 @@ public final class PathTracer {
             .mapToInt(head -> HubAddresses.findHubIndex(layout, head))
             .filter(hubIndex -> hubIndex != HubAddresses.NOT_A_HUB)
             .toArray();
-    List<PathArc> candidates = new ArrayList<>(cells.traceVertices(vertices, hubBound));
+    int prefetchArcCount =
+        (int) Math.min(MAX_PREFETCH_ARC_COUNT, BATCH_ARC_SHARE / 2 * (double) maxArcCount);
+    List<PathArc> candidates =
+        new ArrayList<>(
+            cells.traceVertices(
+                vertices, hubBound, prefetchArcCount / Math.max(1, vertices.size())));
     if (hubIndexes.length > 0) {
       candidates.addAll(cells.traceHubs(hubIndexes, distance, hubBound));
     }

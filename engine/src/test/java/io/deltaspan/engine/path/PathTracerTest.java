@@ -2,9 +2,9 @@ package io.deltaspan.engine.path;
 
 import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.DistanceLayout;
@@ -12,7 +12,6 @@ import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.VertexAddress;
-import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SequentialPaths;
@@ -43,6 +42,7 @@ class PathTracerTest {
     final Set<Integer> decodedCells = new TreeSet<>();
     int callCount;
     int arcCount;
+    long spilledBytes;
 
     OracleCells(TestGraph graph, TestSnapshot snapshot, long sourceId) {
       this.snapshot = snapshot;
@@ -92,7 +92,8 @@ class PathTracerTest {
     }
 
     @Override
-    public List<PathArc> traceVertices(List<CellVertices> vertices, long minHubKey) {
+    public List<PathArc> traceVertices(
+        List<CellVertices> vertices, long minHubKey, int prefetchArcCount) {
       return transferArcs(
           vertices.stream()
               .map(
@@ -103,7 +104,8 @@ class PathTracerTest {
                           cell.cellIndex(),
                           openCell(cell.cellIndex()),
                           cell.localIndexes(),
-                          minHubKey)));
+                          minHubKey,
+                          prefetchArcCount)));
     }
 
     @Override
@@ -129,9 +131,14 @@ class PathTracerTest {
     }
 
     List<Step> traceSteps(long targetId, long maxArcCount) {
-      PathTracer.Route route =
-          new PathTracer(snapshot.layout(), this, snapshot.addresses().get(sourceId), maxArcCount)
-              .traceRoute(snapshot.addresses().get(targetId));
+      PathTracer.Route route;
+      try (SpillStore store = SpillStore.openTemporary()) {
+        route =
+            new PathTracer(
+                    snapshot.layout(), this, snapshot.addresses().get(sourceId), maxArcCount, store)
+                .traceRoute(snapshot.addresses().get(targetId));
+        spilledBytes += store.getSpilledBytes();
+      }
       List<Step> steps = new ArrayList<>();
       long headId = targetId;
       long distance = route.distance();
@@ -243,16 +250,43 @@ class PathTracerTest {
     assertThatThrownBy(() -> createCells(createChain(500, 1), 3, NO_HUBS, 0, 0).traceSteps(499, 99))
         .hasMessageContaining("more than 99 edges");
     assertThatThrownBy(() -> createCells(createChain(500, 0), 3, NO_HUBS, 0, 0).traceSteps(499, 9))
-        .hasMessageContaining("more than 108 vertices");
+        .hasMessageContaining("more than 9 edges");
+    assertThatThrownBy(
+            () -> createCells(createZeroWeightGrid(100), 3, NO_HUBS, 0, 0).traceSteps(9999, 9))
+        .hasMessageContaining("more than 7200 vertices");
   }
 
   @Test
-  @ExpectedFailure("a route of 198 edges")
   void findsShortRouteInZeroWeightRegionBeyondMemoryLimit() {
-    OracleCells cells = createCells(createZeroWeightGrid(100), 40, NO_HUBS, 0, 0);
-    assertThatCode(() -> cells.traceSteps(9999, 500))
-        .as("a route of 198 edges")
-        .doesNotThrowAnyException();
+    TestGraph graph = createZeroWeightGrid(200);
+    OracleCells cells = createCells(graph, 40, NO_HUBS, 0, 0);
+    assertThat(cells.traceSteps(39_999, 500))
+        .isEqualTo(new SequentialPaths(graph, 0).listSteps(39_999));
+    assertThat(cells.spilledBytes).isPositive();
+  }
+
+  /** The spokes spread the queue over all cells, and the region has many times the arc limit. */
+  @ParameterizedTest
+  @ValueSource(longs = {300, 3000, 30_000})
+  void fetchesEachArcOfZeroWeightRegionFewTimes(long maxArcCount) {
+    int side = 120;
+    SplittableRandom random = new SplittableRandom(1);
+    LongStream spokes =
+        LongStream.range(0, 3000)
+            .flatMap(spoke -> LongStream.of(spoke % 40 * 360 + 7, random.nextInt(side * side), 0));
+    // No vertex of the region is near the source.
+    LongStream approach =
+        LongStream.range(0, 30)
+            .flatMap(step -> LongStream.of(20_000 + step, step == 29 ? 0 : 20_001 + step, 0));
+    TestGraph graph =
+        TestGraph.fromTriples(
+            false,
+            LongStream.concat(listZeroWeightGridTriples(side), LongStream.concat(spokes, approach))
+                .toArray());
+    OracleCells cells = createCells(graph, 12, 40, 0, 20_000);
+    assertThat(cells.traceSteps(9000, maxArcCount))
+        .isEqualTo(new SequentialPaths(graph, 20_000).listSteps(9000));
+    assertThat(cells.arcCount).isLessThan(4 * 2 * graph.edges().getEdgeCount());
   }
 
   @Test
@@ -265,6 +299,10 @@ class PathTracerTest {
   }
 
   private static TestGraph createZeroWeightGrid(int side) {
+    return TestGraph.fromTriples(false, listZeroWeightGridTriples(side).toArray());
+  }
+
+  private static LongStream listZeroWeightGridTriples(int side) {
     LongStream.Builder triples = LongStream.builder();
     for (int vertex = 0; vertex < side * side; vertex++) {
       if (vertex % side + 1 < side) {
@@ -274,18 +312,21 @@ class PathTracerTest {
         triples.add(vertex).add(vertex + side).add(0);
       }
     }
-    return TestGraph.fromTriples(false, triples.build().toArray());
+    return triples.build();
   }
 
   @Test
   void sharesArcsBetweenRoutesOfOneSource() {
     OracleCells cells = createCells(createChain(1000, 1), 10, NO_HUBS, 0, 0);
     var addresses = cells.snapshot.addresses();
-    PathTracer tracer = new PathTracer(cells.snapshot.layout(), cells, addresses.get(0L), 10_000);
-    assertThat(tracer.traceRoute(addresses.get(999L)).arcs()).hasSize(999);
-    int arcCount = cells.arcCount;
-    assertThat(tracer.traceRoute(addresses.get(777L)).arcs()).hasSize(777);
-    assertThat(cells.arcCount).isEqualTo(arcCount);
+    try (SpillStore store = SpillStore.openTemporary()) {
+      PathTracer tracer =
+          new PathTracer(cells.snapshot.layout(), cells, addresses.get(0L), 10_000, store);
+      assertThat(tracer.traceRoute(addresses.get(999L)).arcs()).hasSize(999);
+      int arcCount = cells.arcCount;
+      assertThat(tracer.traceRoute(addresses.get(777L)).arcs()).hasSize(777);
+      assertThat(cells.arcCount).isEqualTo(arcCount);
+    }
   }
 
   @Test

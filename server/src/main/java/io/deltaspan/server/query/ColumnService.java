@@ -19,7 +19,7 @@ final class ColumnService {
   /** {@code isAnswer} tells that no route will confirm the distances. */
   record VertexLookup(Column column, int[] localIndexes, boolean isAnswer) {}
 
-  record TraceLookup(Column column, int[] localIndexes, long minHubKey) {}
+  record TraceLookup(Column column, int[] localIndexes, long minHubKey, int prefetchArcCount) {}
 
   /** Covers the cells from that of {@code column} to {@code endCell}, exclusive. */
   record HubLookup(Column column, int endCell, int[] hubIndexes, long[] distance, long minHubKey) {}
@@ -81,7 +81,8 @@ final class ColumnService {
         column.cellIndex(),
         new StoredColumn(result.requireDistances(), column.cellIndex(), column.sourceIndex()),
         lookup.localIndexes(),
-        lookup.minHubKey());
+        lookup.minHubKey(),
+        lookup.prefetchArcCount());
   }
 
   private List<PathArc> traceHubs(ResultCatalog.Result result, HubLookup lookup) {

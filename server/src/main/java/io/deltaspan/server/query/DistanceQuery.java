@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.common.SingleFlight;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.path.PathArc;
 import io.deltaspan.engine.path.PathCells;
 import io.deltaspan.engine.path.PathCells.CellVertices;
@@ -18,6 +19,7 @@ import io.deltaspan.server.query.ColumnService.TraceLookup;
 import io.deltaspan.server.query.ColumnService.VertexLookup;
 import io.deltaspan.server.query.ScatterGather.Request;
 import io.deltaspan.server.query.ScatterGather.Workload;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +42,9 @@ public final class DistanceQuery {
   /** A node's cells are cut into ranges of at most so many, which its threads share. */
   private static final int MAX_RANGE_CELL_COUNT = 8;
 
+  /** The arcs that each holder prefetches in {@link RemoteCells#prepareHolders}. */
+  private static final int WARM_UP_ARC_COUNT = 4096;
+
   private record HubKey(String jobId, int sourceIndex, int hubIndex) {}
 
   private final ResultCatalog results;
@@ -47,6 +52,7 @@ public final class DistanceQuery {
   private final ScatterGather holders;
   private final ReadResources resources;
   private final ColumnService columns;
+  private final Path spillDirectory;
 
   /** Most routes of a source pass the same few hubs, each of which costs a call to every node. */
   private final Cache<HubKey, List<PathArc>> hubArcs;
@@ -59,7 +65,9 @@ public final class DistanceQuery {
       ResultCatalog results,
       VertexResolver resolver,
       ScatterGather holders,
-      ReadResources resources) {
+      ReadResources resources,
+      Path spillDirectory) {
+    this.spillDirectory = spillDirectory;
     this.results = results;
     this.resolver = resolver;
     this.holders = holders;
@@ -103,9 +111,13 @@ public final class DistanceQuery {
     WeightFormat format = result.layout().weightFormat();
     DistanceLayout arithmetic = format.toDistanceLayout();
     long arcBytes = BYTES_PER_ARC + (long) Long.BYTES * arithmetic.getWordCount();
-    PathTracer.Route route =
-        new PathTracer(result.layout(), cells, sourceAddress, resources.requestBytes() / arcBytes)
-            .traceRoute(target);
+    long maxArcCount = resources.requestBytes() / arcBytes;
+    PathTracer.Route route;
+    try (SpillStore store = new SpillStore(spillDirectory)) {
+      route =
+          new PathTracer(result.layout(), cells, sourceAddress, maxArcCount, store)
+              .traceRoute(target);
+    }
     List<PathArc> arcs = route.arcs();
     List<String> tails = nameTails(result, arcs);
     List<ShortestPath.Edge> edges = new ArrayList<>();
@@ -163,11 +175,13 @@ public final class DistanceQuery {
     }
 
     @Override
-    public List<PathArc> traceVertices(List<CellVertices> vertices, long minHubKey) {
+    public List<PathArc> traceVertices(
+        List<CellVertices> vertices, long minHubKey, int prefetchArcCount) {
       return callCells(
               columns.vertexTracing,
               vertices,
-              (column, localIndexes) -> new TraceLookup(column, localIndexes, minHubKey))
+              (column, localIndexes) ->
+                  new TraceLookup(column, localIndexes, minHubKey, prefetchArcCount))
           .stream()
           .flatMap(List::stream)
           .toList();
@@ -206,7 +220,8 @@ public final class DistanceQuery {
       Map<Optional<String>, Request<TraceLookup>> requests = new HashMap<>();
       for (int cell = 0; cell < firstHolders.size(); cell++) {
         if (result.layout().cellVertexCounts()[cell] > 0) {
-          TraceLookup lookup = new TraceLookup(createColumn(cell), new int[1], 0);
+          TraceLookup lookup =
+              new TraceLookup(createColumn(cell), new int[1], 0, WARM_UP_ARC_COUNT);
           requests.putIfAbsent(
               firstHolders.get(cell), new Request<>(result.getBlobId(cell), lookup));
         }
