@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A failure with a stable code. The code and the message cross remote calls and reach the user. */
 public class DeltaspanException extends RuntimeException {
+  /** The message of a failure that an {@link OutOfMemoryError} has caused. */
+  public static final String OUT_OF_MEMORY_MESSAGE = "a node exceeded its memory budget";
+
   private final ErrorCode code;
 
   public DeltaspanException(ErrorCode code, String message) {
@@ -28,8 +31,7 @@ public class DeltaspanException extends RuntimeException {
       case InterruptedException _, CancellationException _, TimeoutException _ ->
           new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString(), failure);
       case OutOfMemoryError _ ->
-          new DeltaspanException(
-              ErrorCode.INSUFFICIENT_CAPACITY, "a node exceeded its memory budget", failure);
+          new DeltaspanException(ErrorCode.INSUFFICIENT_CAPACITY, OUT_OF_MEMORY_MESSAGE, failure);
       default -> new DeltaspanException(ErrorCode.INTERNAL, failure.toString(), failure);
     };
   }

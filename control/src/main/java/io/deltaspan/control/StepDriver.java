@@ -46,6 +46,14 @@ public interface StepDriver {
     return draft.plan();
   }
 
+  /**
+   * Returns whether the stages of {@code job} need less memory with a larger {@link
+   * StagePlan#decodeHalvingCount} than {@code halvingCount}. Does not block.
+   */
+  default boolean canHalveStage(JobRecord job, int halvingCount) {
+    return false;
+  }
+
   /** Starts a collective stage. Does not block. */
   RunningStep startStep(StepAssignment assignment);
 

@@ -25,6 +25,9 @@ import java.util.function.Supplier;
  * number of steps.
  */
 final class FakeStepDriver implements StepDriver {
+  /** The stages of this user's jobs can be halved three times. */
+  static final String HALVING_USER = "halving";
+
   /** The user whose jobs turn out to need more disk than exists. */
   static final String LARGE_OUTPUT_USER = "large-output";
 
@@ -81,6 +84,11 @@ final class FakeStepDriver implements StepDriver {
         ? new StagePlan(
             StagePlan.Execution.TASKS, step.output(), step.inputIds(), step.parameters())
         : step;
+  }
+
+  @Override
+  public boolean canHalveStage(JobRecord job, int halvingCount) {
+    return job.request().user().equals(HALVING_USER) && halvingCount < 3;
   }
 
   @Override

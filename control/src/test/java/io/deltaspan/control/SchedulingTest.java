@@ -229,6 +229,22 @@ class SchedulingTest {
   }
 
   @Test
+  void halvesTheStagesOfAJobUntilTheyFitTheHeap() {
+    assertThat(runJobThatNeedsHalvings(3).state()).isEqualTo(JobState.COMPLETE);
+    assertThat(runJobThatNeedsHalvings(4).failure().message()).contains("exceeded its memory");
+  }
+
+  private static JobRecord runJobThatNeedsHalvings(int halvingCount) {
+    cluster.setHook(
+        (assignment, _, _) -> {
+          if (assignment.plan().decodeHalvingCount() < halvingCount) {
+            throw DeltaspanException.from(new OutOfMemoryError());
+          }
+        });
+    return cluster.runJob(createQuery(FakeStepDriver.HALVING_USER, snapshot, 2));
+  }
+
+  @Test
   void abortsTheIndexBuildOfADeletedSnapshot() {
     StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
     cluster.runJob(createLoad("sea", createIndexBuild()));

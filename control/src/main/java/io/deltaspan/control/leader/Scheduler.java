@@ -53,6 +53,9 @@ final class Scheduler {
     long servedAtNanos;
     int preemptionCount;
 
+    /** The attempts that exhausted a heap with the whole budget; a committed step keeps it. */
+    int halvingCount;
+
     /** Whether the next stage is known to be collective, although the job may have task stages. */
     boolean needsCollective;
 
@@ -410,7 +413,7 @@ final class Scheduler {
   }
 
   private void startAttempt(JobRecord job, Task task, StepPlanner.Plan plan) {
-    StepAttempt attempt = new StepAttempt(services, job, plan, task.memoryShare);
+    StepAttempt attempt = new StepAttempt(services, job, plan, task.memoryShare, task.halvingCount);
     context
         .tasks()
         .startTask(
@@ -460,6 +463,12 @@ final class Scheduler {
       task.restartCause = abbreviateFailure(failure).message();
       task.failure =
           task.retryPolicy.recordFailure(failure, attempt, task.memoryShare < 1).orElse(null);
+      if (task.failure != null
+          && failure.message().contains(DeltaspanException.OUT_OF_MEMORY_MESSAGE)
+          && services.driver().canHalveStage(job, task.halvingCount)) {
+        task.halvingCount++;
+        task.failure = null;
+      }
     }
   }
 

@@ -73,6 +73,7 @@ final class StepAttempt {
   private final String jobId;
   private final JobRequest request;
   private final double memoryShare;
+  private final int halvingCount;
   private final long startNanos;
   private volatile StepPlanner.Plan plan;
   private volatile Supplier<Optional<JobRecord.Progress>> progressSource = Optional::empty;
@@ -87,7 +88,12 @@ final class StepAttempt {
   private volatile boolean preempted;
 
   /** Without a {@code memoryShare}, the attempt opens no collective stage. */
-  StepAttempt(Services services, JobRecord job, StepPlanner.Plan plan, double memoryShare) {
+  StepAttempt(
+      Services services,
+      JobRecord job,
+      StepPlanner.Plan plan,
+      double memoryShare,
+      int halvingCount) {
     this.services = services;
     this.context = services.context();
     this.startNanos = context.getNanos();
@@ -95,6 +101,7 @@ final class StepAttempt {
     this.request = job.request();
     this.plan = plan;
     this.memoryShare = memoryShare;
+    this.halvingCount = halvingCount;
   }
 
   StepPlanner.Plan getPlan() {
@@ -175,7 +182,11 @@ final class StepAttempt {
     StepPlanner.Inputs inputs = services.planner().getInputs(getJob());
     List<Long> inputIds = inputs.artifacts().stream().map(ArtifactRecord::artifactId).toList();
     StepAssignment draft =
-        createAssignment(0, StagePlan.createStep(inputIds), inputs.snapshot(), findInputJob());
+        createAssignment(
+            0,
+            StagePlan.createStep(inputIds).withHalvingCount(halvingCount),
+            inputs.snapshot(),
+            findInputJob());
     StagePlan stage =
         callDriver(() -> services.driver().planStage(draft)).withMemoryShare(memoryShare);
     needsCollective = memoryShare == 0 && stage.execution() == StagePlan.Execution.COLLECTIVE;

@@ -23,6 +23,8 @@ public record StagePlan(
     this(execution, output, inputIds, parameters, 0);
   }
 
+  record Halving(int halvingCount) {}
+
   /** How a stage runs. */
   public enum Execution {
     /** All workers run together. After any fault, the stage is opened again. */
@@ -37,6 +39,21 @@ public record StagePlan(
     RESULT,
     /** An input of the job's later stages, which is deleted when the job ends in any way. */
     CHECKPOINT
+  }
+
+  /** Returns this step with half of its work, {@code halvingCount} times over. */
+  public StagePlan withHalvingCount(int halvingCount) {
+    return halvingCount == 0
+        ? this
+        : new StagePlan(
+            execution, output, inputIds, PackedJson.pack(new Halving(halvingCount)), memoryShare);
+  }
+
+  /** Returns the argument of {@link #withHalvingCount} for a plan of {@link #createStep}, or 0. */
+  public int decodeHalvingCount() {
+    return parameters.equals(PackedJson.EMPTY_OBJECT)
+        ? 0
+        : parameters.unpackStrictly(Halving.class).halvingCount();
   }
 
   public StagePlan withMemoryShare(double share) {

@@ -16,13 +16,14 @@ public record WaveRequest(
     long delta,
     @Nullable WaveOutput previousWave,
     long previousWaveMillis,
-    int halvingCount) {
+    int halvingCount,
+    MemoryBackoff backoff) {
 
   public WaveRequest(
       long[] sourceAddresses,
       long delta,
       @Nullable WaveOutput previousWave,
       long previousWaveMillis) {
-    this(sourceAddresses, delta, previousWave, previousWaveMillis, 0);
+    this(sourceAddresses, delta, previousWave, previousWaveMillis, 0, MemoryBackoff.NONE);
   }
 }

@@ -67,9 +67,10 @@ public record WaveWidth(
     }
     // Equal waves, so that the last one is not narrow.
     int remainingCount = request.sourceAddresses().length;
-    int waveCount = Math.max(1, Math.ceilDiv(remainingCount, (int) narrowest.width()));
+    int maxWidth = request.backoff().limitWidth((int) narrowest.width());
+    int waveCount = Math.max(1, Math.ceilDiv(remainingCount, maxWidth));
     int equalWidth = roundUpToStep(Math.ceilDiv(remainingCount, waveCount));
-    int chosenWidth = Math.min(equalWidth, Math.min(remainingCount, (int) narrowest.width()));
+    int chosenWidth = Math.min(equalWidth, Math.min(remainingCount, maxWidth));
     worker.reportStepShare((double) chosenWidth / remainingCount);
     return chosenWidth;
   }

@@ -180,7 +180,21 @@ class WaveRunnerTest {
         new WaveOutput(List.of(new SourceTotals(1, 0, BigDecimal.ZERO)), WorkCounters.ZERO);
     int[] expectedWidths = {64, 64, 32, 16};
     for (int halvingCount = 0; halvingCount < expectedWidths.length; halvingCount++) {
-      WaveRequest request = new WaveRequest(addresses, 0, previous, 60_000, halvingCount);
+      WaveRequest request =
+          new WaveRequest(addresses, 0, previous, 60_000, halvingCount, MemoryBackoff.NONE);
+      assertThat(runWave(snapshot, request, 1L << 30).sources())
+          .hasSize(expectedWidths[halvingCount]);
+    }
+  }
+
+  @Test
+  void halvesFastWaveAfterEachMemoryFailure() {
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(createChain(50), 2, NO_HUBS, 0);
+    long[] addresses = TestJobs.findAddresses(snapshot, new long[8]);
+    int[] expectedWidths = {8, 4, 2, 1, 1};
+    for (int halvingCount = 0; halvingCount < expectedWidths.length; halvingCount++) {
+      WaveRequest request =
+          new WaveRequest(addresses, 0, null, 0, 0, new MemoryBackoff(8, halvingCount));
       assertThat(runWave(snapshot, request, 1L << 30).sources())
           .hasSize(expectedWidths[halvingCount]);
     }

@@ -9,6 +9,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.deltastepping.MemoryBackoff;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
@@ -102,7 +103,12 @@ public record IndexedJobs(
   public WavePlan planWave(long[] sourceAddresses, int workerCount) {
     IndexSummary summary = IndexSummary.load(index, snapshot.layout().countCells());
     return WavePlan.create(
-        snapshot.layout(), summary, sourceAddresses, workerCount, LARGE_BUDGET_BYTES);
+        snapshot.layout(),
+        summary,
+        sourceAddresses,
+        workerCount,
+        LARGE_BUDGET_BYTES,
+        MemoryBackoff.NONE);
   }
 
   public WaveOutput runTasks(WavePlan plan, int nodeCount, long orderSeed, MemoryArtifact wave) {

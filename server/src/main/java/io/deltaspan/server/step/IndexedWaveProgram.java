@@ -5,6 +5,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.engine.deltastepping.MemoryBackoff;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.query.IndexedWaveTasks;
@@ -61,7 +62,9 @@ final class IndexedWaveProgram implements TaskStageProgram {
         layout, summary, remaining.length, workerCount, workerBytes, nodeBytes)) {
       return draft.plan();
     }
-    WavePlan wave = WavePlan.create(layout, summary, remaining, workerCount, workerBytes);
+    MemoryBackoff backoff =
+        SsspProgram.createBackoff(draft.job(), draft.plan().decodeHalvingCount());
+    WavePlan wave = WavePlan.create(layout, summary, remaining, workerCount, workerBytes, backoff);
     return new StagePlan(
         StagePlan.Execution.TASKS,
         StagePlan.Output.RESULT,

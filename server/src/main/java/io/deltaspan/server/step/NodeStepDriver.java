@@ -101,6 +101,12 @@ public final class NodeStepDriver implements StepDriver {
   }
 
   @Override
+  public boolean canHalveStage(JobRecord job, int halvingCount) {
+    return job.request().kind() == JobKind.SSSP
+        && SsspProgram.createBackoff(job, halvingCount).canHalveWidth();
+  }
+
+  @Override
   public TaskProgram openTasks(StepAssignment assignment) {
     retireStaleConnections(assignment.participants());
     StepContext context = new StepContext(assignment, blobs, cache, verifier);

@@ -4,6 +4,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.SearchMethod;
+import io.deltaspan.engine.deltastepping.MemoryBackoff;
 import io.deltaspan.engine.deltastepping.RowWaveRunner;
 import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
@@ -55,15 +56,21 @@ final class SsspProgram implements StepProgram {
             && previous.plan().method() == SearchMethod.DELTA_STEPPING;
     // A wave must end between two faults, and soon after the index becomes ready.
     int halvingCount = Math.max(0, job.attemptCount() - 1) + (indexMissing ? 2 : 0);
+    MemoryBackoff backoff = createBackoff(job, context.getPlan().decodeHalvingCount());
     request =
         previous == null || previous.indexArtifactId() != indexArtifactId
-            ? new WaveRequest(remaining, spec.delta(), null, 0, halvingCount)
+            ? new WaveRequest(remaining, spec.delta(), null, 0, halvingCount, backoff)
             : new WaveRequest(
                 remaining,
                 spec.delta(),
                 previous.wave(),
                 job.steps().getLast().durationMillis(),
-                halvingCount);
+                halvingCount,
+                backoff);
+  }
+
+  static MemoryBackoff createBackoff(JobRecord job, int halvingCount) {
+    return new MemoryBackoff(SsspSpec.Search.decode(job).sourceAddresses().length, halvingCount);
   }
 
   static long[] listRemainingSources(JobRecord job) {

@@ -1,9 +1,14 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.engine.deltastepping.MemoryBackoff;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 
@@ -48,8 +53,14 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
   /** The decoded program and the rows of a sweep, per word. */
   private static final int SWEEP_BYTES_PER_VERTEX = 150;
 
-  /** Encoded rows may take this fraction of the memory; the rest is for sweeps and caches. */
-  private static final int ROW_MEMORY_DIVISOR = 3;
+  /** The sources' rows and searches may take this fraction of the memory; sweeps take the rest. */
+  private static final int SOURCE_MEMORY_DIVISOR = 3;
+
+  /** An upward search reaches this many times the root of a cell's vertices or a group's arcs. */
+  private static final int SEARCH_SIZE_FACTOR = 3;
+
+  /** Per word and vertex of an upward search: the search, its encoded forms and their copies. */
+  private static final int UPWARD_BYTES_PER_WORD = 48;
 
   /**
    * Returns whether nodes should search copies of the top graph. If not, a wave needs the {@link
@@ -71,21 +82,33 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
             * layout.weightFormat().toDistanceLayout().getWordCount()
             * LevelDataflow.SEARCH_BYTES_PER_WORD;
     return !CoreWaveRunner.isFasterThanReplication(layout, summary)
+        && estimateSourceBytes(layout, summary, 1) <= workerCount * workerMemoryBytes
         && top.remainingBytes() <= maxBytes
         && (double) (MERGE_MEMORY_FACTOR * top.remainingBytes()) / (double) nodeMemoryBytes
                 + (double) searchBytes / (double) workerMemoryBytes
             <= 1;
   }
 
-  /** Plans a wave of a prefix of {@code sourceAddresses}, as wide as the memory allows. */
+  /**
+   * Plans a wave of a prefix of {@code sourceAddresses}, as wide as the memory allows.
+   *
+   * @throws DeltaspanException if one source exceeds the memory of all workers
+   */
   public static WavePlan create(
       SnapshotLayout layout,
       IndexSummary summary,
       long[] sourceAddresses,
       int workerCount,
-      long workerMemoryBytes) {
+      long workerMemoryBytes,
+      MemoryBackoff backoff) {
+    int maxWidth =
+        backoff.limitWidth(
+            findMaxWidth(layout, summary, sourceAddresses, workerCount, workerMemoryBytes));
+    // Full passes first: the last wave may be narrow.
     int width =
-        chooseWidth(layout, summary, sourceAddresses.length, workerCount * workerMemoryBytes);
+        sourceAddresses.length <= maxWidth
+            ? sourceAddresses.length
+            : Integer.highestOneBit(maxWidth);
     List<IndexLevel> levels = summary.levels;
     int[] blockWidths = new int[levels.size() + 1];
     blockWidths[0] = DistanceRows.BLOCK_WIDTH;
@@ -119,16 +142,26 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
     return computeReservation(SWEEP_BYTES_PER_VERTEX * wordCount * layout.cellVertexCounts()[cell]);
   }
 
-  private static int chooseWidth(
-      SnapshotLayout layout, IndexSummary summary, int sourceCount, long memoryBytes) {
+  private static int findMaxWidth(
+      SnapshotLayout layout,
+      IndexSummary summary,
+      long[] sourceAddresses,
+      int workerCount,
+      long workerMemoryBytes) {
     int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
     IndexLevel first = summary.levels.getFirst();
-    // Rows stay on the node that computed them until the stage ends, beside some fetched copies.
-    long rowCount =
-        estimateCoreVertexCount(layout, first)
-            + 2 * summary.levels.stream().mapToLong(IndexLevel::remainingVertexCount).sum();
-    long bytesPerSource = rowCount * (wordCount == 1 ? Integer.BYTES : Long.BYTES * wordCount);
-    long memoryWidth = memoryBytes / ROW_MEMORY_DIVISOR / Math.max(1, bytesPerSource);
+    long memoryBytes = workerCount * workerMemoryBytes;
+    long sourceBytes = estimateSourceBytes(layout, summary, 1);
+    if (sourceBytes > memoryBytes) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "a search from one source needs %d bytes on workers whose memory budget is %d bytes"
+              .formatted(sourceBytes, memoryBytes));
+    }
+    // The searches of one cell's sources are all on one node.
+    double skew = Math.max(1, workerCount * findLargestCellShare(sourceAddresses));
+    long memoryWidth =
+        memoryBytes / SOURCE_MEMORY_DIVISOR / estimateSourceBytes(layout, summary, skew);
     double largestShare =
         first.groupArcCounts().length == 0
             ? 1.0 / first.groups().countGroups()
@@ -138,9 +171,55 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
         WavePart.MAX_BYTES
             / WavePart.getMaxColumnBytes(
                 (int) (largestShare * (double) first.remainingVertexCount() * wordCount));
-    int maxWidth = Math.clamp(Math.min(memoryWidth, partWidth), 1, MAX_WIDTH);
-    // Full passes first: the last wave may be narrow.
-    return sourceCount <= maxWidth ? sourceCount : Integer.highestOneBit(maxWidth);
+    return Math.clamp(Math.min(memoryWidth, partWidth), 1, MAX_WIDTH);
+  }
+
+  /**
+   * Returns what one source keeps until the stage ends: its rows, some fetched copies of them, and
+   * its upward searches. The result is positive.
+   */
+  private static long estimateSourceBytes(
+      SnapshotLayout layout, IndexSummary summary, double skew) {
+    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    long rowCount =
+        estimateCoreVertexCount(layout, summary.levels.getFirst())
+            + 2 * summary.levels.stream().mapToLong(IndexLevel::remainingVertexCount).sum();
+    double searchBytes =
+        UPWARD_BYTES_PER_WORD * wordCount * estimateUpwardVertexCount(layout, summary, skew);
+    return Math.max(
+        1,
+        rowCount * (wordCount == 1 ? Integer.BYTES : Long.BYTES * wordCount) + (long) searchBytes);
+  }
+
+  /** Returns the largest share of the next wave's sources that start in one cell. */
+  private static double findLargestCellShare(long[] sourceAddresses) {
+    Int2IntOpenHashMap countOfCell = new Int2IntOpenHashMap();
+    int sourceCount = Math.min(sourceAddresses.length, MAX_WIDTH);
+    int maxCount = 0;
+    for (int source = 0; source < sourceCount; source++) {
+      int cell = VertexAddress.getCellIndex(sourceAddresses[source]);
+      maxCount = Math.max(maxCount, countOfCell.addTo(cell, 1) + 1);
+    }
+    return (double) maxCount / Math.max(1, sourceCount);
+  }
+
+  /**
+   * Returns the vertices of one source's upward searches and of their cores. Those in its cell
+   * count {@code skew} times; a group's are spread over the nodes by blocks of sources.
+   */
+  private static double estimateUpwardVertexCount(
+      SnapshotLayout layout, IndexSummary summary, double skew) {
+    int cellVertexCount = Arrays.stream(layout.cellVertexCounts()).max().orElse(0);
+    double coreCount = (double) layout.boundaryVertexCount();
+    double count =
+        skew * (SEARCH_SIZE_FACTOR * Math.sqrt(cellVertexCount) + coreCount / layout.countCells());
+    for (IndexLevel level : summary.levels) {
+      double arcCount = (double) Arrays.stream(level.groupArcCounts()).max().orElse(0);
+      count +=
+          SEARCH_SIZE_FACTOR * Math.sqrt(arcCount)
+              + (double) level.remainingVertexCount() / level.groups().countGroups();
+    }
+    return count;
   }
 
   /** The index does not record it. Pruning makes it much smaller than the snapshot's boundary. */

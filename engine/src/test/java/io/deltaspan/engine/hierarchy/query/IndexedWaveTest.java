@@ -14,12 +14,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.deltastepping.MemoryBackoff;
 import io.deltaspan.engine.deltastepping.SourceTotals;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.IndexedJobs;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.format.DistanceLayout;
-import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
@@ -142,7 +142,8 @@ class IndexedWaveTest {
     long[] sources = findAddresses(snapshot, graph.drawVertexIds(500, random));
     return budgetBytes ->
         jobs.runTasks(
-                WavePlan.create(snapshot.layout(), summary, sources, 1, budgetBytes),
+                WavePlan.create(
+                    snapshot.layout(), summary, sources, 1, budgetBytes, MemoryBackoff.NONE),
                 1,
                 0,
                 new MemoryArtifact())
@@ -151,7 +152,6 @@ class IndexedWaveTest {
 
   /** A wave that runs beyond its budget can exhaust the heap. */
   @Test
-  @ExpectedFailure("the refusal")
   void refusesWaveWhoseFirstSourceExceedsMemoryBudget() {
     LongFunction<List<SourceTotals>> runWave = createWaveRunner();
     assertThat(runWave.apply(1 << 14)).isNotEmpty();
@@ -163,7 +163,6 @@ class IndexedWaveTest {
 
   /** A wave holds the upward searches of all its sources, which become its part. */
   @Test
-  @ExpectedFailure("bytes of the wave")
   void narrowsWaveWhoseUpwardSearchesExceedMemoryBudget() {
     SplittableRandom random = new SplittableRandom(4);
     TestGraph graph = createGrid(100, false, random);
@@ -173,8 +172,29 @@ class IndexedWaveTest {
     long[] sources = findAddresses(snapshot, graph.drawVertexIds(1024, random));
     int budgetBytes = 1 << 17;
     MemoryArtifact wave = new MemoryArtifact();
-    jobs.runTasks(WavePlan.create(snapshot.layout(), summary, sources, 1, budgetBytes), 1, 0, wave);
+    jobs.runTasks(
+        WavePlan.create(snapshot.layout(), summary, sources, 1, budgetBytes, MemoryBackoff.NONE),
+        1,
+        0,
+        wave);
     assertThat(wave.readPart(0).length).as("bytes of the wave").isLessThan(budgetBytes);
+  }
+
+  @Test
+  void halvesWaveAfterEachMemoryFailure() {
+    SplittableRandom random = new SplittableRandom(4);
+    TestGraph graph = createGrid(10, false, random);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 2, NO_HUBS, 0);
+    IndexSummary summary =
+        IndexSummary.load(buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES).index(), 2);
+    long[] sources = findAddresses(snapshot, graph.drawVertexIds(20, random));
+    assertThat(IntStream.range(0, 6).mapToObj(halvingCount -> new MemoryBackoff(20, halvingCount)))
+        .map(
+            backoff ->
+                WavePlan.create(snapshot.layout(), summary, sources, 1, 1 << 30, backoff)
+                    .sourceAddresses()
+                    .length)
+        .containsExactly(20, 8, 4, 2, 1, 1);
   }
 
   @Test
