@@ -13,6 +13,36 @@ import java.util.concurrent.locks.ReentrantLock;
  * collective stage withdraws its share from the pool for as long as it runs.
  */
 public final class MemoryPool {
+  /** What a reservation does if the stages leave less than its size. */
+  public enum Kind {
+    /** It takes what they leave, so that a job's tasks go on beside any stage. */
+    CLAMPED,
+    /** It fails at once; {@link MemoryPool#awaitRoom} waits for the stages. */
+    EXACT,
+    /**
+     * It waits, and lets others pass. Data on its way to clients takes a quarter of what the stages
+     * leave, and the rest is for the tasks that it waits for.
+     */
+    RESPONSE
+  }
+
+  /**
+   * A stage's share, until it is closed.
+   *
+   * @param usableBytes less than the share if earlier responses hold some of it
+   */
+  public record Withdrawal(long usableBytes, Runnable release) implements AutoCloseable {
+    @Override
+    public void close() {
+      release.run();
+    }
+  }
+
+  private static final int RESPONSE_DIVISOR = 4;
+
+  /** How long a stage waits for the exact reservations that hold its share. */
+  private static final Duration EXACT_RELEASE_TIMEOUT = Duration.ofSeconds(30);
+
   /** This part of the capacity remains for reservations, whatever the stages have withdrawn. */
   private static final int GUARANTEED_DIVISOR = 10;
 
@@ -22,6 +52,8 @@ public final class MemoryPool {
   private final Condition changed = lock.newCondition();
   private final Deque<Reservation> waiting = new ArrayDeque<>();
   private long reservedBytes;
+  private long exactBytes;
+  private volatile long responseBytes;
   private volatile long withdrawnBytes;
 
   /** {@code purpose} completes "memory for" in a refusal. */
@@ -30,36 +62,78 @@ public final class MemoryPool {
     this.purpose = purpose;
   }
 
-  /** Returns what all reservations together may hold now. */
+  /** Returns what all reservations but responses may hold together now. */
   public long getLimitBytes() {
+    return Math.max(capacityBytes / GUARANTEED_DIVISOR, getUnclaimedBytes() - responseBytes);
+  }
+
+  private long getUnclaimedBytes() {
     return Math.max(capacityBytes / GUARANTEED_DIVISOR, capacityBytes - withdrawnBytes);
+  }
+
+  public boolean hasWithdrawals() {
+    return withdrawnBytes > 0;
   }
 
   /** See {@link Reservation#resize}. */
   public Reservation reserveBytes(long sizeBytes, Duration timeout) {
-    Reservation reservation = new Reservation();
+    return reserveBytes(Kind.CLAMPED, sizeBytes, timeout);
+  }
+
+  public Reservation reserveBytes(Kind kind, long sizeBytes, Duration timeout) {
+    Reservation reservation = new Reservation(kind);
     reservation.resize(sizeBytes, timeout);
     return reservation;
   }
 
-  /**
-   * Lowers the limit by {@code sizeBytes} until the result is run, and waits up to {@code timeout}
-   * for the reservations to fall below it.
-   */
-  public Runnable withdrawBytes(long sizeBytes, Duration timeout) {
+  /** Waits until the stages leave room for an exact reservation; fails with {@code BUSY}. */
+  public void awaitRoom(long sizeBytes, Duration timeout) throws InterruptedException {
     lock.lock();
     try {
-      addWithdrawnBytes(sizeBytes);
-      long remainingNanos = timeout.toNanos();
-      while (reservedBytes > getLimitBytes() && remainingNanos > 0) {
+      for (long remainingNanos = timeout.toNanos(); !hasRoom(sizeBytes); ) {
+        if (remainingNanos <= 0) {
+          throw createStageRefusal();
+        }
         remainingNanos = changed.awaitNanos(remainingNanos);
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     } finally {
       lock.unlock();
     }
-    return () -> addWithdrawnBytes(-sizeBytes);
+  }
+
+  private boolean hasRoom(long sizeBytes) {
+    return !hasWithdrawals() || sizeBytes <= getUnclaimedBytes() - responseBytes;
+  }
+
+  private DeltaspanException createStageRefusal() {
+    return createBusy("a running job holds this node's memory for " + purpose);
+  }
+
+  /**
+   * Lowers the limit by {@code sizeBytes}, and waits for the reservations to fall below it: up to
+   * {@code timeout}, or longer while some are exact.
+   */
+  public Withdrawal withdrawBytes(long sizeBytes, Duration timeout) {
+    lock.lock();
+    try {
+      addWithdrawnBytes(sizeBytes);
+      long startNanos = System.nanoTime();
+      try {
+        while (reservedBytes > getLimitBytes()) {
+          Duration limit = exactBytes > 0 ? EXACT_RELEASE_TIMEOUT : timeout;
+          if (changed.awaitNanos(limit.toNanos() - (System.nanoTime() - startNanos)) <= 0) {
+            break;
+          }
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+      long heldBytes =
+          Math.clamp(responseBytes - getUnclaimedBytes(), 0, sizeBytes / RESPONSE_DIVISOR);
+      return new Withdrawal(sizeBytes - heldBytes, () -> addWithdrawnBytes(-sizeBytes));
+    } finally {
+      lock.unlock();
+    }
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate")
@@ -75,19 +149,27 @@ public final class MemoryPool {
 
   /** Memory that one thread holds until it closes the reservation. */
   public final class Reservation implements AutoCloseable {
+    private final Kind kind;
     private long heldBytes;
+    private long requestedBytes;
 
-    private Reservation() {}
+    private Reservation(Kind kind) {
+      this.kind = kind;
+    }
 
     /**
-     * Holds {@code sizeBytes}, or the whole limit if that is smaller. Fails with {@code BUSY} if
-     * the growth is not available within {@code timeout}.
+     * Holds {@code sizeBytes}, or the most that its kind can get if that is smaller. Fails with
+     * {@code BUSY} if the growth is not available within {@code timeout}.
      */
+    @SuppressWarnings("NonAtomicVolatileUpdate")
     public void resize(long sizeBytes, Duration timeout) {
       lock.lock();
       try {
         long newBytes = sizeBytes <= heldBytes ? sizeBytes : awaitGrowth(sizeBytes, timeout);
-        reservedBytes += newBytes - heldBytes;
+        long growthBytes = newBytes - heldBytes;
+        responseBytes += isResponse() ? growthBytes : 0;
+        reservedBytes += isResponse() ? 0 : growthBytes;
+        exactBytes += kind == Kind.EXACT ? growthBytes : 0;
         heldBytes = newBytes;
       } finally {
         changed.signalAll();
@@ -96,12 +178,15 @@ public final class MemoryPool {
     }
 
     private long awaitGrowth(long sizeBytes, Duration timeout) {
+      requestedBytes = sizeBytes;
       waiting.add(this);
       try {
         for (long remainingNanos = timeout.toNanos(); ; ) {
-          long newBytes = Math.min(sizeBytes, getLimitBytes());
-          if (waiting.peek() == this && reservedBytes - heldBytes + newBytes <= getLimitBytes()) {
-            return newBytes;
+          if (isNext() && fitsBesideOthers()) {
+            return getTargetBytes();
+          }
+          if (!fitsBesideStages() && (kind == Kind.EXACT || remainingNanos <= 0)) {
+            throw createStageRefusal();
           }
           if (remainingNanos <= 0) {
             throw createBusy("other requests use all of this node's memory for " + purpose);
@@ -114,6 +199,37 @@ public final class MemoryPool {
       } finally {
         waiting.remove(this);
       }
+    }
+
+    private boolean isResponse() {
+      return kind == Kind.RESPONSE;
+    }
+
+    private long getTargetBytes() {
+      return Math.min(
+          requestedBytes, isResponse() ? capacityBytes / RESPONSE_DIVISOR : getLimitBytes());
+    }
+
+    private boolean isNext() {
+      return waiting.stream()
+          .filter(other -> other.isResponse() == isResponse() && other.fitsBesideStages())
+          .findFirst()
+          .filter(this::equals)
+          .isPresent();
+    }
+
+    private boolean fitsBesideStages() {
+      return switch (kind) {
+        case CLAMPED -> true;
+        case EXACT -> hasRoom(requestedBytes);
+        case RESPONSE -> getTargetBytes() <= getUnclaimedBytes();
+      };
+    }
+
+    private boolean fitsBesideOthers() {
+      long otherBytes = (isResponse() ? responseBytes : reservedBytes) - heldBytes;
+      long limitBytes = isResponse() ? getUnclaimedBytes() / RESPONSE_DIVISOR : getLimitBytes();
+      return otherBytes == 0 || otherBytes + getTargetBytes() <= limitBytes;
     }
 
     @Override

@@ -17,10 +17,10 @@ class MemoryPoolTest {
 
   @Test
   void limitsReservationsToWhatTheStagesLeave() {
-    Runnable release = pool.withdrawBytes(600, Duration.ZERO);
+    MemoryPool.Withdrawal stage = pool.withdrawBytes(600, Duration.ZERO);
     try (var _ = pool.reserveBytes(300, Duration.ZERO)) {
       assertRefuses(101);
-      release.run();
+      stage.close();
       pool.reserveBytes(700, Duration.ZERO).close();
     }
   }
@@ -32,6 +32,27 @@ class MemoryPoolTest {
     try (var _ = pool.reserveBytes(5000, Duration.ZERO)) {
       assertRefuses(1);
     }
+  }
+
+  @Test
+  void refusesAnExactReservationOnlyWhileAStageHoldsItsMemory() {
+    try (var _ = pool.withdrawBytes(600, Duration.ZERO)) {
+      assertThatThrownBy(() -> pool.reserveBytes(MemoryPool.Kind.EXACT, 401, Duration.ofDays(1)))
+          .hasMessageContaining("a running job holds");
+      pool.reserveBytes(MemoryPool.Kind.EXACT, 400, Duration.ZERO).close();
+    }
+    var _ = pool.reserveBytes(MemoryPool.Kind.EXACT, 5000, Duration.ZERO);
+    assertRefuses(1);
+  }
+
+  @Test
+  void keepsAStageOutOfTheMemoryOfEarlierResponses() {
+    var _ = pool.reserveBytes(MemoryPool.Kind.RESPONSE, 250, Duration.ZERO);
+    assertThat(pool.getLimitBytes()).isEqualTo(750);
+    try (MemoryPool.Withdrawal stage = pool.withdrawBytes(500, Duration.ZERO)) {
+      assertThat(stage.usableBytes()).isEqualTo(500);
+    }
+    assertThat(pool.withdrawBytes(1000, Duration.ZERO).usableBytes()).isEqualTo(850);
   }
 
   @Test

@@ -14,8 +14,8 @@ public interface StepDriver {
   /** A step in progress on this node. */
   interface RunningStep {
     /**
-     * Completes when this node's parts are durable. A step that fails with {@code UNAVAILABLE} is
-     * attempted again; any other code, from any participant, fails the job.
+     * Completes when this node's parts are durable. A step that fails with {@code UNAVAILABLE} or
+     * {@code BUSY} is attempted again; any other code, from any participant, fails the job.
      */
     CompletableFuture<StepResult> getResult();
 

@@ -41,7 +41,15 @@ public final class TaskExecutor implements AutoCloseable {
   private static final int SHORTER_FACTOR = 4;
 
   private record Entry<T>(
-      Queue queue, long memoryBytes, Supplier<T> function, CompletableFuture<T> result) {}
+      Queue queue,
+      MemoryPool.Kind kind,
+      long memoryBytes,
+      Supplier<T> function,
+      CompletableFuture<T> result) {
+    MemoryPool.Reservation reserveMemory(MemoryPool memory, Duration timeout) {
+      return memory.reserveBytes(kind, memoryBytes, timeout);
+    }
+  }
 
   private final int threadCount;
   private final MemoryPool memory;
@@ -104,12 +112,17 @@ public final class TaskExecutor implements AutoCloseable {
      * task that has not started. Its dependent actions run on the executor's thread.
      */
     public <T> CompletableFuture<T> submitTask(long memoryBytes, Supplier<T> function) {
-      return addEntry(entries, memoryBytes, function);
+      return addEntry(entries, MemoryPool.Kind.CLAMPED, memoryBytes, function);
+    }
+
+    /** Like {@link #submitTask}, but fails with {@code BUSY} if the stages leave less memory. */
+    public <T> CompletableFuture<T> submitExactTask(long memoryBytes, Supplier<T> function) {
+      return addEntry(entries, MemoryPool.Kind.EXACT, memoryBytes, function);
     }
 
     /** Like {@link #submitTask}, but starts before all tasks that were submitted in that way. */
     public <T> CompletableFuture<T> submitUrgentTask(long memoryBytes, Supplier<T> function) {
-      return addEntry(urgentEntries, memoryBytes, function);
+      return addEntry(urgentEntries, MemoryPool.Kind.CLAMPED, memoryBytes, function);
     }
 
     /** Drops cancelled tasks, and returns the entries of which the first is the next to start. */
@@ -128,8 +141,8 @@ public final class TaskExecutor implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> addEntry(
-        Deque<Entry<?>> target, long memoryBytes, Supplier<T> function) {
-      Entry<T> entry = new Entry<>(this, memoryBytes, function, new CompletableFuture<>());
+        Deque<Entry<?>> target, MemoryPool.Kind kind, long memoryBytes, Supplier<T> function) {
+      Entry<T> entry = new Entry<>(this, kind, memoryBytes, function, new CompletableFuture<>());
       synchronized (TaskExecutor.this) {
         if (closed) {
           return CompletableFuture.failedFuture(createClosedFailure());
@@ -198,8 +211,7 @@ public final class TaskExecutor implements AutoCloseable {
     }
     try {
       // Waiting for memory could mean waiting for the suspended task.
-      return startRun(
-          queue, memory.reserveBytes(queue.peekEntries().getFirst().memoryBytes(), Duration.ZERO));
+      return startRun(queue, queue.peekEntries().getFirst().reserveMemory(memory, Duration.ZERO));
     } catch (DeltaspanException _) {
       return null;
     }
@@ -251,9 +263,7 @@ public final class TaskExecutor implements AutoCloseable {
       try {
         T value;
         try (var _ =
-            reservation != null
-                ? reservation
-                : memory.reserveBytes(entry.memoryBytes(), MEMORY_TIMEOUT)) {
+            reservation != null ? reservation : entry.reserveMemory(memory, MEMORY_TIMEOUT)) {
           value = entry.function().get();
         } finally {
           stopClock();

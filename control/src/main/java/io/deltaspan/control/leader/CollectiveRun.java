@@ -228,7 +228,8 @@ final class CollectiveRun {
     return outcomes.values().stream()
         .map(StepOutcome::failure)
         .filter(failure -> failure != null && failure.code() != ErrorCode.UNAVAILABLE)
-        .findFirst()
+        // A node whose memory is in use makes the others fail for capacity.
+        .min(Comparator.comparing(failure -> failure.code() != ErrorCode.BUSY))
         .orElse(first);
   }
 

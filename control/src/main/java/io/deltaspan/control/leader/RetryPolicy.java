@@ -126,7 +126,8 @@ final class RetryPolicy {
           case BUSY -> true;
           default -> false;
         };
-    exclusive |= failure.code() == ErrorCode.INSUFFICIENT_CAPACITY;
+    exclusive |=
+        failure.code() == ErrorCode.INSUFFICIENT_CAPACITY || failure.code() == ErrorCode.BUSY;
     return retries ? Optional.empty() : Optional.of(failure);
   }
 

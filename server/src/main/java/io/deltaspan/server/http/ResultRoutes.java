@@ -154,7 +154,7 @@ public record ResultRoutes(
   private Route.Content exportPiece(ApiRequest request, ExportPiece planned) {
     String jobId = request.getPathParameter();
     ExportPiece piece = planner.decodePiece(jobId, planned);
-    request.holdReservation(planner.pieces().reservePiece(jobId, piece));
+    request.holdReservation(planner.pieces().reserveResponse(jobId, piece));
     return new Route.Content(
         getContentType(piece.export()), planner.pieces().fetchPiece(jobId, piece));
   }

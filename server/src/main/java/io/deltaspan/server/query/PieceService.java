@@ -73,16 +73,15 @@ public final class PieceService {
     ExportSelection selection = parseTask(task);
     ExportPiece piece = task.piece();
     List<ExportPiece.CellTargets> batch = piece.batch();
-    return (batch == null ? resources.exports() : resources.tables())
-        .submitTask(
-            selection.estimateTaskBytes(piece),
-            results.guardRead(
-                task.result(),
-                () ->
-                    batch == null
-                        ? new PieceEncoder(selection, artifacts, piece).encodePiece()
-                        : PieceEncoder.encodeBatch(
-                            selection, artifacts, piece, task.maxRowBytes())));
+    return resources.submitRead(
+        batch == null ? resources.exports() : resources.tables(),
+        selection.estimateTaskBytes(piece),
+        results.guardRead(
+            task.result(),
+            () ->
+                batch == null
+                    ? new PieceEncoder(selection, artifacts, piece).encodePiece()
+                    : PieceEncoder.encodeBatch(selection, artifacts, piece, task.maxRowBytes())));
   }
 
   private CompletableFuture<CellSize> submitMeasurement(Task task) {
@@ -122,12 +121,20 @@ public final class PieceService {
   }
 
   /** Checks a client's piece, and reserves the memory in which it waits for that client. */
-  public MemoryPool.Reservation reservePiece(String jobId, ExportPiece piece) {
-    ExportSelection selection = ExportSelection.parsePiece(results.loadResult(jobId), piece);
-    return resources.reserveResponse(selection.estimatePieceBytes(piece));
+  public MemoryPool.Reservation reserveResponse(String jobId, ExportPiece piece) {
+    return resources.reserveResponse(estimatePieceBytes(jobId, piece));
   }
 
-  /** Returns a piece that {@link #reservePiece} has checked, as a whole file. */
+  /** Like {@link #reserveResponse}, for a piece of a server-side export, which waits longer. */
+  MemoryPool.Reservation reservePiece(String jobId, ExportPiece piece) {
+    return resources.reserveFilePiece(estimatePieceBytes(jobId, piece));
+  }
+
+  private long estimatePieceBytes(String jobId, ExportPiece piece) {
+    return ExportSelection.parsePiece(results.loadResult(jobId), piece).estimatePieceBytes(piece);
+  }
+
+  /** Returns a piece that {@link #reserveResponse} has checked, as a whole file. */
   public byte[] fetchPiece(String jobId, ExportPiece piece) {
     Workload workload = piece.batch() == null ? Workload.BULK : Workload.TABLE;
     return results.readResult(

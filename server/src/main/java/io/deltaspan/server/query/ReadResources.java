@@ -1,9 +1,15 @@
 package io.deltaspan.server.query;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
 import io.deltaspan.runtime.TaskExecutor;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /**
  * The threads and memory of one node's reads.
@@ -11,19 +17,21 @@ import java.time.Duration;
  * @param lookupThreads are apart from the node's executor, since a task of a job or an export
  *     cannot be preempted
  * @param tables a queue of its own, so that a table does not wait for a whole export
- * @param responses for responses on their way to clients, which wait for tasks and so must not hold
- *     the memory of tasks
- * @param requestBytes what one request may take of that, so that it leaves room for others
+ * @param memory the node's budget, which reads share with jobs
+ * @param requestBytes what one request should take of that, so that it leaves room for others
  */
 public record ReadResources(
     TaskExecutor lookupThreads,
     TaskExecutor.Queue lookups,
     TaskExecutor.Queue tables,
     TaskExecutor.Queue exports,
-    MemoryPool responses,
+    MemoryPool memory,
     long requestBytes)
     implements AutoCloseable {
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long a read that has begun waits for a job's memory; less than the clients' timeout. */
+  private static final Duration STAGE_TIMEOUT = Duration.ofMinutes(8);
 
   /** {@code memoryBytes} is the node's budget. */
   public static ReadResources create(TaskExecutor tasks, long memoryBytes) {
@@ -35,7 +43,7 @@ public record ReadResources(
         lookupThreads.createQueue(Priority.NORMAL),
         tasks.createQueue(Priority.NORMAL),
         tasks.createQueue(Priority.NORMAL),
-        new MemoryPool(memoryBytes / 4, "responses"),
+        tasks.getMemory(),
         memoryBytes / 16);
   }
 
@@ -44,9 +52,72 @@ public record ReadResources(
     lookupThreads.close();
   }
 
-  /** Waits for {@code sizeBytes}, at most one request's share; fails with {@code BUSY}. */
+  /** Waits for {@code sizeBytes}; fails with {@code BUSY}, on which clients retry. */
   MemoryPool.Reservation reserveResponse(long sizeBytes) {
-    return responses.reserveBytes(Math.min(sizeBytes, requestBytes), MEMORY_TIMEOUT);
+    return memory.reserveBytes(MemoryPool.Kind.RESPONSE, sizeBytes, MEMORY_TIMEOUT);
+  }
+
+  /**
+   * Like {@link #reserveResponse}, for a piece that the node writes to a file and nobody retries.
+   */
+  MemoryPool.Reservation reserveFilePiece(long sizeBytes) {
+    return memory.reserveBytes(MemoryPool.Kind.RESPONSE, sizeBytes, STAGE_TIMEOUT);
+  }
+
+  /**
+   * Runs {@code function} in {@code queue} once all of {@code sizeBytes} are reserved. It takes no
+   * thread of the executor while it waits for a stage. Cancelling the result ends the wait.
+   */
+  <T> CompletableFuture<T> submitRead(
+      TaskExecutor.Queue queue, long sizeBytes, Supplier<T> function) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Thread waiter =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                result.complete(runRead(queue, sizeBytes, function));
+              } catch (RuntimeException | InterruptedException failure) {
+                result.completeExceptionally(describeFailure(DeltaspanException.from(failure)));
+              }
+            });
+    var _ = result.whenComplete((_, _) -> waiter.interrupt());
+    return result;
+  }
+
+  private <T> T runRead(TaskExecutor.Queue queue, long sizeBytes, Supplier<T> function)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      memory.awaitRoom(sizeBytes, STAGE_TIMEOUT.minusNanos(System.nanoTime() - startNanos));
+      AtomicBoolean started = new AtomicBoolean();
+      CompletableFuture<T> task =
+          queue.submitExactTask(
+              sizeBytes,
+              () -> {
+                started.set(true);
+                return function.get();
+              });
+      try {
+        return Futures.awaitResult(task);
+      } catch (DeltaspanException failure) {
+        // Another stage may have started while the task was queued.
+        if (started.get()
+            || failure.getCode() != ErrorCode.BUSY
+            || System.nanoTime() - startNanos > STAGE_TIMEOUT.toNanos()) {
+          throw failure;
+        }
+      } finally {
+        task.cancel(false);
+      }
+    }
+  }
+
+  /** A read that exhausts the heap beside a stage can succeed after it. */
+  private DeltaspanException describeFailure(DeltaspanException failure) {
+    return failure.getCause() instanceof OutOfMemoryError && memory.hasWithdrawals()
+        ? new DeltaspanException(
+            ErrorCode.BUSY, "a running job holds this node's memory; retry later", failure)
+        : failure;
   }
 
   /** Returns how many values of {@code valueBytes} fit in one request's share, and at least 1. */

@@ -100,11 +100,10 @@ public final class SnapshotExporter {
         holders.registerService(
             new RpcMethod<>("edges.encode", codec, RpcMethod.Codec.BYTES),
             task ->
-                resources
-                    .exports()
-                    .submitTask(
-                        3L * PieceCuts.MAX_PIECE_BYTES,
-                        () -> encodePiece(task.source(), task.piece())));
+                resources.submitRead(
+                    resources.exports(),
+                    3L * PieceCuts.MAX_PIECE_BYTES,
+                    () -> encodePiece(task.source(), task.piece())));
     measuring =
         holders.registerService(
             new RpcMethod<>("edges.measure", codec, RpcMethod.Codec.forJson(CellSize.class)),

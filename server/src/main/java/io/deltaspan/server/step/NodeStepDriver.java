@@ -1,5 +1,6 @@
 package io.deltaspan.server.step;
 
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.TaskProgram;
@@ -34,7 +35,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Starts the steps that the scheduler assigns to this node. */
 public final class NodeStepDriver implements StepDriver {
-  /** How long a stage waits for tasks and reads to leave its share of the memory. */
+  /** How long a stage waits for other jobs' tasks to leave its share of the memory. */
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeConfig config;
@@ -145,16 +146,15 @@ public final class NodeStepDriver implements StepDriver {
             metrics,
             assignment.job().steps().size(),
             self.threadCount(),
-            budgetBytes,
             abortCheck -> gate.yieldToHigherPriority(priority, abortCheck));
     threads.execute(
         () -> {
           Runnable endPriority = gate.registerStage(priority);
-          Runnable returnMemory = executor.getMemory().withdrawBytes(budgetBytes, MEMORY_TIMEOUT);
-          try {
+          try (MemoryPool.Withdrawal share =
+              executor.getMemory().withdrawBytes(budgetBytes, MEMORY_TIMEOUT)) {
+            execution.setBudget(share.usableBytes(), share.usableBytes() < budgetBytes);
             execution.runProgram(() -> createProgram(context), threads);
           } finally {
-            returnMemory.run();
             endPriority.run();
           }
         });

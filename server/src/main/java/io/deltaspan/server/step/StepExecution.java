@@ -38,10 +38,11 @@ final class StepExecution implements StepDriver.RunningStep {
   private final NodeMetrics metrics;
   private final int stepIndex;
   private final int threadCount;
-  private final long workerBudgetBytes;
   private final Consumer<Runnable> pause;
   private final CompletableFuture<StepResult> result = new CompletableFuture<>();
   private final AtomicReference<@Nullable DeltaspanException> rootCause = new AtomicReference<>();
+  private volatile long workerBudgetBytes;
+  private volatile boolean hasReducedBudget;
   private volatile int lastStageIndex;
   private volatile JobRecord.Progress progress = JobRecord.Progress.STARTING;
 
@@ -51,7 +52,6 @@ final class StepExecution implements StepDriver.RunningStep {
       NodeMetrics metrics,
       int stepIndex,
       int threadCount,
-      long memoryBytes,
       Consumer<Runnable> pause) {
     this.pause = pause;
     this.group = group;
@@ -59,7 +59,14 @@ final class StepExecution implements StepDriver.RunningStep {
     this.metrics = metrics;
     this.stepIndex = stepIndex;
     this.threadCount = threadCount;
-    this.workerBudgetBytes = memoryBytes / threadCount;
+  }
+
+  /**
+   * Precedes {@link #runProgram}. {@code isReduced} if responses hold a part of the stage's share.
+   */
+  void setBudget(long budgetBytes, boolean isReduced) {
+    workerBudgetBytes = budgetBytes / threadCount;
+    hasReducedBudget = isReduced;
   }
 
   /** Runs the program to its end. The result completes after all workers have stopped. */
@@ -124,6 +131,13 @@ final class StepExecution implements StepDriver.RunningStep {
   /** Stops all workers, and returns the first failure, of which later ones are consequences. */
   private DeltaspanException recordFailure(Throwable failure) {
     DeltaspanException coded = DeltaspanException.from(failure);
+    if (hasReducedBudget && coded.getCode() == ErrorCode.INSUFFICIENT_CAPACITY) {
+      coded =
+          new DeltaspanException(
+              ErrorCode.BUSY,
+              "exports hold a part of a node's memory, and " + coded.getMessage(),
+              coded);
+    }
     if (rootCause.compareAndSet(null, coded)) {
       LOG.warn("step failed: {}", coded.getMessage(), coded.getCause());
       group.abort(coded);

@@ -7,9 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.Priority;
 import io.deltaspan.runtime.TaskExecutor;
-import io.deltaspan.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +37,6 @@ class ReadResourcesTest {
   }
 
   @Test
-  @ExpectedFailure("a response beside a stage with the whole budget")
   void grantsAResponseNoMemoryThatAStageHolds() {
     memory.withdrawBytes(BUDGET_BYTES, Duration.ZERO);
     assertThat(catchThrowable(() -> resources.reserveResponse(24L << 20)))
@@ -46,11 +46,37 @@ class ReadResourcesTest {
 
   /** A task that starts without its memory fails the export with an OutOfMemoryError. */
   @Test
-  @ExpectedFailure("a task beside a stage with the whole budget")
   void startsNoEncodingTaskWithoutItsMemory() {
-    memory.withdrawBytes(BUDGET_BYTES, Duration.ZERO);
-    assertThat(catchThrowable(() -> memory.reserveBytes(76L << 20, Duration.ZERO)))
-        .as("a task beside a stage with the whole budget")
-        .isInstanceOf(DeltaspanException.class);
+    MemoryPool.Withdrawal stage = memory.withdrawBytes(BUDGET_BYTES, Duration.ZERO);
+    CompletableFuture<Boolean> ranBesideStage =
+        resources.submitRead(resources.exports(), 76L << 20, memory::hasWithdrawals);
+    // Smaller reads and the tasks of jobs pass it, on the executor's only thread.
+    for (int count = 0; count < 100; count++) {
+      resources.submitRead(resources.exports(), 1 << 20, () -> true).join();
+      tasks.createQueue(Priority.LOW).submitTask(76L << 20, () -> true).join();
+    }
+    stage.close();
+    assertThat(ranBesideStage.join()).as("a task beside a stage with the whole budget").isFalse();
+  }
+
+  @Test
+  void chargesAResponseAtItsSize() {
+    try (var _ = resources.reserveResponse(24L << 20)) {
+      assertThat(memory.getLimitBytes()).isEqualTo(BUDGET_BYTES - (24L << 20));
+    }
+  }
+
+  @Test
+  void answersBusyIfAReadExhaustsTheHeapBesideAStage() {
+    memory.withdrawBytes(BUDGET_BYTES / 2, Duration.ZERO);
+    CompletableFuture<Boolean> read =
+        resources.submitRead(
+            resources.tables(),
+            1,
+            () -> {
+              throw new OutOfMemoryError();
+            });
+    assertThat(DeltaspanException.from(catchThrowable(read::join)).getCode())
+        .isEqualTo(ErrorCode.BUSY);
   }
 }
