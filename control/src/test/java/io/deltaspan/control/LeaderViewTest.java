@@ -97,7 +97,6 @@ class LeaderViewTest {
   }
 
   @Test
-  @ExpectedFailure("state after the bound")
   void keepsTheWaitingTimeOfAJobUnderANewLeader() {
     Duration bound = Duration.ofHours(3);
     AtomicLong offsetNanos = new AtomicLong();
@@ -127,15 +126,15 @@ class LeaderViewTest {
     cluster.killNode(1);
     waitUntil("the job is blocked", () -> isBlockedOrFinished(jobId));
     offsetNanos.addAndGet(bound.toNanos() * 2 / 3);
+    // The scheduler's pass that starts the first load has ended before it starts the second.
+    cluster.setHook((_, _, _) -> {});
+    cluster.loadSnapshot("first");
+    cluster.loadSnapshot("second");
     cluster.killNode(0);
     cluster.startNode(0);
     waitUntil("the job is blocked again", () -> isBlockedOrFinished(jobId));
     offsetNanos.addAndGet(bound.toNanos() * 2 / 3);
-    JobState state = cluster.getControlPlane().awaitJob(jobId, Duration.ofSeconds(2)).state();
-
-    offsetNanos.addAndGet(bound.toNanos());
-    assertThat(cluster.getControlPlane().awaitJob(jobId, TestCluster.TIMEOUT).state())
-        .isEqualTo(JobState.FAILED);
+    JobState state = cluster.getControlPlane().awaitJob(jobId, TestCluster.TIMEOUT).state();
     assertThat(state).as("state after the bound").isEqualTo(JobState.FAILED);
   }
 

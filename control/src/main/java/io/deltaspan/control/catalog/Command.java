@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.CommitStage.class, name = "commit_stage"),
   @JsonSubTypes.Type(value = Command.OpenDetails.class, name = "open_details"),
   @JsonSubTypes.Type(value = Command.CommitDetails.class, name = "commit_details"),
+  @JsonSubTypes.Type(value = Command.RecordWaits.class, name = "record_waits"),
   @JsonSubTypes.Type(value = Command.FailJob.class, name = "fail_job"),
   @JsonSubTypes.Type(value = Command.CancelJob.class, name = "cancel_job"),
   @JsonSubTypes.Type(value = Command.DeleteJob.class, name = "delete_job"),
@@ -93,6 +94,9 @@ public sealed interface Command {
   record CommitDetails(List<DetailsBlob> blobs) implements Command {}
 
   record DetailsBlob(String jobId, long artifactId, byte[] summary, ArtifactCommit artifact) {}
+
+  /** Changes nothing unless the job is unfinished. */
+  record RecordWaits(String jobId, JobEntry.Waits waits) implements Command {}
 
   record FailJob(String jobId, JobRecord.Failure failure) implements Command {}
 

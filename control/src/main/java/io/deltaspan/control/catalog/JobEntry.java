@@ -1,5 +1,6 @@
 package io.deltaspan.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobDetails;
 import io.deltaspan.control.model.JobKind;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     results; or 0
  * @param stage the only stage, or move of the details, that may commit
  * @param stepAttemptCount stages opened since the last committed one
+ * @param waits null until a leader records some for the present step
  */
 public record JobEntry(
     JobStatus status,
@@ -28,7 +30,28 @@ public record JobEntry(
     @Nullable JobDetails details,
     long detailsId,
     @Nullable Stage stage,
-    int stepAttemptCount) {
+    int stepAttemptCount,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Waits waits) {
+
+  /**
+   * How much of its time bounds a step has used, from which a new leader continues.
+   *
+   * @param blockedMillis for how long no attempt has been able to start
+   * @param stallCount the attempts that ended because no node reported progress
+   */
+  public record Waits(long blockedMillis, int stallCount) {
+    public static final Waits NONE = new Waits(0, 0);
+  }
+
+  JobEntry(
+      JobStatus status,
+      @Nullable UUID keyDigest,
+      @Nullable JobDetails details,
+      long detailsId,
+      @Nullable Stage stage,
+      int stepAttemptCount) {
+    this(status, keyDigest, details, detailsId, stage, stepAttemptCount, null);
+  }
 
   /** An open stage, which writes the artifact {@code artifactId}. */
   public record Stage(long artifactId, StagePlan plan) {}
@@ -74,7 +97,7 @@ public record JobEntry(
             queued ? nowMillis : status.startedAtMillis(),
             0,
             null);
-    return new JobEntry(running, keyDigest, details, 0, newStage, stepAttemptCount + 1);
+    return new JobEntry(running, keyDigest, details, 0, newStage, stepAttemptCount + 1, waits);
   }
 
   JobEntry commitStage(CommittedStep step, StagePlan.Output output) {
@@ -106,7 +129,12 @@ public record JobEntry(
   }
 
   JobEntry changeUser(String user) {
-    return new JobEntry(status.withUser(user), null, details, detailsId, stage, stepAttemptCount);
+    return new JobEntry(
+        status.withUser(user), null, details, detailsId, stage, stepAttemptCount, waits);
+  }
+
+  JobEntry recordWaits(Waits newWaits) {
+    return new JobEntry(status, keyDigest, details, detailsId, stage, stepAttemptCount, newWaits);
   }
 
   /** Returns the artifacts of the job's result; a build's artifact belongs to its snapshot. */

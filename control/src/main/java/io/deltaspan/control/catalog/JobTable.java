@@ -161,6 +161,12 @@ final class JobTable {
     }
   }
 
+  void recordWaits(String jobId, JobEntry.Waits waits) {
+    if (jobs.isUnfinished(jobId)) {
+      jobs.putJob(jobs.getJob(jobId).recordWaits(waits));
+    }
+  }
+
   /** Moves the job to {@code state} and deletes its partial results, unless it is terminal. */
   JobStatus abandonJob(
       String jobId, JobState state, JobRecord.@Nullable Failure failure, long nowMillis) {

@@ -15,6 +15,9 @@ import java.util.Optional;
 final class Admission {
   private static final long MIN_CATALOG_LIMIT_BYTES = 16 << 20;
 
+  private static final String TOO_LARGE_ADVICE =
+      "in the cluster; the job is too large, and a retry succeeds only with more nodes or larger ones";
+
   private Admission() {}
 
   /** Any node may become a voter, so the catalog gets 40% of the smallest memory budget. */
@@ -94,28 +97,39 @@ final class Admission {
         "memory",
         request.memoryBytes(),
         WorkerAllocation.computeCapacity(request, active, settings.countReplicas()),
-        "in the cluster; add nodes or give them more memory");
+        TOO_LARGE_ADVICE);
+    long copyBytes = request.diskBytes() + request.getFollowUpDiskBytes();
+    int replicaCount = settings.countReplicas();
+    // A registration of 0.1.0 has no disk size.
+    if (active.stream().allMatch(member -> member.entry().registration().diskBytes() > 0)) {
+      checkLimit(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "disk",
+          copyBytes * replicaCount,
+          active.stream()
+              .mapToLong(member -> Math.min(copyBytes, member.entry().registration().diskBytes()))
+              .sum(),
+          TOO_LARGE_ADVICE);
+    }
     checkLimit(
         ErrorCode.BUSY,
         "memory",
         request.memoryBytes(),
         WorkerAllocation.computeCapacity(request, up, settings.countReplicas()),
         "on the nodes that are up; retry when the others have returned");
-    long diskBytes =
-        (request.diskBytes() + request.getFollowUpDiskBytes()) * settings.countReplicas();
-    long freeBytes = up.stream().mapToLong(Member::getUsableBytes).sum();
+    long diskBytes = copyBytes * replicaCount;
     checkLimit(
         up.size() == active.size() ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.BUSY,
         "disk",
         diskBytes,
-        freeBytes,
+        sumPlaceableBytes(up, copyBytes),
         "free on the nodes that are up; retry after deleting jobs or snapshots, or adding nodes");
     long reservedBytes = pendingDiskBytes * settings.countReplicas();
     checkLimit(
         ErrorCode.BUSY,
         "disk",
         diskBytes,
-        Math.max(0, freeBytes - reservedBytes),
+        Math.max(0, sumPlaceableBytes(up, copyBytes + pendingDiskBytes) - reservedBytes),
         "free beyond what unfinished jobs reserve; retry when they have finished");
     int writableCount =
         Member.countMachines(up.stream().filter(member -> member.getUsableBytes() > 0).toList());
@@ -159,7 +173,8 @@ final class Admission {
   static Optional<DeltaspanException> findDiskShortage(
       long remainingBytes, ClusterSettings settings, Collection<Member> members) {
     long neededBytes = remainingBytes * settings.countReplicas();
-    long freeBytes = members.stream().filter(Member::isUp).mapToLong(Member::getUsableBytes).sum();
+    long freeBytes =
+        sumPlaceableBytes(members.stream().filter(Member::isUp).toList(), remainingBytes);
     return neededBytes <= freeBytes
         ? Optional.empty()
         : Optional.of(
@@ -167,6 +182,11 @@ final class Admission {
                 ErrorCode.INSUFFICIENT_CAPACITY,
                 "at the size of its first results, the job needs about %s more disk, and %s is free; use fewer sources, delete jobs or snapshots, or add nodes"
                     .formatted(formatMebibytes(neededBytes), formatMebibytes(freeBytes))));
+  }
+
+  /** A node stores at most one copy, so its free space beyond {@code copyBytes} is of no use. */
+  private static long sumPlaceableBytes(List<Member> members, long copyBytes) {
+    return members.stream().mapToLong(member -> Math.min(copyBytes, member.getUsableBytes())).sum();
   }
 
   private static void checkLimit(

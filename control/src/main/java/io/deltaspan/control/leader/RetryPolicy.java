@@ -3,6 +3,7 @@ package io.deltaspan.control.leader;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlTimings;
+import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.model.JobRecord;
 import java.time.Duration;
 import java.util.Optional;
@@ -22,7 +23,15 @@ final class RetryPolicy {
   private static final int IMMEDIATE_RETRIES = 3;
   private static final Duration FIRST_DELAY = Duration.ofMillis(50);
 
+  /** How often a blocked step's time is committed within its bound. */
+  private static final int RECORDS_PER_BOUND = 18;
+
+  /** A step that is blocked again within this part of the bound continues an inherited wait. */
+  private static final int INHERITANCE_DIVISOR = 6;
+
   private final ControlTimings timings;
+  private final long createdAtNanos;
+  private final long inheritedNanos;
   private JobRecord.Failure lastFailure =
       new JobRecord.Failure(ErrorCode.UNAVAILABLE, "the leader changed");
   private int failureCount;
@@ -31,7 +40,7 @@ final class RetryPolicy {
   private int inputLossCount;
   private boolean exclusive;
   private long retryAtNanos;
-  private @Nullable String blockedReason;
+  private boolean blocked;
   private long blockedSinceNanos;
   private long minWorkerBytes;
 
@@ -40,9 +49,38 @@ final class RetryPolicy {
 
   private long permanentSinceNanos;
 
-  RetryPolicy(ControlTimings timings) {
+  /** {@code inherited} is what earlier leaders have recorded for the step. */
+  RetryPolicy(ControlTimings timings, JobEntry.Waits inherited) {
     this.timings = timings;
-    retryAtNanos = timings.getNanos();
+    createdAtNanos = timings.getNanos();
+    retryAtNanos = createdAtNanos;
+    inheritedNanos = Duration.ofMillis(inherited.blockedMillis()).toNanos();
+    stallCount = inherited.stallCount();
+  }
+
+  /** Returns the step's waits if the catalog's {@code recorded} ones are out of date. */
+  Optional<JobEntry.Waits> findNewWaits(JobEntry.Waits recorded) {
+    long blockedNanos = !blocked ? getInheritedNanos() : timings.getNanos() - blockedSinceNanos;
+    long blockedMillis = Duration.ofNanos(blockedNanos).toMillis();
+    boolean isCurrent =
+        stallCount == recorded.stallCount()
+            && blockedMillis >= recorded.blockedMillis()
+            && blockedMillis - recorded.blockedMillis()
+                < timings.blockedTimeout().toMillis() / RECORDS_PER_BOUND;
+    return isCurrent
+        ? Optional.empty()
+        : Optional.of(new JobEntry.Waits(blockedMillis, stallCount));
+  }
+
+  /** A new leader may start an attempt before it finds out that the step is still blocked. */
+  private long getInheritedNanos() {
+    long windowNanos = timings.blockedTimeout().toNanos() / INHERITANCE_DIVISOR;
+    return timings.getNanos() - createdAtNanos <= windowNanos ? inheritedNanos : 0;
+  }
+
+  /** Returns whether the step was blocked at its last check, under any leader. */
+  boolean isBlocked() {
+    return blocked || getInheritedNanos() > 0;
   }
 
   boolean isDue() {
@@ -76,22 +114,17 @@ final class RetryPolicy {
   }
 
   void recordUnblocked() {
-    blockedReason = null;
+    blocked = false;
     permanentCode = null;
-  }
-
-  /** Returns why no attempt can start, if none can. */
-  Optional<String> findBlockedReason() {
-    return Optional.ofNullable(blockedReason);
   }
 
   /** Records that no attempt can start; returns the job's failure if it has waited long enough. */
   Optional<JobRecord.Failure> recordBlocked(DeltaspanException reason, boolean isPermanent) {
     long nowNanos = timings.getNanos();
-    if (blockedReason == null) {
-      blockedSinceNanos = nowNanos;
+    if (!blocked) {
+      blockedSinceNanos = nowNanos - getInheritedNanos();
     }
-    blockedReason = reason.getMessage();
+    blocked = true;
     if (permanentCode != reason.getCode()) {
       permanentSinceNanos = nowNanos;
     }

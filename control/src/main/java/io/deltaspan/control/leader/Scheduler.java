@@ -149,6 +149,22 @@ final class Scheduler {
               LOG.warn("{} failed with {}: {}", jobId, failure.code(), failure.message());
               context.commitCommand(new Command.FailJob(jobId, abbreviateFailure(failure)));
             });
+    listNewWaits().forEach(context::commitCommand);
+  }
+
+  private synchronized List<Command.RecordWaits> listNewWaits() {
+    List<Command.RecordWaits> commands = new ArrayList<>();
+    for (JobEntry entry : context.catalog().listUnfinishedJobs()) {
+      String jobId = entry.job().jobId();
+      Optional.ofNullable(tasks.get(jobId))
+          .flatMap(task -> task.retryPolicy.findNewWaits(getWaits(entry)))
+          .ifPresent(waits -> commands.add(new Command.RecordWaits(jobId, waits)));
+    }
+    return commands;
+  }
+
+  private static JobEntry.Waits getWaits(JobEntry entry) {
+    return Objects.requireNonNullElse(entry.waits(), JobEntry.Waits.NONE);
   }
 
   /** The message stays in the job's entry, so it keeps only its start and its end. */
@@ -176,7 +192,7 @@ final class Scheduler {
         try {
           awaitsMemory |= !scheduleStage(entry, task, awaitsMemory);
         } catch (RuntimeException failure) {
-          if (task.retryPolicy.findBlockedReason().isEmpty()) {
+          if (!task.retryPolicy.isBlocked()) {
             LOG.warn("cannot schedule {}", entry.job().jobId(), failure);
           }
           blockTask(task, DeltaspanException.from(failure), true);
@@ -202,8 +218,7 @@ final class Scheduler {
     task.failure = task.retryPolicy.checkAttemptCount(entry.stepAttemptCount()).orElse(null);
     task.waitReason = findWaitReason(job, task, expectsTasks, memoryIsClaimed);
     // A blocked job is checked out of turn too, so that its bound does not count other waits.
-    if (task.failure != null
-        || (task.waitReason != null && task.retryPolicy.findBlockedReason().isEmpty())) {
+    if (task.failure != null || (task.waitReason != null && !task.retryPolicy.isBlocked())) {
       return true;
     }
     StepPlanner.Plan plan = planStep(job, task);
@@ -235,7 +250,7 @@ final class Scheduler {
     for (JobEntry entry : entries) {
       jobIds.add(entry.job().jobId());
       users.add(entry.job().request().user());
-      Task task = tasks.computeIfAbsent(entry.job().jobId(), _ -> createTask(entry.job()));
+      Task task = tasks.computeIfAbsent(entry.job().jobId(), _ -> createTask(entry));
       if (task.attempt == null) {
         updateTurnKey(entry.job(), task, awaitedPriorities);
       }
@@ -269,8 +284,10 @@ final class Scheduler {
     userTurns.computeIfAbsent(task.turnKey, _ -> ++lastTurn);
   }
 
-  private Task createTask(JobRecord job) {
-    Task task = new Task(++lastTurn, job.request(), new RetryPolicy(context.timings()));
+  private Task createTask(JobEntry entry) {
+    JobRecord job = entry.job();
+    Task task =
+        new Task(++lastTurn, job.request(), new RetryPolicy(context.timings(), getWaits(entry)));
     task.servedAtNanos = context.getNanos();
     task.remainingDiskBytes = estimateRemainingBytes(job);
     return task;
@@ -446,7 +463,7 @@ final class Scheduler {
     task.servedAtNanos = context.getNanos();
     userTurns.put(Objects.requireNonNull(task.turnKey), ++lastTurn);
     if (failure == null) {
-      task.retryPolicy = new RetryPolicy(context.timings());
+      task.retryPolicy = new RetryPolicy(context.timings(), JobEntry.Waits.NONE);
       task.preemptionCount = 0;
       context
           .catalog()

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.TestRequests;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRequest;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -26,6 +31,48 @@ class AdmissionTest {
         ErrorCode.INSUFFICIENT_CAPACITY,
         "prune",
         () -> Admission.checkCatalogSize(new Catalog.Size(7, limitBytes, 0), members));
+  }
+
+  private static void checkDisk(long diskGibibytes, List<Member> members) {
+    JobRequest request =
+        new JobRequest(
+            JobKind.MST,
+            "ana",
+            "",
+            0,
+            "g",
+            1,
+            null,
+            null,
+            false,
+            false,
+            0,
+            diskGibibytes << 30,
+            PackedJson.EMPTY_OBJECT);
+    Admission.checkCapacity(request, SETTINGS, members, 0);
+  }
+
+  @Test
+  void refusesAJobBeyondAllDisksAsTooLargeWhileANodeIsDown() {
+    List<Member> members =
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(id -> TestMembers.createWithDisk(id, 30L << 30, 30L << 30, id < 4))
+            .toList();
+    checkDisk(29, members);
+    TestRequests.assertFails(ErrorCode.BUSY, "retry", () -> checkDisk(35, members));
+    TestRequests.assertFails(
+        ErrorCode.INSUFFICIENT_CAPACITY, "too large", () -> checkDisk(41, members));
+  }
+
+  @Test
+  void countsOnlyOneCopyOnALargeDisk() {
+    List<Member> members =
+        LongStream.of(1000, 10, 11)
+            .mapToObj(free -> TestMembers.createWithDisk((int) free, 1000L << 30, free << 30, true))
+            .toList();
+    checkDisk(9, members);
+    TestRequests.assertFails(
+        ErrorCode.INSUFFICIENT_CAPACITY, "of disk", () -> checkDisk(20, members));
   }
 
   @Test

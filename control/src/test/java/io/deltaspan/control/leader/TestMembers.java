@@ -68,6 +68,25 @@ final class TestMembers {
     return createMember(new NodeEntry(id, registration, NodeEntry.Lifecycle.ACTIVE), true, false);
   }
 
+  static Member createWithDisk(int id, long diskBytes, long freeBytes, boolean live) {
+    NodeEntry.Registration registration =
+        new NodeEntry.Registration(
+            "disk" + id,
+            "process",
+            "machine" + id,
+            "",
+            "address" + id,
+            "http",
+            1,
+            1,
+            1000,
+            diskBytes,
+            0,
+            "/data");
+    NodeEntry entry = new NodeEntry(id, registration, NodeEntry.Lifecycle.ACTIVE);
+    return new Member(entry, live, false, null, 0, freeBytes, 0);
+  }
+
   static Member createDown(int id, boolean overdue) {
     return createMember(id, NodeEntry.Lifecycle.ACTIVE, false, overdue);
   }

@@ -2,6 +2,10 @@ package io.deltaspan.server.job;
 
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.server.record.JobTotals;
+import io.deltaspan.server.record.SearchPlan;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * A job's estimated minimum memory over all nodes, and the size of one replica of its output. The
@@ -28,8 +32,16 @@ record Footprint(long memoryBytes, long diskBytes) {
   /** The run streams the index, and narrows its waves until their rows fit. */
   private static final long INDEXED_RUN_MEMORY_PER_EDGE = 3;
 
-  private static final long STORED_DISTANCES_PER_BYTE = 2;
-  private static final long VERTICES_PER_PRUNED_BOUNDARY = 100;
+  // Bytes per source and vertex, from the shapes of docs/sizing.md.
+  private static final double SMALL_CORE_BYTES_PER_DISTANCE = 0.007;
+  private static final double LARGE_CORE_BYTES_PER_DISTANCE = 0.1;
+  private static final double LANDMARK_BYTES_PER_DISTANCE = 0.25;
+
+  /** The other methods store the distances of boundary vertices only. */
+  private static final double BYTES_PER_BOUNDARY_DISTANCE = 1.4;
+
+  /** The size of a result with fewer sources is mostly fixed costs. */
+  static final int MIN_MEASURED_SOURCE_COUNT = 64;
 
   static Footprint estimateLoad(long edgeCount) {
     return new Footprint(
@@ -46,15 +58,20 @@ record Footprint(long memoryBytes, long diskBytes) {
   }
 
   /**
-   * The disk is a low estimate, since the bytes per stored distance vary tenfold between graphs.
-   * The scheduler replaces it with a measurement after the first batch of sources.
+   * The disk follows the largest of {@code earlierResults} with the same method, or else the
+   * method's typical size. The scheduler measures it again after each batch of sources.
+   *
+   * @param earlierResults complete searches of the same snapshot
    */
-  static Footprint estimateSssp(SnapshotLayout layout, int sourceCount, boolean indexed) {
-    long boundaryCount = layout.boundaryVertexCount() + layout.hubCount();
-    long storedCount =
-        indexed
-            ? Math.min(boundaryCount, layout.vertexCount() / VERTICES_PER_PRUNED_BOUNDARY)
-            : boundaryCount;
+  static Footprint estimateSssp(
+      SnapshotLayout layout, SearchPlan plan, boolean indexed, List<JobTotals> earlierResults) {
+    double bytesPerSource =
+        earlierResults.stream()
+            .filter(result -> result.plan() != null && result.plan().method() == plan.method())
+            .filter(result -> result.storedSourceCount() >= MIN_MEASURED_SOURCE_COUNT)
+            .max(Comparator.comparingInt(JobTotals::storedSourceCount))
+            .map(result -> (double) result.resultBytes() / result.storedSourceCount())
+            .orElseGet(() -> estimateBytesPerSource(layout, plan));
     int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
     return new Footprint(
         indexed
@@ -63,7 +80,21 @@ record Footprint(long memoryBytes, long diskBytes) {
                 layout,
                 SEARCH_MEMORY_PER_EDGE + (wordCount - 1) * SEARCH_MEMORY_PER_EDGE_WORD,
                 wordCount * SEARCH_MEMORY_PER_CUT_EDGE),
-        storedCount * sourceCount / STORED_DISTANCES_PER_BYTE);
+        (long) (bytesPerSource * plan.sourceCount()));
+  }
+
+  private static double estimateBytesPerSource(SnapshotLayout layout, SearchPlan plan) {
+    double vertexCount = (double) layout.vertexCount();
+    return switch (plan.method()) {
+      case INDEX ->
+          vertexCount
+              * (plan.reason() == SearchPlan.Reason.LARGE_CORE
+                  ? LARGE_CORE_BYTES_PER_DISTANCE
+                  : SMALL_CORE_BYTES_PER_DISTANCE);
+      case LANDMARK_LANES -> vertexCount * LANDMARK_BYTES_PER_DISTANCE;
+      case SOURCE_LANES, DELTA_STEPPING ->
+          (double) (layout.boundaryVertexCount() + layout.hubCount()) * BYTES_PER_BOUNDARY_DISTANCE;
+    };
   }
 
   static Footprint estimateForest(SnapshotLayout layout) {

@@ -11,9 +11,11 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -25,6 +27,7 @@ import io.deltaspan.server.query.ResultCatalog;
 import io.deltaspan.server.query.UserValues;
 import io.deltaspan.server.query.VertexResolver;
 import io.deltaspan.server.record.IndexState;
+import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.server.record.MstSpec;
@@ -34,6 +37,7 @@ import io.deltaspan.server.record.VerifySpec;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -53,6 +57,7 @@ public record JobSubmitter(
   private static final int MAX_INTERACTIVE_SOURCES = 16;
 
   private static final int MAX_SOURCE_COUNT = 20_000;
+  private static final int MAX_MEASURED_RESULT_COUNT = 200;
 
   /**
    * The row of two 63-bit ids. A load with shorter rows checks its memory when it has counted them.
@@ -329,6 +334,13 @@ public record JobSubmitter(
     boolean usesIndex =
         index == IndexState.READY
             || (index == IndexState.BUILDING && sourceNames.size() >= MIN_SOURCES_TO_WAIT);
+    SearchPlan plan =
+        SearchPlan.create(
+            snapshot,
+            request.noIndex(),
+            usesIndex,
+            sources.keys().length,
+            SearchPlan.countWorkers(control.getClusterView().nodes()));
     SsspSpec spec =
         new SsspSpec(
             layout.weightFormat(),
@@ -338,14 +350,31 @@ public record JobSubmitter(
             delta,
             request.noIndex(),
             indexable && !usesIndex && index != IndexState.UNUSED,
-            SearchPlan.create(
-                snapshot,
-                request.noIndex(),
-                usesIndex,
-                sources.keys().length,
-                SearchPlan.countWorkers(control.getClusterView().nodes())));
-    Footprint footprint = Footprint.estimateSssp(layout, sourceNames.size(), usesIndex);
+            plan);
+    List<JobTotals> earlierResults =
+        plan.sourceCount() < Footprint.MIN_MEASURED_SOURCE_COUNT
+            ? List.of()
+            : listSearchResults(snapshot);
+    Footprint footprint = Footprint.estimateSssp(layout, plan, usesIndex, earlierResults);
     return submission.createRequest(snapshot, null, usesIndex, footprint, spec);
+  }
+
+  /** A result pins its snapshot, so all of that name are of this one. */
+  private List<JobTotals> listSearchResults(SnapshotRecord snapshot) {
+    JobFilter latest =
+        new JobFilter(
+            JobState.COMPLETE,
+            JobKind.SSSP,
+            snapshot.name(),
+            null,
+            List.of(),
+            null,
+            null,
+            MAX_MEASURED_RESULT_COUNT);
+    return control
+        .streamJobs(latest)
+        .map(job -> JobTotals.decode(Objects.requireNonNull(job.summary())))
+        .toList();
   }
 
   private JobRequest prepareMst(Submission submission, MstRequest request) {

@@ -88,7 +88,9 @@ public final class JobViews {
         job.user(),
         job.priority(),
         Instant.ofEpochMilli(job.submittedAtMillis()).toString(),
-        job.state() == JobState.RUNNING ? describeProgress(job, totals) : null,
+        job.state() == JobState.RUNNING || job.progress() != null
+            ? describeProgress(job, totals)
+            : null,
         summary,
         describeMetrics(job, totals),
         failure == null ? null : new ErrorResponse(failure.code(), failure.message()),
