@@ -11,10 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
+import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.testing.ExpectedFailure;
@@ -141,6 +143,11 @@ class JobProgressTest {
         .as("state of the urgent job")
         .isEqualTo(JobState.COMPLETE);
     assertThat(control.getSnapshot("small").index()).isNotNull();
+    JobFilter runningLoads =
+        new JobFilter(JobState.RUNNING, JobKind.LOAD, "large", null, List.of(), null, null, null);
+    assertThat(control.streamJobs(runningLoads).map(JobStatus::attemptCount))
+        .as("attempts of the unrelated load, which is still held")
+        .containsExactly(1);
   }
 
   @Test

@@ -81,6 +81,23 @@ public final class TestRequests {
         PackedJson.pack(stepCount));
   }
 
+  public static JobRequest createWithEstimates(long memoryBytes, long diskBytes) {
+    return new JobRequest(
+        JobKind.MST,
+        "ana",
+        "",
+        0,
+        "g",
+        1,
+        null,
+        null,
+        false,
+        false,
+        memoryBytes,
+        diskBytes,
+        PackedJson.EMPTY_OBJECT);
+  }
+
   public static JobRequest withPriority(JobRequest request, Priority priority) {
     ObjectNode fields = Json.MAPPER.valueToTree(request);
     return Json.fromTree(fields.put("priority", priority.toString()), JobRequest.class);

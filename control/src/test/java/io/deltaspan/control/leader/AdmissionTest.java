@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.TestRequests;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,21 +32,7 @@ class AdmissionTest {
   }
 
   private static void checkDisk(long diskGibibytes, List<Member> members) {
-    JobRequest request =
-        new JobRequest(
-            JobKind.MST,
-            "ana",
-            "",
-            0,
-            "g",
-            1,
-            null,
-            null,
-            false,
-            false,
-            0,
-            diskGibibytes << 30,
-            PackedJson.EMPTY_OBJECT);
+    JobRequest request = TestRequests.createWithEstimates(0, diskGibibytes << 30);
     Admission.checkCapacity(request, SETTINGS, members, 0);
   }
 

@@ -51,6 +51,15 @@ final class TestMembers {
   }
 
   static Member createWithMemory(int id, long memoryBytes, int threadCount) {
+    return createWithResources(id, memoryBytes, threadCount, 0, 1L << 30, true);
+  }
+
+  static Member createWithDisk(int id, long diskBytes, long freeBytes, boolean live) {
+    return createWithResources(id, 1000, 1, diskBytes, freeBytes, live);
+  }
+
+  private static Member createWithResources(
+      int id, long memoryBytes, int threadCount, long diskBytes, long freeBytes, boolean live) {
     NodeEntry.Registration registration =
         new NodeEntry.Registration(
             "disk" + id,
@@ -62,24 +71,6 @@ final class TestMembers {
             threadCount,
             1,
             memoryBytes,
-            0,
-            0,
-            "/data");
-    return createMember(new NodeEntry(id, registration, NodeEntry.Lifecycle.ACTIVE), true, false);
-  }
-
-  static Member createWithDisk(int id, long diskBytes, long freeBytes, boolean live) {
-    NodeEntry.Registration registration =
-        new NodeEntry.Registration(
-            "disk" + id,
-            "process",
-            "machine" + id,
-            "",
-            "address" + id,
-            "http",
-            1,
-            1,
-            1000,
             diskBytes,
             0,
             "/data");

@@ -3,8 +3,7 @@ package io.deltaspan.control.leader;
 import static io.deltaspan.control.leader.TestMembers.createWithMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.common.PackedJson;
-import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.TestRequests;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeRecord;
 import java.util.List;
@@ -17,20 +16,7 @@ class WorkerAllocationTest {
           createWithMemory(1, 2000, 4), createWithMemory(2, 2000, 4), createWithMemory(3, 280, 4));
 
   private static JobRequest createRequest(long memoryBytes) {
-    return new JobRequest(
-        JobKind.MST,
-        "ana",
-        "",
-        0,
-        "g",
-        1,
-        null,
-        null,
-        false,
-        false,
-        memoryBytes,
-        0,
-        PackedJson.EMPTY_OBJECT);
+    return TestRequests.createWithEstimates(memoryBytes, 0);
   }
 
   private static List<Integer> listWorkerCounts(
