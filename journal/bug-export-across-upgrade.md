@@ -14,6 +14,6 @@ The current Python client compares the bytes that it skips with those that it ha
 **Limit.** The released Python client asks for the whole Parquet stream again, which no node can tell from a new export. The result is unreadable, not wrong, and the
 upgrade steps say to end exports first.
 
-**Tests.** `ReleasedClusterTest.refusesAPieceOfAPlanOfTheRelease` and `test_resumed_stream.py`.
+**Tests.** `ReleasedClusterTest.refusesAPieceOfAPlanOfTheRelease` and `test_refuses_to_resume_export_whose_bytes_have_changed` in `test_transport.py`.
 
 **Cost.** None.

@@ -132,6 +132,15 @@ def test_resumes_truncated_export(server, tmp_path):
     assert is_identical
 
 
+@pytest.mark.parametrize("size", [1 << 20, 8 << 20, 10 << 20])
+def test_refuses_to_resume_export_whose_bytes_have_changed(server, tmp_path, size):
+    truncated = format_stream(bytes(9 << 20), False)
+    result = create_result(server, truncated, format_stream(b"x" + bytes(size - 1), True))
+    with pytest.raises(deltaspan.ConflictError, match="export again"):
+        result.select_rows().export_file(tmp_path / "rows.parquet")
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_repeats_request_whose_response_is_cut_at_any_byte(server):
     whole = format_response(200, SNAPSHOT)
     for size in range(whole.index(b"{") + 2):

@@ -176,9 +176,9 @@ class Load:
             nodes = self.client.get_cluster_status().nodes
             addresses = [node.http_address for node in nodes if node.state == "up"]
             try:
-                entries = upload_files(self.session, files, addresses)
-                require_unchanged_files(files, self._parts)
-                return self._run_job(entries)
+                with upload_files(self.session, files, addresses) as entries:
+                    require_unchanged_files(files, self._parts)
+                    return self._run_job(entries)
             except InputLostError as error:
                 if attempt == _MAX_LOAD_ATTEMPTS:
                     raise

@@ -6,6 +6,7 @@ import random
 import ssl
 import time
 import uuid
+import zlib
 from collections.abc import Generator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -19,7 +20,7 @@ from urllib3.exceptions import HTTPError, NewConnectionError
 
 from deltaspan.config import ClientConfig
 from deltaspan.connector import NodeConnector, Request
-from deltaspan.errors import BusyError, UnavailableError, create_error
+from deltaspan.errors import BusyError, ConflictError, UnavailableError, create_error
 from deltaspan.models import ErrorResponse
 
 logger = logging.getLogger("deltaspan")
@@ -30,6 +31,9 @@ _MAX_PROBE_SECONDS = 10
 _MAX_BACKOFF_SECONDS = 0.5
 _BLOCK_SIZE_BYTES = 4 << 20
 _TLS_ALERT_PREFIX = "\x15\x03"
+_CHANGED_STREAM_MESSAGE = (
+    "a repeated export differs from the bytes received before, as after an upgrade; export again"
+)
 
 
 class DeadlineExceededError(Exception):
@@ -94,22 +98,30 @@ class Transport:
         return self._open_response(request, _Attempts(), preferred_addresses, rotation)[1].data
 
     def stream_response(self, request: Request) -> Generator[bytes, None, None]:
-        """Yield a body that is equal on all nodes; after a failure, skip what was yielded."""
-        yielded_size = 0
+        """Yield a body. After a failure, fetch it again, and compare and skip what was yielded."""
+        yielded_size = yielded_checksum = 0
         attempts = _Attempts()
         while True:
             address, response = self._open_response(request, attempts, (), 0)
             read_block = partial(response.read, _BLOCK_SIZE_BYTES)
-            position = 0
+            position = checksum = 0
             try:
                 while block := self._connector.run_with_probes(
                     address, read_block, attempts.probe_timeout
                 ):
+                    skipped_size = min(len(block), yielded_size - position)
+                    checksum = zlib.crc32(block[:skipped_size], checksum)
                     position += len(block)
                     if position > yielded_size:
-                        yield block[yielded_size - position :]
-                        yielded_size = position
+                        if checksum != yielded_checksum:
+                            response.close()
+                            raise ConflictError(_CHANGED_STREAM_MESSAGE)
+                        checksum = zlib.crc32(block[skipped_size:], checksum)
+                        yielded_size, yielded_checksum = position, checksum
+                        yield block[skipped_size:]
                         attempts = _Attempts()
+                if (position, checksum) != (yielded_size, yielded_checksum):
+                    raise ConflictError(_CHANGED_STREAM_MESSAGE)
                 return
             except HTTPError as error:
                 self._record_network_failure(attempts, address, error)

@@ -1,25 +1,28 @@
 """Cuts input files into chunks, and spreads them evenly over the nodes."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from deltaspan.connector import Request
+from deltaspan.errors import DeltaspanError, UnavailableError
 from deltaspan.inputs import InputFile
-from deltaspan.parallel import map_in_order
 from deltaspan.session import Session
+from deltaspan.transport import format_path
 
 _MIN_CHUNK_BYTES = 1 << 20
 _MAX_CHUNK_BYTES = 16 << 20
 _CHUNKS_PER_NODE = 8
 _CONNECTION_COUNT = 16
-_WINDOW_SIZE = 1024
 
 
+@contextmanager
 def upload_files(
     session: Session, files: Sequence[InputFile], addresses: Sequence[str]
-) -> list[dict[str, Any]]:
-    """Return the ``files`` of a load request."""
+) -> Iterator[list[dict[str, Any]]]:
+    """Yield the ``files`` of a load request. Their chunks are released if the load fails."""
     # Otherwise earlier failures could divert every chunk to a node that the load leaves out.
     session.transport.forget_failures()
     total_bytes = sum(file.status.st_size for file in files)
@@ -30,8 +33,9 @@ def upload_files(
         for file_index, file in enumerate(files)
         for start in range(0, file.status.st_size, chunk_bytes)
     ]
+    executor = ThreadPoolExecutor(_CONNECTION_COUNT, "deltaspan-transfer")
 
-    def upload_chunk(chunk_index: int) -> tuple[int, dict[str, Any]]:
+    def upload_chunk(chunk_index: int) -> dict[str, Any]:
         file_index, start = ranges[chunk_index]
         request = Request(
             "POST",
@@ -39,16 +43,36 @@ def upload_files(
             files[file_index].read_range(start, chunk_bytes),
             {"Content-Type": "application/octet-stream"},
         )
-        body = session.transport.send_request(request, addresses, chunk_index)
-        return file_index, json.loads(body)
+        chunk: dict[str, Any] = json.loads(
+            session.transport.send_request(request, addresses, chunk_index)
+        )
+        return chunk
 
     entries: list[dict[str, Any]] = [
         {"name": file.name, "chunks": [], "piped": file.is_piped, "change": file.change}
         for file in files
     ]
-    uploads = map_in_order(upload_chunk, range(len(ranges)), _CONNECTION_COUNT, _WINDOW_SIZE)
-    with session.create_bar("upload", total_bytes, unit="B", unit_scale=True) as bar:
-        for file_index, chunk in uploads:
-            entries[file_index]["chunks"].append(chunk)
-            bar.update(chunk["size_bytes"])
-    return entries
+    uploads = [executor.submit(upload_chunk, index) for index in range(len(ranges))]
+    try:
+        with session.create_bar("upload", total_bytes, unit="B", unit_scale=True) as bar:
+            for (file_index, _), upload in zip(ranges, uploads, strict=True):
+                entries[file_index]["chunks"].append(upload.result())
+                bar.update(upload.result()["size_bytes"])
+        yield entries
+    except DeltaspanError as error:
+        # After UnavailableError, the submission may still be accepted.
+        if not isinstance(error, UnavailableError):
+            executor.shutdown(cancel_futures=True)
+            _release_chunks(session, uploads)
+        raise
+    finally:
+        executor.shutdown(wait=False, cancel_futures=True)
+
+
+def _release_chunks(session: Session, uploads: Sequence[Future[dict[str, Any]]]) -> None:
+    """A chunk that cannot be released expires after hours."""
+    with suppress(DeltaspanError):
+        for upload in uploads:
+            if not upload.cancelled() and upload.exception() is None:
+                path = format_path("uploads", upload.result()["chunk_id"])
+                session.transport.send_request(Request("DELETE", path))

@@ -105,6 +105,9 @@ public interface ControlPlane {
   /** Returns the addresses of the live nodes that have listed {@code chunk}; not linearizable. */
   List<String> locateUpload(UploadProtocol.Chunk chunk);
 
+  /** Lets the leader delete an uploaded chunk, unless an unfinished job names it. */
+  void releaseUpload(String chunkId);
+
   ClusterView getClusterView();
 
   /**

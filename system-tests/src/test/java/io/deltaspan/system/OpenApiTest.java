@@ -137,6 +137,8 @@ class OpenApiTest {
         "derive",
         "{'name': 'described-derived', 'base': 'described', 'files': [{'name': 'b', 'change': 'remove_edges', 'chunks': [%s]}]}"
             .formatted(callOperation(200, "POST /v1/uploads", "2\n")));
+    callOperation(
+        204, "DELETE /v1/uploads/" + Json.MAPPER.readTree(chunk).get("chunk_id").asText(), "");
     runJob("generate", "{'name': 'described-generated', 'model': 'transport', 'scale': 12}");
     String searchId = runJob("sssp", "{'snapshot': 'described', 'sources': ['0', '7']}");
     String search = "/v1/jobs/" + searchId;

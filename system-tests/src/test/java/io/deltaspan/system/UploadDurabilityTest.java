@@ -15,6 +15,7 @@ import io.deltaspan.common.Json;
 import io.deltaspan.testing.TestGraph;
 import java.io.File;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -110,6 +114,25 @@ class UploadDurabilityTest {
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INPUT_LOST));
   }
 
+  @Test
+  void releasesOnlyTheChunksThatNoJobNames() throws Exception {
+    UploadedChunk chunk = uploadOneCopy();
+    Job load = submitQueuedLoad(chunk);
+    HttpRequest.Builder release =
+        cluster.createRequest("DELETE", "/v1/uploads/" + chunk.chunkId(), "");
+    assertThat(cluster.sendAsRoot(release, HttpResponse.BodyHandlers.ofString()).statusCode())
+        .isEqualTo(204);
+
+    Set<String> earlierIds = listChunkIds();
+    Path file = cluster.writeFile("source,target,weight\n" + "1,2,3\n".repeat(500_000));
+    CommandResult refusal =
+        cluster.run("load", file, "--name=refused", "--directed", "--expected-edge-count=-1");
+    assertThat(refusal.error()).contains("must not be negative");
+    TestCluster.waitUntil("its chunks are deleted", () -> earlierIds.containsAll(listChunkIds()));
+    assertThat(listHolders(chunk)).hasSizeGreaterThanOrEqualTo(3);
+    assertCompletes(load);
+  }
+
   /** Last, since the node does not return. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -189,6 +212,13 @@ class UploadDurabilityTest {
     return cluster.getLauncher().getNodes().stream()
         .filter(node -> getFile(node, chunk).exists())
         .toList();
+  }
+
+  private Set<String> listChunkIds() {
+    return cluster.getLauncher().getNodes().stream()
+        .flatMap(node -> Stream.of(node.getDataDirectory().resolve("uploads").toFile().list()))
+        .filter(name -> !name.contains("."))
+        .collect(Collectors.toSet());
   }
 
   private static File getFile(LocalNode node, UploadedChunk chunk) {

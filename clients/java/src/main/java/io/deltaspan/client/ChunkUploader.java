@@ -3,14 +3,21 @@ package io.deltaspan.client;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.PackedUpload;
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Cuts input files into chunks, and spreads them evenly over the nodes. */
 final class ChunkUploader {
@@ -22,6 +29,7 @@ final class ChunkUploader {
   private static final int SAMPLE_BYTES = 4096;
 
   private final FailoverTransport transport;
+  private final Queue<UploadedChunk> storedChunks = new ConcurrentLinkedQueue<>();
 
   ChunkUploader(FailoverTransport transport) {
     this.transport = transport;
@@ -37,6 +45,7 @@ final class ChunkUploader {
         Math.clamp(Math.ceilDiv(totalBytes, chunkCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     ExecutorService executor =
         Executors.newFixedThreadPool(CONNECTION_COUNT, Thread.ofPlatform().daemon().factory());
+    AtomicBoolean hasEnded = new AtomicBoolean();
     try {
       List<List<Future<UploadedChunk>>> uploadsByFile = new ArrayList<>();
       int chunkIndex = 0;
@@ -48,9 +57,16 @@ final class ChunkUploader {
           int rotation = chunkIndex++;
           uploads.add(
               executor.submit(
-                  () ->
-                      transport.send(
-                          createUploadCall(input, first, end), nodeAddresses, rotation)));
+                  () -> {
+                    if (hasEnded.get()) {
+                      throw new CancellationException();
+                    }
+                    UploadedChunk chunk =
+                        transport.send(
+                            createUploadCall(input, first, end), nodeAddresses, rotation);
+                    storedChunks.add(chunk);
+                    return chunk;
+                  }));
           start = end;
         }
         uploadsByFile.add(uploads);
@@ -69,8 +85,37 @@ final class ChunkUploader {
             new LoadRequest.InputFile(input.getName(), chunks, input.isPiped() ? true : null));
       }
       return files;
+    } catch (DeltaspanException failure) {
+      hasEnded.set(true);
+      if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+        // Awaits the ids of the running uploads, which releaseChunks needs.
+        executor.close();
+      }
+      throw failure;
     } finally {
       executor.shutdownNow();
+    }
+  }
+
+  /** Frees the chunks of a load that has ended with {@code failure}. Others expire after hours. */
+  void releaseChunks(DeltaspanException failure) {
+    // After UNAVAILABLE, the submission may still be accepted.
+    if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+      return;
+    }
+    try {
+      for (UploadedChunk chunk : storedChunks) {
+        transport.send(
+            new HttpCall<>(
+                "DELETE",
+                "/v1/uploads/" + chunk.chunkId(),
+                null,
+                null,
+                HttpCall.CONTROL_TIMEOUT,
+                InputStream::readAllBytes));
+      }
+    } catch (DeltaspanException releaseFailure) {
+      failure.addSuppressed(releaseFailure);
     }
   }
 

@@ -69,16 +69,17 @@ public final class SnapshotLoad implements AutoCloseable {
     }
     resolveBase();
     for (int attempt = 1; ; attempt++) {
+      ChunkUploader uploader = new ChunkUploader(transport);
       try {
         List<LoadRequest.InputFile> files =
-            new ChunkUploader(transport)
-                .uploadFiles(openInputs(), listServingAddresses(), listener);
+            uploader.uploadFiles(openInputs(), listServingAddresses(), listener);
         requireUnchangedInputs();
         return runJob(
             IntStream.range(0, files.size())
                 .mapToObj(index -> files.get(index).withChange(changes.get(index)))
                 .toList());
       } catch (DeltaspanException failure) {
+        uploader.releaseChunks(failure);
         if (failure.getCode() != ErrorCode.INPUT_LOST || attempt == MAX_ATTEMPT_COUNT) {
           throw failure;
         }

@@ -202,6 +202,11 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
+  public void releaseUpload(String chunkId) {
+    leader.callLeader(LeaderProtocol.RELEASE_UPLOAD, chunkId);
+  }
+
+  @Override
   public ClusterView getClusterView() {
     return leader.callLeader(LeaderProtocol.GET_CLUSTER_VIEW, false);
   }

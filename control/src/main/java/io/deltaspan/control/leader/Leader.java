@@ -186,6 +186,10 @@ final class Leader implements AutoCloseable {
     return uploads.locateChunk(chunk).toArray(String[]::new);
   }
 
+  boolean releaseUpload(String chunkId) {
+    return uploads.releaseChunk(chunkId);
+  }
+
   JsonNode commitCommand(Command command) {
     if (command instanceof Command.RunOnce(_, Command.StartDrain drain)) {
       awaitReady();

@@ -73,6 +73,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
         LeaderProtocol.GET_CLUSTER_VIEW,
         confirmsNodes -> getLeader().getClusterView(confirmsNodes));
     endpoint.register(LeaderProtocol.LOCATE_UPLOAD, chunk -> getLeader().locateUpload(chunk));
+    endpoint.register(LeaderProtocol.RELEASE_UPLOAD, id -> getLeader().releaseUpload(id));
     endpoint.register(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
     registerRead(LeaderProtocol.GET_TIME, _ -> System.currentTimeMillis());
     registerRead(LeaderProtocol.HAS_OUTCOME, catalog::hasOutcome);

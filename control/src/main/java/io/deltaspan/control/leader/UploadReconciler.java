@@ -33,6 +33,9 @@ final class UploadReconciler {
   /** While jobs have uploads, a node lists its chunks once per this many probe intervals. */
   private static final int PROBES_PER_LISTING = 5;
 
+  /** Bounds the leader's heap; further chunks are left to expire. */
+  private static final int MAX_RELEASED_COUNT = 50_000;
+
   private final LeaderContext context;
   private final Membership membership;
   private final StepDriver driver;
@@ -43,7 +46,7 @@ final class UploadReconciler {
   private final Map<String, Input> inputsByJob = new HashMap<>();
   private final List<Input> submissions = new ArrayList<>();
 
-  /** Chunks that have expired or whose job has ended; another job may still need them. */
+  /** Chunks that have expired or whose job or client has ended; a job may still need them. */
   private final Set<String> releasedIds = new HashSet<>();
 
   /** Late copies of these chunks are deleted too, and no submission may name them. */
@@ -103,6 +106,15 @@ final class UploadReconciler {
         membership.getMembers().values().stream()
             .filter(member -> inventory.holdsChunk(member, chunk))
             .toList());
+  }
+
+  /** Returns whether the chunk will be deleted as soon as no job names it. */
+  synchronized boolean releaseChunk(String chunkId) {
+    boolean hasCapacity = releasedIds.size() + deletionNanosById.size() < MAX_RELEASED_COUNT;
+    if (hasCapacity) {
+      releasedIds.add(chunkId);
+    }
+    return hasCapacity;
   }
 
   /** Returns the error about a chunk of the job that no live node has, if there is one. */

@@ -114,6 +114,9 @@ public final class LeaderProtocol {
   public static final RpcMethod<UploadProtocol.Chunk, String[]> LOCATE_UPLOAD =
       RpcMethod.forJson("control.locate_upload", UploadProtocol.Chunk.class, String[].class);
 
+  public static final RpcMethod<String, Boolean> RELEASE_UPLOAD =
+      RpcMethod.forJson("control.release_upload", String.class, Boolean.class);
+
   public static final int TOMBSTONE_PAGE_SIZE = 8192;
 
   /**

@@ -226,7 +226,7 @@ public final class UploadStore {
     }
   }
 
-  static void validateChunkId(@Nullable String chunkId) {
+  public static void validateChunkId(@Nullable String chunkId) {
     if (chunkId == null || !CHUNK_ID.matcher(chunkId).matches()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT, "chunk_id is not an id that an upload returned");

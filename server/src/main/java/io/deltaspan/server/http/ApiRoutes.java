@@ -23,6 +23,7 @@ import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.ingest.input.UploadStore;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
 import io.deltaspan.server.job.CatalogViews;
@@ -80,6 +81,12 @@ public record ApiRoutes(
                     "Stores a piece of an input file for a load, on as many machines as a snapshot unless copies is lower. With unpacked_bytes, the body has four bits per byte.")
                 .withResponse(UploadedChunk.class)
                 .serveBytes(BodyLimit.CHUNK, this::storeUpload),
+            declare(
+                    ANALYST,
+                    "DELETE /v1/uploads/{chunk_id}",
+                    "releaseChunk",
+                    "Deletes an uploaded chunk within seconds, unless an unfinished job names it.")
+                .serveAction(this::releaseUpload),
             declareSubmission("Load", "Loads files as a snapshot.")
                 .serveJson(
                     LoadRequest.class, BodyLimit.FILES, createHandler(submitter::submitLoad)),
@@ -260,6 +267,11 @@ public record ApiRoutes(
 
   private Snapshot describeSnapshot(SnapshotRecord snapshot) {
     return CatalogViews.createDescriber(node.getControlPlane()).apply(snapshot);
+  }
+
+  private void releaseUpload(ApiRequest request) {
+    UploadStore.validateChunkId(request.getPathParameter());
+    node.getControlPlane().releaseUpload(request.getPathParameter());
   }
 
   private UploadedChunk storeUpload(ApiRequest request) {
