@@ -147,7 +147,12 @@ public final class PartFiles {
   }
 
   public static boolean isHeaderFile(Path path) {
-    return getName(path).equals(Rules.INSTANCE.headerFile());
+    return isHeaderName(getName(path));
+  }
+
+  /** Like {@link #isHeaderFile} for the name of an input file, which need not be a valid path. */
+  public static boolean isHeaderName(String name) {
+    return ("/" + name).endsWith("/" + Rules.INSTANCE.headerFile());
   }
 
   private static void addParts(Path directory, List<Path> parts) throws IOException {

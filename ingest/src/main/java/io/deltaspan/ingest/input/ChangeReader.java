@@ -115,6 +115,7 @@ public record ChangeReader(
     NotationValidator notations = new NotationValidator(exchange, input, options);
     notations.validateNotations(notes);
     new ChangeValidator(base, ownRequest, input, notations).validateTable(change);
+    createUpgradeValidator(input).validateChange(change, ownRequest, resolver, base.schema());
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
     ChangeTable table = new ChangeTable(change, format, exchange, input);
@@ -125,6 +126,10 @@ public record ChangeReader(
     }
     input.getColumns().describeColumns().ifPresent(columns -> notes.add(change + " " + columns));
     return Optional.of(table);
+  }
+
+  private UpgradeValidator createUpgradeValidator(ParsedInput input) {
+    return new UpgradeValidator(worker.getExchange(), input, context.acceptedRules());
   }
 
   private ValueOptions parseOptions(Change change, LoadRequest request) {
@@ -208,6 +213,7 @@ public record ChangeReader(
     ArcCollector.Result rows =
         new ArcCollector(worker.getExchange(), input, request, directed, base.schema().columns())
             .collectEdges(table.format, memory.store(), new WeightSpan(), notes);
+    createUpgradeValidator(input).validateSkippedRows(rows);
     rows.chunks().forEach(chunk -> table.addedEdges.add(chunk.takeBatch()));
     rows.skippedRows().stream()
         .flatMap(chunk -> chunk.columns().stream())

@@ -13,6 +13,7 @@ import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.tables.edges.LayoutDetector;
 import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightReader.Notation;
@@ -34,7 +35,8 @@ public final class InputReader {
       UploadedFile.UploadReader uploadReader,
       ImportDirectories importDirectories,
       int[] nodeIdOfRank,
-      ImportVersions importVersions) {
+      ImportVersions importVersions,
+      InputRules acceptedRules) {
 
     /** Creates the context of one attempt at a load. */
     public NodeContext(
@@ -42,7 +44,18 @@ public final class InputReader {
         UploadedFile.UploadReader uploadReader,
         ImportDirectories importDirectories,
         int[] nodeIdOfRank) {
-      this(uploadStore, uploadReader, importDirectories, nodeIdOfRank, new ImportVersions());
+      this(
+          uploadStore,
+          uploadReader,
+          importDirectories,
+          nodeIdOfRank,
+          new ImportVersions(),
+          InputRules.CURRENT);
+    }
+
+    public NodeContext withAcceptedRules(InputRules rules) {
+      return new NodeContext(
+          uploadStore, uploadReader, importDirectories, nodeIdOfRank, importVersions, rules);
     }
   }
 
@@ -73,6 +86,8 @@ public final class InputReader {
     NotationValidator notations = new NotationValidator(exchange, input, options);
     notations.validateNotations(notes);
     boolean hasDurations = notations.locateNotation(Notation.DURATION).isPresent();
+    UpgradeValidator upgrade = new UpgradeValidator(exchange, input, context.acceptedRules());
+    upgrade.validateLoad(resolver, hasDurations);
     boolean hasDecimalCommas =
         Reductions.matchAny(
             exchange,
@@ -80,16 +95,26 @@ public final class InputReader {
                 .anyMatch(chunk -> input.getLayout(chunk).decimalComma()));
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
+    // Version 1 rounded every addition of doubles.
+    boolean roundsSums =
+        options.weights().float64() || context.acceptedRules() == InputRules.VERSION_1;
+    if (roundsSums) {
+      notes.replaceAll(note -> note.replace(WeightFormatSelector.EXACT_SUM_NOTE, ""));
+    }
     NameDictionary names =
         new IdTypeSelector(worker, input, IdType.parse(request.idType()), notes)
             .convertIds(Boolean.TRUE.equals(request.normalizeIds()), memory.store());
+    if (names == null) {
+      upgrade.validateIntegerIds(IdType.parse(request.idType()));
+    }
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, notes);
     WeightSpan span = new WeightSpan();
     ArcCollector.Result rows =
         new ArcCollector(exchange, input, request, directed, null)
             .collectEdges(format, memory.store(), span, notes);
-    if (format.float64() && !options.weights().float64()) {
+    upgrade.validateSkippedRows(rows);
+    if (format.float64() && !roundsSums) {
       format = WeightFormatSelector.selectExactSums(exchange, span, notes);
     }
     EdgeBalancer.balanceEdges(exchange, rows.chunks(), memory.store());

@@ -56,6 +56,10 @@ final class ParsedInput {
     return plan.getFileCount();
   }
 
+  List<String> listFileNames() {
+    return IntStream.range(0, getFileCount()).mapToObj(i -> plan.getFile(i).getName()).toList();
+  }
+
   int getChunkCount() {
     return plan.getChunks().size();
   }

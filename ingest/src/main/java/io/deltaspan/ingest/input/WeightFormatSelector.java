@@ -19,6 +19,9 @@ import java.util.Locale;
 
 /** Chooses the one weight format of a snapshot from the weights of all workers. */
 record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions options) {
+  static final String EXACT_SUM_NOTE =
+      " A distance is then the exact sum of its doubles, rounded once.";
+
   /**
    * Returns how weights are stored, adding to {@code notes} where that is not exact. {@link
    * #selectExactSums} completes a format of doubles. A collective call.
@@ -68,7 +71,7 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
     notes.add(
         cause
             + " leaves no headroom for distances in 64-bit fixed point, so weights are stored as float64."
-            + " A distance is then the exact sum of its doubles, rounded once."
+            + EXACT_SUM_NOTE
             + " To keep fixed point, round the weights with --weight-decimals N.");
     return WeightFormat.FLOAT64;
   }

@@ -18,6 +18,7 @@ import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.testing.LocalWorkers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -47,6 +48,7 @@ abstract class LoadFixture {
   private ImportDirectories imports;
   Map<Integer, UploadStore> stores;
   long budgetBytes = 1 << 30;
+  InputRules acceptedRules = InputRules.CURRENT;
   private final List<SpillStore> spillStores = Collections.synchronizedList(new ArrayList<>());
 
   record TestWorker(Exchange getExchange, long getMemoryBudgetBytes, List<byte[]> parts)
@@ -122,13 +124,14 @@ abstract class LoadFixture {
         worker,
         request,
         new InputReader.NodeContext(
-            store,
-            (chunk, offset, target) ->
-                stores
-                    .getOrDefault(chunk.nodeIds().getFirst(), store)
-                    .readFully(chunk, offset, target),
-            imports,
-            NODE_ID_OF_RANK),
+                store,
+                (chunk, offset, target) ->
+                    stores
+                        .getOrDefault(chunk.nodeIds().getFirst(), store)
+                        .readFully(chunk, offset, target),
+                imports,
+                NODE_ID_OF_RANK)
+            .withAcceptedRules(acceptedRules),
         createMemory(worker));
   }
 

@@ -34,6 +34,7 @@ import io.deltaspan.server.record.MstSpec;
 import io.deltaspan.server.record.SearchPlan;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.VerifySpec;
+import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +152,7 @@ public record JobSubmitter(
               submission,
               request.name(),
               generator.estimateEdgeCount(),
-              new LoadSpec(null, request, null));
+              new LoadSpec(null, request, null, null));
         });
   }
 
@@ -243,7 +244,8 @@ public record JobSubmitter(
   }
 
   private LoadSpec createSpec(LoadRequest request) {
-    return new LoadSpec(request, null, LoadFingerprint.digestVersions(request, imports));
+    return new LoadSpec(
+        request, null, LoadFingerprint.digestVersions(request, imports), InputRules.CURRENT);
   }
 
   private static JobRequest prepareLoad(

@@ -3,7 +3,9 @@ package io.deltaspan.server.record;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.tables.edges.InputRules;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +13,19 @@ import org.jspecify.annotations.Nullable;
  * What a load job reads: exactly one of {@code files} and {@code generator} is present.
  *
  * @param importVersions see {@code LoadFingerprint.digestVersions}; as of the submission
+ * @param inputRules those of the release that accepted the job; absent before version 3
  */
 public record LoadSpec(
     @Nullable LoadRequest files,
     @Nullable GenerateRequest generator,
-    @Nullable String importVersions) {
+    @Nullable String importVersions,
+    @Nullable InputRules inputRules) {
+  /** The jobs of version 1 have no {@code requestDigest}. */
+  public InputRules resolveInputRules(long requestDigest) {
+    return Objects.requireNonNullElse(
+        inputRules, requestDigest == 0 ? InputRules.VERSION_1 : InputRules.VERSION_2);
+  }
+
   public List<UploadedChunk> listUploads() {
     return Stream.ofNullable(files)
         .flatMap(request -> request.files().stream())

@@ -38,7 +38,8 @@ final class LoadProgram implements StepProgram {
     nodeContext =
         inputs
             .uploads()
-            .createContext(inputs.imports(), context.getNodeIdOfRank(), context.getReadableNodes());
+            .createContext(inputs.imports(), context.getNodeIdOfRank(), context.getReadableNodes())
+            .withAcceptedRules(spec.resolveInputRules(context.getJob().status().requestDigest()));
   }
 
   @Override

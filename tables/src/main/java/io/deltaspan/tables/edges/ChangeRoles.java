@@ -164,7 +164,7 @@ record ChangeRoles(
     }
   }
 
-  private static boolean isOwnName(ColumnRole role, String name) {
+  static boolean isOwnName(ColumnRole role, String name) {
     return ColumnRole.normalizeName(name).equals(ColumnRole.normalizeName(role.getName()));
   }
 
