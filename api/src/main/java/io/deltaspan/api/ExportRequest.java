@@ -28,8 +28,8 @@ public record ExportRequest(
     @Nullable Boolean verbatimIds,
     @Nullable Long snapshotId,
     @Nullable Boolean edgesOnly,
-    @Nullable Long firstVertexRowId,
-    @Nullable Boolean fixedPoint) {
+    @SetByPlan @Nullable Long firstVertexRowId,
+    @SetByPlan @Nullable Boolean fixedPoint) {
 
   public ExportRequest(
       @Nullable List<String> sources,

@@ -364,6 +364,8 @@ class ResultQueriesTest {
         "export-plan   | {'sources': []}",
         "server-export | {'name': 'no-sources', 'export': {'sources': []}}",
         "export        | {'max_distance': '-1'}",
+        "export        | {'edges_only': true}",
+        "export-plan   | {'fixed_point': true}",
         "export-piece  | {}",
         "export-piece  | {'export': {}, 'cell': 9999}",
         "export-piece  | {'export': {}, 'index': 9999}",

@@ -19,6 +19,7 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.CollectionType;
+import io.deltaspan.api.SetByPlan;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
@@ -111,6 +112,7 @@ final class JsonBodies {
               formatPath(unknown),
               unknown.getKnownPropertyIds().stream()
                   .map(String::valueOf)
+                  .filter(field -> !isSetByPlan(unknown.getReferringClass(), field))
                   .sorted()
                   .collect(Collectors.joining(", ")));
     }
@@ -124,6 +126,14 @@ final class JsonBodies {
     JsonLocation location = Objects.requireNonNullElse(failure.getLocation(), JsonLocation.NA);
     return "malformed JSON at line %d, column %d: %s"
         .formatted(location.getLineNr(), location.getColumnNr(), failure.getOriginalMessage());
+  }
+
+  private static boolean isSetByPlan(Class<?> type, String field) {
+    return type.isRecord()
+        && Arrays.stream(type.getRecordComponents())
+            .filter(component -> component.isAnnotationPresent(SetByPlan.class))
+            .map(JsonSchemas::getFieldName)
+            .anyMatch(field::equals);
   }
 
   private static String formatPath(JsonMappingException failure) {

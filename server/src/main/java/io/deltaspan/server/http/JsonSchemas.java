@@ -50,8 +50,7 @@ record JsonSchemas(ObjectNode components) {
       schema.put("additionalProperties", false);
     }
     for (RecordComponent component : type.getRecordComponents()) {
-      String field =
-          PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(component.getName());
+      String field = getFieldName(component);
       schema.withObjectProperty("properties").set(field, describeType(component.getGenericType()));
       boolean isOptional =
           component.getAnnotatedType().isAnnotationPresent(Nullable.class)
@@ -61,5 +60,9 @@ record JsonSchemas(ObjectNode components) {
       }
     }
     return name;
+  }
+
+  static String getFieldName(RecordComponent component) {
+    return PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(component.getName());
   }
 }

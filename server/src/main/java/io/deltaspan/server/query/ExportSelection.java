@@ -44,6 +44,12 @@ record ExportSelection(
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT, "sources is empty; omit it to export all sources of the job");
     }
+    requireValid(
+        request.snapshotId() == null
+            && request.edgesOnly() == null
+            && request.firstVertexRowId() == null
+            && request.fixedPoint() == null,
+        "the export of a job takes only sources, targets, max_distance, nearest, format and verbatim_ids");
     boolean filtered =
         request.sources() != null
             || request.targets() != null
