@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -112,8 +114,15 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   }
 
   /** Returns a path that expires like a staging directory, and that no list shows. */
-  private static Path createUnlistedPath(Path root) {
-    return root.resolve(".unlisted." + UUID.randomUUID() + ".partial");
+  private static Path createUnlistedPath(Path root, @Nullable String requestId) {
+    return root.resolve("." + deriveStartName(requestId) + "." + UUID.randomUUID() + ".partial");
+  }
+
+  /** Returns the name of the unlisted directories in which a request prepares its start. */
+  private static String deriveStartName(@Nullable String requestId) {
+    return requestId == null
+        ? "unlisted"
+        : "start-" + UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the manifest if this export is complete; {@code CONFLICT} if the name is another's. */
@@ -141,27 +150,38 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   /**
    * Keeps the origin of an export that is resumed. Fails with {@code CONFLICT} if an unfinished
    * export has the name; of two that start at once, at least one sees the other.
+   *
+   * <p>Returns false if the request has been answered. {@code isAnswered} runs between the
+   * preparation of the directory and its rename, so {@link #revokeStarts} stops an attempt that
+   * pauses after that check.
    */
-  void createStaging(Origin origin) throws IOException {
+  boolean createStaging(Origin origin, BooleanSupplier isAnswered) throws IOException {
     if (isStaged()) {
-      return;
+      return true;
     }
     if (!Files.isDirectory(root)) {
       DurableFiles.createDirectories(root);
       FileModes.applyInheritedUmask(root);
     }
     requireUnusedName();
-    Path directory = Files.createDirectory(createUnlistedPath(root));
+    Path directory = Files.createDirectory(createUnlistedPath(root, origin.requestId()));
     try {
       FileModes.applyInheritedUmask(directory);
       writeFile(directory, ORIGIN_NAME, output -> output.write(Json.encode(origin)));
+      if (isAnswered.getAsBoolean()) {
+        return false;
+      }
       Files.move(directory, getStagingPath(), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {
-      deleteStaging(root, directory);
+      if (isAnswered.getAsBoolean()) {
+        return false;
+      }
       // Another node may have started the same export.
       if (!isStaged()) {
         throw failure;
       }
+    } finally {
+      deleteStaging(root, directory);
     }
     DurableFiles.syncDirectory(root);
     try {
@@ -170,7 +190,21 @@ record ExportDirectory(Path root, String name, String fingerprint) {
       deleteStaging();
       throw conflict;
     }
-    Files.deleteIfExists(getCancellationPath());
+    // A marker with this origin is of a cancellation after the rename.
+    if (!findCancellation().equals(Optional.of(origin))) {
+      Files.deleteIfExists(getCancellationPath());
+    }
+    return true;
+  }
+
+  /** Deletes the directories that attempts of {@code requestId} have prepared but not renamed. */
+  static void revokeStarts(Path root, String requestId) throws IOException {
+    String prefix = "." + deriveStartName(requestId) + ".";
+    for (Path file : Files.isDirectory(root) ? listFiles(root) : List.<Path>of()) {
+      if (file.toFile().getName().startsWith(prefix)) {
+        deleteStaging(root, file);
+      }
+    }
   }
 
   private void requireUnusedName() throws IOException {
@@ -321,7 +355,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
    * Returns false if another node has deleted or committed it.
    */
   private static boolean deleteStaging(Path root, Path staging) throws IOException {
-    Path renamed = createUnlistedPath(root);
+    Path renamed = createUnlistedPath(root, null);
     try {
       Files.move(staging, renamed, StandardCopyOption.ATOMIC_MOVE);
       deleteFiles(renamed, _ -> true);

@@ -213,6 +213,13 @@ public final class ServerExports {
         throw outcome;
       }
     }
+    try {
+      if (root != null) {
+        ExportDirectory.revokeStarts(root, requester.requestId());
+      }
+    } catch (IOException failure) {
+      LOG.warn("cannot revoke the earlier attempts of an export in {}", root, failure);
+    }
   }
 
   private static boolean isRetried(DeltaspanException failure) {
@@ -313,27 +320,35 @@ public final class ServerExports {
     try {
       run.checkEstimatedSize(pieces);
       // A run that resumes fails if the export has been cancelled or committed meanwhile.
-      if (!isResumed
-          && requester.requestId() != null
-          && control.hasOutcome(requester.requestId())) {
-        if (!directory.isStaged() && directory.findManifest().isEmpty()) {
-          control.refuseRequest(requester.requestId(), describeCancellation(directory.name()));
-        }
-      } else if (!isResumed) {
-        directory.createStaging(
-            new ExportDirectory.Origin(
-                result.job().jobId(),
-                requester.identity().user(),
-                System.currentTimeMillis(),
-                run.countParts(),
-                requester.token().get().map(TokenRecord::deriveId).orElse(null),
-                requester.requestId()));
+      if (!isResumed) {
+        createStaging(directory, result.job().jobId(), run.countParts(), requester);
       }
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
     }
     startThread(() -> executeRun(directory, run));
     return run;
+  }
+
+  /** An attempt of an answered request may join the export, but gets the outcome if it is gone. */
+  private void createStaging(
+      ExportDirectory directory, String jobId, int partCount, Requester requester)
+      throws IOException {
+    String requestId = requester.requestId();
+    ExportDirectory.Origin origin =
+        new ExportDirectory.Origin(
+            jobId,
+            requester.identity().user(),
+            System.currentTimeMillis(),
+            partCount,
+            requester.token().get().map(TokenRecord::deriveId).orElse(null),
+            requestId);
+    if (!directory.createStaging(origin, () -> requestId != null && control.hasOutcome(requestId))
+        && !directory.isStaged()
+        && directory.findManifest().isEmpty()) {
+      control.refuseRequest(
+          Objects.requireNonNull(requestId), describeCancellation(directory.name()));
+    }
   }
 
   private void executeRun(ExportDirectory directory, ExportRun run) {

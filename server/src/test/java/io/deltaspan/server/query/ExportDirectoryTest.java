@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.UnfinishedExport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +24,8 @@ class ExportDirectoryTest {
 
   private static ExportDirectory.Part writePart(ExportDirectory directory, String name)
       throws IOException {
-    directory.createStaging(new ExportDirectory.Origin("job", "ada", 0, 2, null, null));
+    directory.createStaging(
+        new ExportDirectory.Origin("job", "ada", 0, 2, null, null), () -> false);
     return directory.writePart(name, output -> output.write(new byte[10]));
   }
 
@@ -141,5 +145,29 @@ class ExportDirectoryTest {
     assertThat(finished.findManifest()).isPresent();
     assertThat(root.toFile().list())
         .containsExactlyInAnyOrder("finished", "resumed", ".notes.v1.partial");
+  }
+
+  /** The attempt has read that its request is unanswered, and pauses while another answers it. */
+  @Test
+  void startsNoExportAfterAPauseThatFollowsTheCheck() throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "monday", new UUID(1, 2).toString());
+    ExportDirectory.Origin origin = new ExportDirectory.Origin("job", "ada", 0, 2, null, "first");
+    assertThat(directory.createStaging(origin, answerAfterCheck("first"))).isFalse();
+    assertThat(root).isEmptyDirectory();
+
+    assertThat(directory.createStaging(origin, answerAfterCheck("another"))).isTrue();
+    assertThat(directory.findOrigin()).contains(origin);
+  }
+
+  private BooleanSupplier answerAfterCheck(String requestId) {
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    return () -> {
+      try {
+        ExportDirectory.revokeStarts(root, requestId);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+      return isAnswered.getAndSet(true);
+    };
   }
 }
