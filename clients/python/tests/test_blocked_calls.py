@@ -63,6 +63,12 @@ def test_reports_unknown_outcome_if_busy_follows_unanswered_submission(server):
         client.submit_mst("roads")
 
 
+def test_reports_unknown_outcome_if_busy_follows_unanswered_cancellation(server):
+    client = create_client(server, b"", format_error(429, "BUSY"), busy_timeout=0)
+    with pytest.raises(deltaspan.UnavailableError, match="may still take effect"):
+        client.cancel_job("j1")
+
+
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 @pytest.mark.parametrize("show_progress", [False, True])
 def test_forks_while_another_thread_holds_the_lock_of_bars(server, show_progress):

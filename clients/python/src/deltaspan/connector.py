@@ -31,6 +31,7 @@ _CONTROL_TIMEOUT_SECONDS = 30
 _DATA_TIMEOUT_SECONDS = 600
 _MIN_TIMEOUT_SECONDS = 0.001
 _DATA_READ_PATH = re.compile(r"/v1/jobs/[^/]+/(distance|path)\?")
+_ACTION_PATH = re.compile(r"/v1/jobs/[^/]+/(cancel|server-export)\b")
 
 T = TypeVar("T")
 
@@ -49,6 +50,10 @@ class Request:
     @property
     def changes_catalog(self) -> bool:
         return self.method == "DELETE" or "Idempotency-Key" in self.headers
+
+    @property
+    def has_side_effect(self) -> bool:
+        return self.changes_catalog or bool(_ACTION_PATH.match(self.path))
 
     @property
     def socket_timeout(self) -> float:

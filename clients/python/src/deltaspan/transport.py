@@ -211,7 +211,7 @@ class Transport:
                 logger.warning("%s; retrying for up to %g s", message, self._busy_timeout)
         remaining_seconds = attempts.first_busy_time + self._busy_timeout - now
         if remaining_seconds <= 0:
-            if request.changes_catalog and attempts.may_have_executed:
+            if request.has_side_effect and attempts.may_have_executed:
                 raise UnavailableError(
                     "an earlier attempt got no answer and may still take effect; the last one was"
                     f" refused: {message}"

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,10 @@ record HttpCall<T>(
   /** The longest silence of a live node in a call that moves or decodes graph data. */
   static final Duration DATA_TIMEOUT = Duration.ofMinutes(10);
 
+  /** The changes that have no idempotency key, other than deletions. */
+  private static final Pattern ACTION_PATH =
+      Pattern.compile("[^?]*/(cancel|drain|rebuild|resume|server-export)(\\?.*)?");
+
   /**
    * Returns how long the call is repeated while nodes answer {@code BUSY}. A submission or an
    * upload is not, since a full queue or disk does not clear in seconds.
@@ -37,7 +42,9 @@ record HttpCall<T>(
   }
 
   boolean changesCatalog() {
-    return idempotencyKey != null || method.equals("DELETE");
+    return idempotencyKey != null
+        || method.equals("DELETE")
+        || (method.equals("POST") && ACTION_PATH.matcher(path).matches());
   }
 
   /** A request body; a {@code streamed} one is not buffered before it is sent. */

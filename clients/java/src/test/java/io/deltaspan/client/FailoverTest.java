@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FailoverTest {
   private static void assertFailure(ErrorCode expectedCode, ThrowingCallable action) {
@@ -85,6 +87,36 @@ class FailoverTest {
       assertFailure(
           ErrorCode.UNAVAILABLE,
           () -> StubNode.createClient(node.getAddress()).submitMst(new MstRequest("graph")));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/jobs/job-1/cancel, UNAVAILABLE",
+    "/v1/jobs/job-1/server-export?wait_millis=0, UNAVAILABLE",
+    "/v1/nodes/1/drain, UNAVAILABLE",
+    "/v1/cluster/resume, UNAVAILABLE",
+    "/v1/cluster/rebuild?generation=1, UNAVAILABLE",
+    "/v1/jobs/job-1/export-plan, BUSY"
+  })
+  void reportsUnknownOutcomeIfBusyFollowsUnansweredAction(String path, ErrorCode expectedCode)
+      throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    try (StubNode node =
+        new StubNode(
+            exchange ->
+                StubNode.sendError(
+                    exchange,
+                    requestCount.getAndIncrement() == 0
+                        ? ErrorCode.UNAVAILABLE
+                        : ErrorCode.BUSY))) {
+      ClientConfig config = new ClientConfig(List.of(node.getAddress()), "token", null);
+      FailoverTransport transport = new FailoverTransport(config, Duration.ofMinutes(1), "user");
+      // Like an upload, a call with a streamed body ends at its first BUSY.
+      HttpCall.Body body = new HttpCall.Body("text/plain", 1, true, output -> output.write(0));
+      HttpCall<String> call =
+          new HttpCall<>("POST", path, body, null, HttpCall.CONTROL_TIMEOUT, _ -> "");
+      assertFailure(expectedCode, () -> transport.send(call));
     }
   }
 
