@@ -3,11 +3,13 @@ package io.deltaspan.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.testing.TestDevice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -72,6 +74,22 @@ class DeviceFaultTest {
       }
       waitUntil(() -> store.listBlobs().equals(List.of(ID, OTHER_ID)));
     }
+  }
+
+  /** The modification time stays, as after a fault of the device. */
+  @Test
+  @ExpectedFailure("the copies that count")
+  void silentlyDamagedCopyStopsCountingBeforeItIsRead() throws IOException {
+    FileTime modifiedAt = Files.getLastModifiedTime(file);
+    byte[] stored = Files.readAllBytes(file);
+    stored[stored.length / 2] ^= 1;
+    Files.setLastModifiedTime(Files.write(file, stored), modifiedAt);
+    store.findDeletedFiles();
+    List<BlobId> countedIds = store.listBlobs();
+
+    assertThatThrownBy(() -> store.readRange(ID, 0, content.length));
+    assertThat(store.listBlobs()).containsExactly(OTHER_ID);
+    assertThat(countedIds).as("the copies that count").containsExactly(OTHER_ID);
   }
 
   @Test

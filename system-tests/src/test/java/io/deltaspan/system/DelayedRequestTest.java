@@ -1,13 +1,19 @@
 package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.Token;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +55,34 @@ class DelayedRequestTest {
     proxy.run("job", "delete", jobId).requireSuccess();
     proxy.sendDelayedRequest();
     assertThat(exportEdges(name)).endsWith("0,1,2,5");
+  }
+
+  @Test
+  @ExpectedFailure("the status of the snapshot")
+  void deletionHasNoEffectAfterItsCallHasEndedAsUnavailable() throws Exception {
+    loadSnapshot(5);
+    proxy.delayRequest("DELETE");
+    DeltaspanClient client = proxy.createClient(Duration.ofNanos(-1));
+    assertThatThrownBy(() -> client.deleteSnapshot(name)).hasMessageContaining("unavailable");
+    assertThat(exportEdges(name)).endsWith("0,1,2,5");
+    proxy.sendDelayedRequest();
+    assertThat(cluster.run("snapshot", "show", name).exitCode())
+        .as("the status of the snapshot")
+        .isZero();
+  }
+
+  /** Only the connection stalls, so the node answers the client's probes. */
+  @Test
+  @ExpectedFailure("the export beside its stalled request")
+  void exportOvertakesStalledRequestForItsPlan() {
+    loadSnapshot(5);
+    CompletableFuture<Boolean> hasOvertaken = new CompletableFuture<>();
+    proxy.runBeforeRequest(
+        "POST .*/export-plan",
+        () -> hasOvertaken.completeOnTimeout(false, 5, TimeUnit.SECONDS).join());
+    assertThat(proxy.run("snapshot", "export", name, "--output=-").listLines()).endsWith("0,1,2,5");
+    hasOvertaken.complete(true);
+    assertThat(hasOvertaken.join()).as("the export beside its stalled request").isTrue();
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.client.ClientConfig;
+import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,6 +53,11 @@ final class InterceptingProxy implements AutoCloseable {
   CommandResult run(Object... arguments) {
     return CommandResult.runCommand(
         Stream.concat(Stream.of(arguments), Stream.of("--config", configFile)).toArray());
+  }
+
+  /** Returns a client whose only address is this proxy. */
+  DeltaspanClient createClient(Duration retryTimeout) {
+    return new DeltaspanClient(ClientConfig.read(configFile), retryTimeout);
   }
 
   /** Holds the next matching request back, as a paused node would. */
