@@ -1,7 +1,5 @@
 package io.deltaspan.system;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import java.io.File;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -18,9 +16,8 @@ final class Browser implements AutoCloseable {
   Browser() {
     Optional<File> chromium = findProgram("chromium");
     Optional<File> chromedriver = findProgram("chromedriver");
-    assumeTrue(
-        System.getenv("CI") != null || (chromium.isPresent() && chromedriver.isPresent()),
-        "chromium and chromedriver are not on PATH");
+    HostRequirements.requireFeature(
+        chromium.isPresent() && chromedriver.isPresent(), "chromium and chromedriver are on PATH");
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(chromium.orElseThrow())

@@ -1,7 +1,6 @@
 package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.ExportRequest;
@@ -134,8 +133,8 @@ class ClusterLifecycleTest {
     node.kill();
     Path file = node.getDataDirectory().resolve("blobs/restored");
     byte[] content = new byte[1 << 20];
-    assumeTrue(Files.isReadable(IO_COUNTERS), "the kernel has I/O accounting");
-    assumeTrue(
+    HostRequirements.requireFeature(Files.isReadable(IO_COUNTERS), "the kernel has I/O accounting");
+    HostRequirements.requireFeature(
         deleteAndCountUnsyncedBytes(Files.write(file, content)) > 0,
         "the file system reports unsynced bytes");
 

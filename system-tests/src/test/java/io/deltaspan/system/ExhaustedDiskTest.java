@@ -34,7 +34,7 @@ class ExhaustedDiskTest {
 
   @BeforeAll
   void startCluster() throws Exception {
-    TmpfsDisks.assumeNamespaces();
+    TmpfsDisks.requireNamespaces();
     cluster = new TestCluster("exhausted-disk", "--memory-per-node=256m");
     String snapshot = cluster.loadText("0 1 5\n1 2 7\n", "--undirected", "--wait-for-index");
     jobs = Stream.generate(() -> cluster.runJob("mst", snapshot)).limit(2).toList();

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 class FullDiskTest {
   @Test
   void readsAndDeletesAfterRestartsWithoutAFreeByte() throws Exception {
-    TmpfsDisks.assumeNamespaces();
+    TmpfsDisks.requireNamespaces();
     TestCluster cluster = new TestCluster("full-disk", "--memory-per-node=256m");
     String snapshot = cluster.loadText("0 1 5\n1 2 7\n", "--undirected", "--wait-for-index");
     List<Job> jobs =

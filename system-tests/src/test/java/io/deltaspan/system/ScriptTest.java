@@ -1,7 +1,6 @@
 package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ClusterStatus;
@@ -35,7 +34,7 @@ class ScriptTest {
 
   @BeforeAll
   static void unpackRelease() throws IOException {
-    assumeTrue(Files.exists(JAR), "the jar is built in the package phase");
+    HostRequirements.requireFeature(Files.exists(JAR), "the jar is built in the package phase");
     String archive =
         runProcess(
                 createProcess(

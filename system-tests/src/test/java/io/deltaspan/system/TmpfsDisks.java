@@ -1,75 +1,47 @@
 package io.deltaspan.system;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.deltaspan.cli.Main;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** Gives each node a small tmpfs in a private mount namespace, which needs no privileges. */
 final class TmpfsDisks implements AutoCloseable {
-  /** Moves each node's files to a tmpfs, and keeps the namespace until its input is closed. */
-  private static final String MOUNT_SCRIPT =
-      """
-      for node in "$0"/node-*; do
-        cd "$node" && mount -t tmpfs -o "$1" disk "$node" && cp -a . "$node" || exit
-      done
-      echo mounted && exec cat""";
-
-  private final String directory;
-  private final Process namespace;
+  private final MountNamespace namespace;
 
   /** Stops the nodes, once each has its reserve, and mounts their disks with {@code options}. */
-  TmpfsDisks(LocalCluster launcher, String options) throws IOException {
+  TmpfsDisks(LocalCluster launcher, String options) throws IOException, InterruptedException {
     for (LocalNode node : launcher.getNodes()) {
       Path reserve = node.getDataDirectory().resolve("reserve");
       TestCluster.waitUntil(reserve + " is written", () -> reserve.toFile().length() > 16 << 20);
     }
     launcher.kill();
-    directory = launcher.getDirectory().toString();
-    namespace = startProcess("unshare", "-Urm", "sh", "-c", MOUNT_SCRIPT, directory, options);
-    assertThat(namespace.inputReader().readLine()).isEqualTo("mounted");
+    namespace = new MountNamespace(launcher.getDirectory(), true);
+    namespace.runForEachNode(
+        "cd \"$node\"; mount -t tmpfs -o %s disk \"$node\"; cp -a . \"$node\"".formatted(options));
   }
 
-  static void assumeNamespaces() throws IOException, InterruptedException {
-    assumeTrue(
-        startProcess("sh", "-c", "unshare -Urm mount -t tmpfs disk target").waitFor() == 0,
-        "this host allows no user namespaces");
+  static void requireNamespaces() throws IOException, InterruptedException {
+    MountNamespace.requireScript(
+        "unshare -Urm mount -t tmpfs disk target", "the host allows user namespaces");
   }
 
   /** Runs {@code cluster start} in the namespace, without waiting for it. */
   Process startLauncher() throws IOException {
-    return startProcess(
-        "nsenter",
-        "--target=" + namespace.pid(),
-        "--user",
-        "--mount",
-        "--preserve-credentials",
-        System.getProperty("java.home") + "/bin/java",
-        "-cp",
-        System.getProperty("java.class.path"),
-        Main.class.getName(),
-        "cluster",
-        "start",
-        "--data-dir=" + directory);
+    return namespace.startLauncher();
   }
 
   void startNodes() throws IOException, InterruptedException {
-    Process launcher = startLauncher();
-    String output = new String(launcher.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(launcher.waitFor()).as(output).isZero();
+    namespace.startNodes();
   }
 
   Path resolveFile(LocalNode node, String name) {
-    return Path.of("/proc/" + namespace.pid() + "/root" + node.getDataDirectory(), name);
+    return namespace.resolvePath(node.getDataDirectory().resolve(name));
   }
 
   /** Takes every free byte, in the file {@code filler}. */
@@ -88,12 +60,8 @@ final class TmpfsDisks implements AutoCloseable {
         .withMessageContaining("No space left");
   }
 
-  private static Process startProcess(String... command) throws IOException {
-    return new ProcessBuilder(command).redirectErrorStream(true).start();
-  }
-
   @Override
   public void close() {
-    namespace.destroy();
+    namespace.close();
   }
 }
