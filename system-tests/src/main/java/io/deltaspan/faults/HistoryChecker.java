@@ -58,6 +58,7 @@ final class HistoryChecker {
   private final List<Event> events;
   private final long auditNanos;
   private final long excessLossNanos;
+  private final PermittedErrors permittedErrors;
   private final Map<String, List<Event>> eventsBySnapshot;
   private final Map<String, List<Event>> eventsByJob;
   private final Map<String, Event> submissionsByJob = new LinkedHashMap<>();
@@ -68,6 +69,7 @@ final class HistoryChecker {
     events = history.stream().sorted(Comparator.comparingLong(Event::endNanos)).toList();
     auditNanos = findFirstStart(events, event -> event.operation() == Operation.AUDIT);
     excessLossNanos = findFirstStart(events, event -> event.operation() == Operation.EXCESS_LOSS);
+    permittedErrors = new PermittedErrors(events, excessLossNanos);
     eventsBySnapshot = groupBySubject(SNAPSHOT_OPERATIONS);
     eventsByJob = groupBySubject(JOB_OPERATIONS);
   }
@@ -130,15 +132,15 @@ final class HistoryChecker {
     for (Event submission : submissions) {
       if (submission.hasError(ErrorCode.NOT_FOUND) || submission.hasError(ErrorCode.DATA_LOST)) {
         checkPromise(
-            submission.hasError(ErrorCode.DATA_LOST) && isExcused(submission),
+            submission.hasError(ErrorCode.DATA_LOST) && permittedErrors.permitsOutage(submission),
             Promise.P1,
             "the snapshot of a submission is lost",
             submission);
       } else if (!submission.hasSucceeded()) {
         checkPromise(
-            submission.hasError(ErrorCode.BUSY) || isExcused(submission),
+            submission.hasError(ErrorCode.BUSY) || permittedErrors.permitsOutage(submission),
             Promise.P5,
-            "a refusal is neither BUSY nor UNAVAILABLE",
+            "a refusal is neither BUSY nor a permitted outage",
             submission);
       }
     }
@@ -308,9 +310,10 @@ final class HistoryChecker {
             event);
       } else {
         checkPromise(
-            event.hasError(ErrorCode.CONFLICT)
+            (event.hasError(ErrorCode.CONFLICT)
+                    && (isResultRead(event) || permittedErrors.permitsConflict(event)))
                 || (event.operation() == Operation.REINDEX && event.hasError(ErrorCode.BUSY))
-                || isExcused(event),
+                || permittedErrors.permitsOutage(event),
             isResultRead(event) ? Promise.P4 : promise,
             "unexpected error",
             event);
@@ -339,14 +342,6 @@ final class HistoryChecker {
             event);
       }
     }
-  }
-
-  /**
-   * A call may be unavailable only during faults; data may be lost only beyond the fault tolerance.
-   */
-  private boolean isExcused(Event event) {
-    return (event.hasError(ErrorCode.UNAVAILABLE) && !isInAudit(event))
-        || (event.hasError(ErrorCode.DATA_LOST) && event.endNanos() > excessLossNanos);
   }
 
   private boolean isInAudit(Event event) {

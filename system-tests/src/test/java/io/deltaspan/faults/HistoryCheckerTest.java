@@ -19,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants violations of each promise in a correct history. */
 class HistoryCheckerTest {
@@ -36,10 +39,17 @@ class HistoryCheckerTest {
   void recordCorrectHistory() {
     addEvent(Operation.LOAD, "graph", SPEC, "");
     addEvent(Operation.SUBMIT, "key", QUERY, ErrorCode.BUSY);
+    addEvent(Operation.FAULT, "CLUSTER_RESTART", "", "");
     addEvent(Operation.SUBMIT, "key", QUERY, ErrorCode.UNAVAILABLE);
+    addEvent(Operation.RECOVERY, "", "", "");
     addEvent(Operation.SUBMIT, "key", QUERY, createJob("1", "queued"));
     addEvent(Operation.EXPORT, "1", SOURCES, ErrorCode.CONFLICT);
     addEvent(Operation.GET_JOB, "1", "", createJob("1", "running"));
+    recordAudit();
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+  }
+
+  private void recordAudit() {
     addEvent(Operation.AUDIT, "", "", "");
     addEvent(Operation.GET_SNAPSHOT, "graph", "", createSnapshot(GRAPH.edges().getEdgeCount()));
     addEvent(Operation.GET_JOB, "1", "", createJob("1", "complete"));
@@ -49,7 +59,6 @@ class HistoryCheckerTest {
         "1",
         List.of(SOURCE, SOURCE),
         ORACLE.computeDistance(SOURCE, SOURCE));
-    assertThat(HistoryChecker.findViolations(events)).isEmpty();
   }
 
   @Test
@@ -74,6 +83,44 @@ class HistoryCheckerTest {
   void detectsUnavailabilityWithoutAFault() {
     addEvent(Operation.GET_JOB, "1", "", ErrorCode.UNAVAILABLE);
     assertViolation(Promise.P2, "unexpected error");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PAUSE", "RESTART_EMPTY_DISK"})
+  void detectsUnavailabilityWithinTheFaultTolerance(String faultKind) {
+    while (events.removeLast().operation() != Operation.AUDIT) {
+      // The fault precedes the audit.
+    }
+    addEvent(Operation.FAULT, faultKind, "", "");
+    addEvent(Operation.GET_JOB, "1", "", ErrorCode.UNAVAILABLE);
+    recordAudit();
+    assertViolation(Promise.P2, "unexpected error");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GET_JOB", "CANCEL_JOB", "DELETE_JOB"})
+  void detectsConflictOfAFinishedJob(Operation operation) {
+    addEvent(operation, "1", "", ErrorCode.CONFLICT);
+    assertViolation(Promise.P2, "unexpected error");
+  }
+
+  @Test
+  void allowsConflictOfASnapshotOnlyWhileAJobPinsIt() {
+    addEvent(Operation.LOAD, "other graph", SPEC, "");
+    addEvent(
+        Operation.GET_SNAPSHOT, "other graph", "", createSnapshot(GRAPH.edges().getEdgeCount()));
+    addEvent(
+        Operation.SUBMIT,
+        "other key",
+        new Query("other graph", SOURCES, false),
+        createJob("2", "queued"));
+    addEvent(Operation.DELETE_JOB, "2", "", ErrorCode.CONFLICT);
+    addEvent(Operation.GET_JOB, "2", "", createJob("2", "complete"));
+    addEvent(Operation.DELETE_SNAPSHOT, "other graph", "", ErrorCode.CONFLICT);
+    addEvent(Operation.DELETE_JOB, "2", "", "");
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+    addEvent(Operation.DELETE_SNAPSHOT, "other graph", "", ErrorCode.CONFLICT);
+    assertViolation(Promise.P1, "unexpected error");
   }
 
   @Test
