@@ -1,9 +1,12 @@
 package io.deltaspan.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.common.Json;
+import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.Closeable;
 import java.io.IOException;
@@ -69,6 +72,18 @@ class UpgradeGuardTest {
 
     writeReleasedIdentity(List.of(voters.get(0), voters.get(1), createStoppedNode()));
     assertThatCode(() -> checkUpgrade(voters, false)).doesNotThrowAnyException();
+  }
+
+  /** The old node still listens, but a firewall rejects connections to its known address. */
+  @Test
+  @ExpectedFailure("the refusal of the upgrade")
+  void refusesWhileAnOldNodeRunsBehindARejectingFirewall() throws IOException {
+    var _ = createListener(16);
+    List<String> voters = List.of(createStoppedNode());
+    writeReleasedIdentity(voters);
+    assertThat(catchThrowable(() -> checkUpgrade(voters, false)))
+        .as("the refusal of the upgrade")
+        .isNotNull();
   }
 
   private void checkUpgrade(List<String> seeds, boolean tls) {
