@@ -11,3 +11,10 @@
 **Test.** `reportsUnknownOutcomeIfBusyFollowsUnansweredSubmission` in `FailoverTest`, and its twin in `test_blocked_calls.py`.
 
 **Cost.** A script sees exit code 4 instead of 3 if a full queue coincides with a fault.
+
+**The same elsewhere.** Cancellations, drains, resumptions, rebuilds and server-side exports have no idempotency key, and still ended with `BUSY`. They now follow the rule:
+`FailoverTest.reportsUnknownOutcomeIfBusyFollowsUnansweredAction`, and the test of a cancellation in `test_blocked_calls.py`.
+
+**Open.** A call that has ended with `UNAVAILABLE` can take effect at any later time. A client that reaches no leader cannot withdraw its request. A deadline in the request would
+bound the delay, but only with agreeing clocks, and [a client's clock is not trusted](bug-prune-client-clock.md). Neither was built.
+`DelayedRequestTest.deletionHasNoEffectAfterItsCallHasEndedAsUnavailable` is expected to fail.

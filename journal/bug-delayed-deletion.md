@@ -14,4 +14,5 @@
 - **Test:** `DelayedRequestTest`, whose proxy holds a request back and sends it later; `CatalogTest` for the state machine, and `CatalogLossTest` for the rebuild. Three tests that
   expected `NOT_FOUND` to become success now expect the error.
 - **Cost and limits:** One more read per deletion, revocation and reindex, and one commit per refusal. The log has new entries and fields.
-  `BUSY` is not final, since clients retry it, so a delayed submission can still be accepted after a call has ended with it.
+  `BUSY` is not final, since clients retry it, so a delayed submission can still be accepted after a call has ended with it;
+  the clients [report that as `UNAVAILABLE`](bug-busy-after-unanswered-attempt.md).

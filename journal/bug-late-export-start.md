@@ -13,4 +13,15 @@ cover a request that joined or was refused, or an export that was published and 
 
 **Cost.** One read on the leader and one log entry per export command; polls need neither.
 
-**Left.** The check and the creation of the directory are not one atomic step, so a node that pauses exactly between them can still start the export.
+## The race that this left
+
+The check and the creation of the directory were two steps, so a node that paused between them still started the export.
+
+**Fix.** An attempt prepares its directory under a name that is derived from the request id, then checks, and then renames. A node that records the outcome deletes
+those directories before it answers, so a later rename fails. A late attempt also keeps the marker of a cancellation of its own directory.
+
+**Test.** `ExportDirectoryTest.startsNoExportAfterAPauseThatFollowsTheCheck`. No test pauses a real node at that instruction.
+
+**What failed.** A second check after the rename, on paper: another attempt may have joined the directory by then, so it cannot be deleted.
+
+**Cost.** One more listing of the export directory per export command.

@@ -12,5 +12,6 @@ within a second. With scaled timeouts the pauses and the interval grow, since ma
 **Test.** None for the rate, which only a timed test could show. `DeviceFaultTest` covers the passes.
 
 **What remains.** Silent damage cannot be known before its bytes are read, so a copy still counts for up to one pass: ten times one read of the node's copies.
+`DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` is expected to fail.
 
 **Cost.** Up to a tenth of a disk and of one processor per node while a pass runs.

@@ -12,3 +12,7 @@ deadline only between polls.
 **Test.** `PieceHedgerTest.overtakesSlowNodeWithTheOnlyPiece`, and the two tests of stalls in `test_blocked_calls.py`.
 
 **Cost.** A table of one batch that takes more than a second is computed twice.
+
+**Open.** The request for an export's plan, a `path`, and Python's pieces still wait out the timeout of 10 minutes. The plan of a snapshot's export decodes every cell, so a client cannot tell
+a stalled request from a long one: a shorter timeout would fail large exports, and a hedge after 1 s would double the work of each. Both were rejected on paper; the node would have to
+send signs of life. `DelayedRequestTest.exportOvertakesStalledRequestForItsPlan` is expected to fail.
