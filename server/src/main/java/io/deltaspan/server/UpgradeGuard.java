@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Keeps this release from converting a data directory while the previous one may still run in its
+ * Keeps this release from converting a data directory while an earlier one may still run in its
  * cluster. That release could not read the directory again.
  */
 final class UpgradeGuard {

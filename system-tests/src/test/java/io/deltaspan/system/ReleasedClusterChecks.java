@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
+import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
@@ -16,6 +17,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.faults.GraphOracle;
 import io.deltaspan.testing.TestGraph;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -68,6 +70,7 @@ abstract class ReleasedClusterChecks {
   record Read(List<String> arguments, long lineCount, String sha256) {}
 
   private final Path archive;
+  private final int releasedVersion;
   private final int basePort;
   private final int resultCount;
   private FileChannel portLock;
@@ -76,15 +79,31 @@ abstract class ReleasedClusterChecks {
   Expected expected;
   DeltaspanClient ada;
 
-  ReleasedClusterChecks(String commit, int basePort, int resultCount) {
+  /** {@code releasedVersion} is that of the release's protocol and of its data directories. */
+  ReleasedClusterChecks(String commit, int releasedVersion, int basePort, int resultCount) {
+    this.releasedVersion = releasedVersion;
     archive = Path.of("src/test/resources/released-cluster-" + commit + ".tar.xz");
     directory = Path.of("target/clusters/released-" + commit).toAbsolutePath();
     this.basePort = basePort;
     this.resultCount = resultCount;
   }
 
-  /** Runs on the extracted directories, before any node has started. */
-  void checkBeforeUpgrade() throws IOException {}
+  /** A node must refuse to start while the release runs. */
+  private void checkBeforeUpgrade() throws IOException {
+    LocalCluster launcher = cluster.getLauncher();
+    LocalNode node = launcher.getNodes().getFirst();
+    Map<Path, Object> files = readAttributes(node.getDataDirectory(), "unix:mode,ctime");
+    try (var _ =
+        new ReleasedNodeMock(
+            basePort + 4,
+            releasedVersion,
+            ClusterCredentials.read(launcher.getCredentialsFile()))) {
+      launcher.startNode(node);
+      TestCluster.waitUntil("the node exits", () -> !node.isRunning());
+    }
+    assertThat(node.getLogFile()).content().contains("127.0.0.1:" + (basePort + 4), "full stop");
+    assertThat(readAttributes(node.getDataDirectory(), "unix:mode,ctime")).isEqualTo(files);
+  }
 
   @BeforeAll
   void startCluster() throws IOException, InterruptedException {
@@ -337,8 +356,8 @@ abstract class ReleasedClusterChecks {
                   assertThat(mode).as("%s", file).asString().doesNotContain("GROUP", "OTHERS"));
       assertThat(node.getDataDirectory().resolve("node.json"))
           .content()
-          .as("68553c8 stops at a later version")
-          .doesNotContain("\"version\":1,");
+          .as("the release stops at a later version")
+          .doesNotContain("\"version\":" + releasedVersion + ",");
     }
     nodes
         .subList(1, 3)

@@ -4,43 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.Job;
-import io.deltaspan.cli.launcher.LocalCluster;
-import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.client.SnapshotLoad;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Role;
-import io.deltaspan.transport.tls.ClusterCredentials;
-import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** The upgrade from commit 68553c8, which wrote version 1 of every format. */
 class ReleasedClusterTest extends ReleasedClusterChecks {
   ReleasedClusterTest() {
-    super("68553c8", 9400, 27);
-  }
-
-  /** A node must refuse to start while the release runs. */
-  @Override
-  void checkBeforeUpgrade() throws IOException {
-    LocalCluster launcher = cluster.getLauncher();
-    LocalNode node = launcher.getNodes().getFirst();
-    Map<Path, Object> files = readAttributes(node.getDataDirectory(), "unix:mode,ctime");
-    try (var _ =
-        new ReleasedNodeMock(9404, ClusterCredentials.read(launcher.getCredentialsFile()))) {
-      launcher.startNode(node);
-      TestCluster.waitUntil("the node exits", () -> !node.isRunning());
-    }
-    assertThat(node.getLogFile()).content().contains("127.0.0.1:9404", "full stop");
-    assertThat(readAttributes(node.getDataDirectory(), "unix:mode,ctime")).isEqualTo(files);
+    super("68553c8", 1, 9400, 27);
   }
 
   @Test

@@ -12,12 +12,15 @@ import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** Answers a hello of protocol version 1 as commit 68553c8 does, without TLS. */
+/** Answers a hello of its protocol version as a released node does, without TLS. */
 final class ReleasedNodeMock implements AutoCloseable {
   private final ServerSocket listener;
+  private final int protocolVersion;
   private final ClusterCredentials credentials;
 
-  ReleasedNodeMock(int port, ClusterCredentials credentials) throws IOException {
+  ReleasedNodeMock(int port, int protocolVersion, ClusterCredentials credentials)
+      throws IOException {
+    this.protocolVersion = protocolVersion;
     this.credentials = credentials;
     listener = new ServerSocket(port, 16, InetAddress.getLoopbackAddress());
     Thread.ofPlatform().daemon().start(this::acceptConnections);
@@ -28,7 +31,7 @@ final class ReleasedNodeMock implements AutoCloseable {
       try (Socket socket = listener.accept()) {
         int length = new ByteReader(socket.getInputStream().readNBytes(6)).getInt();
         byte[] hello = socket.getInputStream().readNBytes(length);
-        if (hello[0] == 1) {
+        if (hello[0] == protocolVersion) {
           socket.getOutputStream().write(createChallenge(hello));
         }
       } catch (IOException | GeneralSecurityException _) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** The upgrade from commit fe5e171, which added derived snapshots, roles and task stages. */
 class SecondReleaseClusterTest extends ReleasedClusterChecks {
   SecondReleaseClusterTest() {
-    super("fe5e171", 5780, 45);
+    super("fe5e171", 2, 5780, 45);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +29,10 @@ public final class NodeIdentity extends FileScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
 
   /** The version of the whole data directory: a release stops at a later one than its own. */
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** It has the same fields. */
-  private static final int RELEASED_VERSION = 1;
+  /** They have the same fields. */
+  private static final Set<Integer> RELEASED_VERSIONS = Set.of(1, 2);
 
   private final Path file;
   private volatile Content content;
@@ -51,7 +52,7 @@ public final class NodeIdentity extends FileScrubber {
     }
     content =
         new Content(FORMAT_VERSION, stored.diskId(), stored.clusterId(), stored.voterAddresses());
-    if (stored.version() == RELEASED_VERSION) {
+    if (RELEASED_VERSIONS.contains(stored.version())) {
       try {
         writeContent(content);
       } catch (UncheckedIOException failure) {
@@ -66,7 +67,9 @@ public final class NodeIdentity extends FileScrubber {
     Optional<Content> stored = readContent(file);
     return stored.isEmpty()
         ? Optional.of(List.of())
-        : stored.filter(old -> old.version() == RELEASED_VERSION).map(Content::voterAddresses);
+        : stored
+            .filter(old -> RELEASED_VERSIONS.contains(old.version()))
+            .map(Content::voterAddresses);
   }
 
   public String getDiskId() {
@@ -128,7 +131,7 @@ public final class NodeIdentity extends FileScrubber {
       return Optional.empty();
     }
     Content stored = Json.decode(json.getBytes(StandardCharsets.UTF_8), Content.class);
-    if (stored.version() != RELEASED_VERSION) {
+    if (!RELEASED_VERSIONS.contains(stored.version())) {
       FormatVersion.check(file.toString(), stored.version(), FORMAT_VERSION);
     }
     return Optional.of(stored);

@@ -25,7 +25,7 @@ public final class Handshake {
   static final int MAX_PAYLOAD_BYTES = 512;
 
   /** Raise it with every change of a message, or of the effect of a log entry, after a release. */
-  static final int PROTOCOL_VERSION = 2;
+  static final int PROTOCOL_VERSION = 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
   private static final AtomicLong WARNED_MINUTE = new AtomicLong();

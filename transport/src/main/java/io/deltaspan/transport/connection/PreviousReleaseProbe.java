@@ -23,14 +23,14 @@ import javax.net.SocketFactory;
 import javax.net.ssl.SSLException;
 
 /**
- * Finds the nodes of this cluster that run the previous protocol. Such a node closes the connection
+ * Finds the nodes of this cluster that run an earlier protocol. Such a node closes the connection
  * of a current one without a reason, but answers a hello of its own version with a proof of the
  * cluster secret. The probe ends there, so the node handles no request.
  */
 public final class PreviousReleaseProbe {
   /** What a probe found at an address. */
   public enum Outcome {
-    /** A node of this cluster runs the previous release. */
+    /** A node of this cluster runs an earlier release. */
     RUNNING,
     /** The connection is refused, or something else answers. */
     ABSENT,
@@ -40,7 +40,6 @@ public final class PreviousReleaseProbe {
     UNREACHABLE
   }
 
-  private static final int PREVIOUS_PROTOCOL_VERSION = Handshake.PROTOCOL_VERSION - 1;
   private static final int MAX_CONCURRENT_PROBES = 64;
 
   private PreviousReleaseProbe() {}
@@ -74,8 +73,23 @@ public final class PreviousReleaseProbe {
 
   private static Outcome probe(
       SocketFactory sockets, String address, ClusterCredentials credentials, int timeoutMillis) {
+    Outcome outcome = Outcome.ABSENT;
+    for (int version = 1;
+        version < Handshake.PROTOCOL_VERSION && outcome == Outcome.ABSENT;
+        version++) {
+      outcome = probeVersion(sockets, address, credentials, timeoutMillis, version);
+    }
+    return outcome;
+  }
+
+  private static Outcome probeVersion(
+      SocketFactory sockets,
+      String address,
+      ClusterCredentials credentials,
+      int timeoutMillis,
+      int version) {
     Handshake handshake = new Handshake(credentials);
-    byte[] hello = handshake.createHello(PREVIOUS_PROTOCOL_VERSION, "").payload();
+    byte[] hello = handshake.createHello(version, "").payload();
     boolean isConnected = false;
     try (Socket socket = sockets.createSocket()) {
       socket.setSoTimeout(timeoutMillis);
