@@ -9,9 +9,11 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +28,9 @@ public final class DiskSpace {
    */
   public record Sample(long freeBytes, long totalBytes, long freeInodeCount) {}
 
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("disk-space").factory());
+  /** For the probes of a disk, which may hang and must not hold a carrier thread. */
+  public static final Executor PROBE_THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("disk-probe").factory());
 
   /** Java has no call for inodes. The offsets are those of {@code struct statvfs} on Linux. */
   private static final @Nullable MethodHandle STATVFS =
@@ -45,6 +48,7 @@ public final class DiskSpace {
   private final Duration timeout;
   private volatile Sample latest = new Sample(0, 0, 0);
   private volatile boolean measuring;
+  private volatile long deadlineNanos;
   private CompletableFuture<Boolean> attempt = CompletableFuture.completedFuture(true);
 
   /** Takes the first sample, without a timeout. */
@@ -55,7 +59,14 @@ public final class DiskSpace {
   }
 
   public Sample measureSpace() {
-    startAttempt().join();
+    try {
+      // Unlike completeOnTimeout, this starts no thread for the timer.
+      startAttempt().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException _) {
+      // The previous sample stands.
+    }
     return latest;
   }
 
@@ -64,10 +75,8 @@ public final class DiskSpace {
     if (!measuring) {
       measuring = true;
       try {
-        attempt =
-            CompletableFuture.supplyAsync(this::updateSample, THREADS)
-                .exceptionally(_ -> false)
-                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS);
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
+        attempt = CompletableFuture.supplyAsync(this::updateSample, PROBE_THREADS);
       } catch (OutOfMemoryError _) {
         measuring = false;
       }

@@ -42,7 +42,7 @@ public final class Scrubber implements AutoCloseable {
   private final StallDetector stalls = new StallDetector();
   private final List<Thread> threads;
   private long seenFaultCount;
-  private long listingNanos;
+  private long nextListingNanos = System.nanoTime() + MIN_LISTING_INTERVAL.toNanos();
 
   /**
    * Starts passes over {@code store}.
@@ -59,12 +59,11 @@ public final class Scrubber implements AutoCloseable {
     this.timeoutScale = timeoutScale;
     threads =
         List.of(
-            startLoop("scrubber", this::runPass),
-            startLoop("scrubber-listing", this::listFiles),
-            startLoop("scrubber-watchdog", this::checkProgress));
+            startLoop(Thread.ofPlatform().daemon(), "scrubber", this::runPass),
+            startLoop(Thread.ofVirtual(), "scrubber-watchdog", this::checkProgress));
   }
 
-  private static Thread startLoop(String name, Round round) {
+  private static Thread startLoop(Thread.Builder builder, String name, Round round) {
     Runnable loop =
         () -> {
           try {
@@ -79,13 +78,13 @@ public final class Scrubber implements AutoCloseable {
             LOG.debug("{} stopped", name);
           }
         };
-    return Thread.ofPlatform().name(name).daemon().start(loop);
+    return builder.name(name).start(loop);
   }
 
   private void runPass() throws InterruptedException {
     int pollCount = 0;
     do {
-      Thread.sleep(passInterval.dividedBy(POLLS_PER_INTERVAL));
+      listFilesDuring(passInterval.dividedBy(POLLS_PER_INTERVAL).toNanos());
     } while (++pollCount < POLLS_PER_INTERVAL * timeoutScale.getAsInt()
         && store.countFaults() == seenFaultCount);
     seenFaultCount = store.countFaults();
@@ -112,24 +111,30 @@ public final class Scrubber implements AutoCloseable {
         length = store.readRange(id, offset, RANGE_BYTES).length;
       }
       long pauseNanos = PAUSE_FACTOR * (System.nanoTime() - startNanos);
-      TimeUnit.NANOSECONDS.sleep(
-          Math.min(pauseNanos, MAX_PAUSE.toNanos()) * timeoutScale.getAsInt());
+      listFilesDuring(Math.min(pauseNanos, MAX_PAUSE.toNanos()) * timeoutScale.getAsInt());
     }
   }
 
-  private void listFiles() throws InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(
-        Math.clamp(
-            LISTING_INTERVAL_FACTOR * listingNanos,
-            MIN_LISTING_INTERVAL.toNanos(),
-            MAX_LISTING_INTERVAL.toNanos()));
-    long startNanos = System.nanoTime();
-    try {
-      store.findDeletedFiles();
-    } catch (DeltaspanException failure) {
-      LOG.debug("cannot look for deleted files", failure);
+  /** Pauses, and meanwhile looks for deleted files whenever that is due. */
+  private void listFilesDuring(long pauseNanos) throws InterruptedException {
+    long endNanos = System.nanoTime() + pauseNanos;
+    while (nextListingNanos - endNanos < 0) {
+      TimeUnit.NANOSECONDS.sleep(nextListingNanos - System.nanoTime());
+      long startNanos = System.nanoTime();
+      try {
+        store.findDeletedFiles();
+      } catch (DeltaspanException failure) {
+        LOG.debug("cannot look for deleted files", failure);
+      }
+      long nowNanos = System.nanoTime();
+      nextListingNanos =
+          nowNanos
+              + Math.clamp(
+                  LISTING_INTERVAL_FACTOR * (nowNanos - startNanos),
+                  MIN_LISTING_INTERVAL.toNanos(),
+                  MAX_LISTING_INTERVAL.toNanos());
     }
-    listingNanos = System.nanoTime() - startNanos;
+    TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
   }
 
   private void checkProgress() throws InterruptedException {

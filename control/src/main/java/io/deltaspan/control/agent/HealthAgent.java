@@ -1,6 +1,7 @@
 package io.deltaspan.control.agent;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.DiskSpace;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.control.model.NodeFault;
@@ -15,8 +16,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -85,9 +84,6 @@ public final class HealthAgent {
 
   private static final Measurement BUSY = new Measurement(null, true, 0, 0);
 
-  private static final Executor WRITE_THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("disk-test").factory());
-
   private final RpcEndpoint endpoint;
   private final DiskMonitor disk;
   private volatile List<NodeFault> faults = List.of();
@@ -152,7 +148,7 @@ public final class HealthAgent {
             throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString());
           }
         },
-        WRITE_THREADS);
+        DiskSpace.PROBE_THREADS);
   }
 
   /** A write that hangs is not repeated, so a hung disk costs two threads. */

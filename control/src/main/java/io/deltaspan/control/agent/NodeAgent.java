@@ -99,9 +99,16 @@ public final class NodeAgent {
     endpoint.register(NodeProtocol.MAKE_COPIES, blobs::makeCopies);
     endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
     tasks.startLoop("agent", new Signal(), MAINTENANCE_INTERVAL, this::maintainRegistration);
-    tasks.startLoop("identity", new Signal(), MAINTENANCE_INTERVAL, identity::scrubFile);
     tasks.startLoop("announcer", new Signal(), MAINTENANCE_INTERVAL, () -> announceLeadership(log));
-    tasks.startLoop("collector", collectionRequests, MAINTENANCE_INTERVAL, this::collectGarbage);
+    // Only this loop waits for a hung disk.
+    tasks.startLoop(
+        "collector",
+        collectionRequests,
+        MAINTENANCE_INTERVAL,
+        () -> {
+          identity.scrubFile();
+          collectGarbage();
+        });
   }
 
   public int getNodeId() {
