@@ -29,6 +29,7 @@ public final class CsvRowWriter implements RowWriter {
   private final byte[] buffer = new byte[BUFFER_SIZE_BYTES + MAX_FIELD_SIZE_BYTES];
   private int position;
   private boolean rowStarted;
+  private boolean isEdgeList;
 
   public CsvRowWriter(OutputStream output, WeightFormat weightFormat, char separator) {
     this(output, weightFormat, separator, false);
@@ -42,6 +43,11 @@ public final class CsvRowWriter implements RowWriter {
     this.weightFormat = weightFormat;
     this.separator = (byte) separator;
     weightScale = Math.powExact(10L, weightFormat.decimalCount());
+  }
+
+  @Override
+  public void markAsEdgeList() {
+    isEdgeList = true;
   }
 
   /** Writes {@code header}, such as {@code source,vertex,distance}, as a complete line. */
@@ -64,7 +70,7 @@ public final class CsvRowWriter implements RowWriter {
     } else {
       appendString(
           CsvText.encodeField(
-              new String(bytes, offset, length, StandardCharsets.UTF_8), verbatimText));
+              new String(bytes, offset, length, StandardCharsets.UTF_8), verbatimText, isEdgeList));
     }
   }
 

@@ -43,15 +43,21 @@ public final class CsvText {
   }
 
   /**
-   * Quotes {@code text} as RFC 4180 does, and also if it is padded or is R's missing value. Unless
-   * {@code verbatim}, text that a spreadsheet would run as a formula gets a leading apostrophe.
+   * Quotes {@code text} as RFC 4180 does. Unless {@code verbatim}, text that a spreadsheet would
+   * run as a formula gets a leading apostrophe.
    */
   public static String encodeField(String text, boolean verbatim) {
+    return encodeField(text, verbatim, false);
+  }
+
+  /** An edge list also quotes what a load would trim, or take for R's missing value. */
+  static String encodeField(String text, boolean verbatim, boolean isEdgeList) {
     String field = !verbatim && needsApostrophe(text) ? "'" + text : text;
     boolean quoted =
         field.isEmpty()
-            || !Separator.trimField(field).equals(field)
-            || field.equals("NA")
+            || field.startsWith(" ")
+            || field.endsWith(" ")
+            || (isEdgeList && (field.equals("NA") || !Separator.trimField(field).equals(field)))
             || field.chars().anyMatch(character -> QUOTED_CHARACTERS.indexOf(character) >= 0);
     return quoted ? '"' + field.replace("\"", "\"\"") + '"' : field;
   }

@@ -22,4 +22,7 @@ public interface RowWriter {
   void addEmpty();
 
   void endRow();
+
+  /** Makes the ids of the following rows load again unchanged. A result's bytes must not change. */
+  default void markAsEdgeList() {}
 }

@@ -30,6 +30,13 @@ class CsvTextTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"NA", "A\u00a0", "\ufeffA"})
+  void quotesOnlyInAnEdgeListWhatALoadWouldChange(String id) {
+    assertThat(writeField(id, false)).isEqualTo(id);
+    assertThat(CsvText.encodeField(id, false, true)).isEqualTo('"' + id + '"');
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"a,b", "5\" pipe", "a\nb", "a\rb", "a;b", "a\tb", " a", "a "})
   void quotesSeparatorsAndOuterSpaces(String id) {
     assertThat(writeField(id, false)).isEqualTo('"' + id.replace("\"", "\"\"") + '"');

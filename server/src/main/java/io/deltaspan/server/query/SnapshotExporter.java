@@ -302,6 +302,7 @@ public final class SnapshotExporter {
             source.weightFormat(),
             Boolean.TRUE.equals(piece.export().verbatimIds()),
             rows -> {
+              rows.markAsEdgeList();
               for (int row = (int) start; row < Math.min(start + rowsPerPiece, rowCount); row++) {
                 if (row >= cell.getEdgeCount()) {
                   int vertex = isolated[row - cell.getEdgeCount()];
