@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code --if-absent} and idempotency keys compare all that decides a snapshot's content. */
 class RepeatedRequestTest {
+  private static final String REQUEST_ID = "Deltaspan-Request-Id";
   private static final String EDGES = "edge_id,source,target,weight\n1,1,2,5\n2,2,3,5\n3,1,3,20\n";
 
   private final TestCluster cluster = TestCluster.getShared();
@@ -92,6 +93,21 @@ class RepeatedRequestTest {
     assertConflict(post(path, Map.of(), name), "another snapshot");
   }
 
+  @Test
+  void requestIdWithoutKeyKeepsItsOutcome() throws Exception {
+    Map<String, String> tree = Map.of("snapshot", cluster.loadText(EDGES, "--directed"));
+    String jobId = awaitJob(post("/v1/jobs/mst", tree, REQUEST_ID, name));
+    assertThat(awaitJob(post("/v1/jobs/mst", tree, REQUEST_ID, name))).isEqualTo(jobId);
+
+    Map<String, String> token = Map.of("name", name);
+    String secret = post("/v1/tokens", token, REQUEST_ID, name).required("token").asText();
+    assertThat(post("/v1/tokens", token, REQUEST_ID, name).path("token").asText())
+        .isEqualTo(secret);
+    cluster.run("token", "revoke", name).requireSuccess();
+    post("/v1/tokens", token, REQUEST_ID, name);
+    assertThat(cluster.run("token", "list").output()).doesNotContain(name + " ");
+  }
+
   private CommandResult derive(String base, boolean isServerSide, String... changes) {
     Stream<String> command =
         Stream.of(
@@ -115,11 +131,13 @@ class RepeatedRequestTest {
   }
 
   private JsonNode post(String path, Object body, String idempotencyKey) throws Exception {
+    return post(path, body, "Idempotency-Key", idempotencyKey);
+  }
+
+  private JsonNode post(String path, Object body, String header, String value) throws Exception {
     HttpResponse<byte[]> response =
         cluster.sendAsRoot(
-            cluster
-                .createRequest("POST", path, Json.toTree(body).toString())
-                .header("Idempotency-Key", idempotencyKey),
+            cluster.createRequest("POST", path, Json.toTree(body).toString()).header(header, value),
             HttpResponse.BodyHandlers.ofByteArray());
     return Json.decode(response.body(), JsonNode.class);
   }

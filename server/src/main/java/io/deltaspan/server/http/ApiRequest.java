@@ -124,10 +124,12 @@ final class ApiRequest implements AutoCloseable {
 
   Caller getCaller() {
     Identity identity = getIdentity();
+    String requestId = findRequestId();
     return new Caller(
         identity.user(),
-        getHeader("Idempotency-Key", UUID.randomUUID().toString()),
-        findRequestId(),
+        // All attempts of a request must have one key.
+        getHeader("Idempotency-Key", requestId == null ? UUID.randomUUID().toString() : requestId),
+        requestId,
         identity.maxPriority());
   }
 
