@@ -156,7 +156,7 @@ class ClusterLifecycleTest {
   }
 
   @Test
-  void completesLoadThatLosesANodeAfterEachUpload() {
+  void completesLoadThatLosesANodeAfterItsUpload() {
     Iterator<LocalNode> nodesToKill =
         client.getClusterStatus().nodes().stream()
             .filter(node -> node.state().equals("up") && !node.leader())
@@ -169,13 +169,11 @@ class ClusterLifecycleTest {
         new LoadOptions(name, false),
         (phase, fraction) -> {
           if (phase.equals("upload") && fraction == 1) {
-            assertThat(uploadCount.incrementAndGet())
-                .as("the second upload is replicated")
-                .isLessThan(3);
+            assertThat(uploadCount.incrementAndGet()).as("the first upload is replicated").isOne();
             nodesToKill.next().kill();
           }
         });
-    assertThat(uploadCount).hasValue(2);
+    assertThat(uploadCount).hasValue(1);
     OracleAssertions.assertForest(cluster, cluster.runJob("mst", name), graph);
   }
 

@@ -58,9 +58,17 @@ class MixedNetworkTest {
       text.append(sources[row] + "," + targets[row] + "," + values + "\n");
     }
     long[] edgeIds = LongStream.range(skippedCount, skippedCount + rowCount).toArray();
+    // The endpoints of the skipped rows are vertices, which the oracles get as self-loops.
+    long[] isolatedIds = skippedCount == 0 ? new long[0] : new long[] {5, 6};
+    long[] loopValues = LongStream.range(0, isolatedIds.length).toArray();
     TestGraph graph =
         new TestGraph(
-            EdgeBatch.fromTwoWayRows(sources, targets, weights, reverseWeights, edgeIds),
+            EdgeBatch.fromTwoWayRows(
+                concatenate(isolatedIds, sources),
+                concatenate(isolatedIds, targets),
+                concatenate(loopValues, weights),
+                concatenate(loopValues, reverseWeights),
+                concatenate(loopValues, edgeIds)),
             true,
             WeightFormat.INTEGER);
 
@@ -82,6 +90,10 @@ class MixedNetworkTest {
     for (Job job : List.of(indexed, mst)) {
       assertThat(cluster.runJob("verify", job.jobId()).summary().valid()).isTrue();
     }
+  }
+
+  private static long[] concatenate(long[] first, long[] second) {
+    return LongStream.concat(LongStream.of(first), LongStream.of(second)).toArray();
   }
 
   @Test
