@@ -10,28 +10,22 @@ import java.util.function.Predicate;
 
 /** Decides whether a promise permits an error at its position in a history. */
 record PermittedErrors(List<Event> events, long excessLossNanos) {
-  private static final Set<Operation> CHANGES =
-      Set.of(
-          Operation.SUBMIT,
-          Operation.REINDEX,
-          Operation.CANCEL_JOB,
-          Operation.DELETE_JOB,
-          Operation.DELETE_SNAPSHOT);
+  private static final Set<Operation> SUBMISSIONS = Set.of(Operation.SUBMIT, Operation.REINDEX);
 
   /**
    * Within the fault tolerance no data is lost, and a client reaches a leader before its retries
-   * end. A change is also {@code UNAVAILABLE} if {@code BUSY} follows an unanswered attempt.
+   * end. A submission is also {@code UNAVAILABLE} if {@code BUSY} follows an unanswered attempt.
    */
   boolean permitsOutage(Event call) {
     if (call.endNanos() > excessLossNanos) {
       return call.hasError(ErrorCode.UNAVAILABLE) || call.hasError(ErrorCode.DATA_LOST);
     }
-    boolean isBusyChange =
-        CHANGES.contains(call.operation())
+    boolean isBusySubmission =
+        SUBMISSIONS.contains(call.operation())
             && call.error() != null
             && call.error().message().startsWith("an earlier attempt got no answer");
     return call.hasError(ErrorCode.UNAVAILABLE)
-        && overlapsFault(call, kind -> isBusyChange || kind.affectsWholeCluster());
+        && (isBusySubmission || overlapsClusterRestart(call));
   }
 
   /** Only an unfinished job, or a snapshot that a job may pin, can refuse its deletion. */
@@ -43,12 +37,12 @@ record PermittedErrors(List<Event> events, long excessLossNanos) {
     };
   }
 
-  /** A fault lasts until the next recovery. */
-  private boolean overlapsFault(Event call, Predicate<FaultKind> filter) {
+  /** A restart lasts until the next recovery. */
+  private boolean overlapsClusterRestart(Event call) {
     return events.stream()
         .filter(event -> event.operation() == Operation.FAULT)
         .filter(fault -> fault.startNanos() < call.endNanos())
-        .filter(fault -> filter.test(FaultKind.valueOf(fault.subject())))
+        .filter(fault -> FaultKind.valueOf(fault.subject()).affectsWholeCluster())
         .anyMatch(
             fault ->
                 !hasEventBefore(
