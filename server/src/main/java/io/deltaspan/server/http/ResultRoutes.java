@@ -25,6 +25,8 @@ public record ResultRoutes(
     ExportPlanner planner,
     ServerExports serverExports,
     SnapshotExporter edges) {
+  private static final String ISOLATED_VERTEX_NOTE =
+      "these rows omit the snapshot's isolated vertices; to export them too, upgrade the client, or send \"edges_only\": false";
   private static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet"};
 
   /** A path's search may take a sixteenth of the node's memory budget. */
@@ -110,10 +112,7 @@ public record ResultRoutes(
                 "planSnapshotExport",
                 "The pieces of a snapshot's export, for a parallel download.")
             .withResponse(ExportPlan.class)
-            .serveJson(
-                ExportRequest.class,
-                BodyLimit.SMALL,
-                (request, export) -> edges.planExport(request.getPathParameter(), export)),
+            .serveJson(ExportRequest.class, BodyLimit.SMALL, this::planSnapshotExport),
         declare(
                 READER,
                 "POST /v1/snapshots/{name}/export-piece",
@@ -164,6 +163,23 @@ public record ResultRoutes(
     ExportPlan plan = edges.planExport(name, export);
     return new Route.StreamedContent(
         getContentType(export), output -> edges.writeExport(name, plan, output));
+  }
+
+  /**
+   * Programs read Parquet pieces as a table of edges, where the row of an isolated vertex would be
+   * a false edge. So such a plan has these rows only if {@code edges_only} is false.
+   */
+  private ExportPlan planSnapshotExport(ApiRequest request, ExportRequest export) {
+    String name = request.getPathParameter();
+    ExportPlan whole = edges.planExport(name, export);
+    if (export.edgesOnly() != null || TableFormat.parse(export.format()) != TableFormat.PARQUET) {
+      return whole;
+    }
+    ExportPlan plan = edges.planExport(name, export.withDefaultEdgesOnly(true));
+    return whole.export().firstVertexRowId() == null
+        ? plan
+        : new ExportPlan(
+            plan.export(), plan.cells(), plan.pieceSizeBytes(), List.of(ISOLATED_VERTEX_NOTE));
   }
 
   private Route.Content exportSnapshotPiece(ApiRequest request, ExportPiece piece) {

@@ -292,8 +292,9 @@ public final class SnapshotExporter {
     // A load accepts a row without a weight only beside a reverse_weight column.
     boolean hasReverseWeights = source.hasReverseWeights() || firstVertexRowId != null;
     boolean marksFixedPoint = Boolean.TRUE.equals(piece.export().fixedPoint());
+    // The plan counts the rows of isolated vertices even if a client drops firstVertexRowId.
     ExportSelection.requireValid(
-        start >= 0 && start < Math.max(1, rowCount),
+        start >= 0 && start < Math.max(1, cell.getEdgeCount() + cell.vertexIds().length),
         "the cell has no piece with index " + piece.index());
 
     return TableFormat.parse(piece.export().format())
