@@ -46,6 +46,9 @@ final class NodeConnector {
   private static final int TLS_PROBE_MILLIS = 2000;
   private static final int TLS_ALERT_RECORD_TYPE = 21;
   private static final String PLAIN_PROBE = "GET /v1/health HTTP/1.0\r\n\r\n";
+  private static final HttpCall<byte[]> IDENTITY_CALL =
+      new HttpCall<>(
+          "GET", "/v1/identity", null, null, HttpCall.CONTROL_TIMEOUT, InputStream::readAllBytes);
 
   private final String userName;
   private final String token;
@@ -147,17 +150,25 @@ final class NodeConnector {
       connection.setRequestProperty("Idempotency-Key", call.idempotencyKey());
     }
     HttpCall.Body body = call.body();
+    // In any other mode HttpURLConnection resends a request when its connection is closed, which
+    // would hide the unanswered attempt of a change.
+    boolean isStreamingMode = call.changesCatalog() || (body != null && body.streamed());
+    if (isStreamingMode) {
+      connection.setDoOutput(true);
+      connection.setFixedLengthStreamingMode(body == null ? 0 : body.sizeBytes());
+    }
     if (body != null) {
       connection.setDoOutput(true);
       connection.setRequestProperty("Content-Type", body.contentType());
-      if (body.streamed()) {
-        connection.setFixedLengthStreamingMode(body.sizeBytes());
-      }
       try (OutputStream output = connection.getOutputStream()) {
         body.content().writeTo(output);
       }
     }
     int status = readStatus(connection);
+    if (isStreamingMode && status == HttpURLConnection.HTTP_UNAUTHORIZED) {
+      // Streaming mode discards the body of this status, so a read fetches the node's message.
+      exchange(address, IDENTITY_CALL, requestId, connectTimeout);
+    }
     if (status / 100 != 2) {
       throw readError(connection, status);
     }
@@ -175,7 +186,7 @@ final class NodeConnector {
     try {
       return connection.getResponseCode();
     } catch (ConnectException failure) {
-      // HttpURLConnection resends a request by itself when the first connection is closed.
+      // HttpURLConnection resends a read by itself when the first connection is closed.
       throw new IOException("the connection was closed: " + failure.getMessage(), failure);
     }
   }

@@ -120,6 +120,38 @@ class FailoverTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"POST, /v1/jobs/mst, key", "POST, /v1/jobs/job-1/cancel,", "DELETE, /v1/jobs/job-1,"})
+  void reportsUnknownOutcomeIfBusyFollowsClosedConnection(String method, String path, String key)
+      throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    try (StubNode node =
+        new StubNode(
+            exchange -> {
+              if (requestCount.getAndIncrement() == 0) {
+                throw new IOException("the response is lost");
+              }
+              StubNode.sendError(exchange, ErrorCode.BUSY);
+            })) {
+      ClientConfig config = new ClientConfig(List.of(node.getAddress()), "token", null);
+      FailoverTransport transport = new FailoverTransport(config, Duration.ofMinutes(1), "user");
+      HttpCall.Body body = key == null ? null : HttpCall.Body.encodeJson(new MstRequest("graph"));
+      // Without a read timeout, the call ends at its first BUSY.
+      HttpCall<String> call = new HttpCall<>(method, path, body, key, Duration.ZERO, _ -> "");
+      assertFailure(ErrorCode.UNAVAILABLE, () -> transport.send(call));
+    }
+  }
+
+  @Test
+  void reportsMessageOfUnauthorizedChange() throws IOException {
+    try (StubNode node =
+        new StubNode(exchange -> StubNode.sendError(exchange, ErrorCode.UNAUTHORIZED))) {
+      DeltaspanClient client = StubNode.createClient(node.getAddress());
+      assertFailure(ErrorCode.UNAUTHORIZED, () -> client.submitMst(new MstRequest("graph")));
+      assertThatThrownBy(() -> client.deleteJob("job-1")).hasMessage("stub error");
+    }
+  }
+
   @Test
   void doesNotRetryBusySubmission() throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
