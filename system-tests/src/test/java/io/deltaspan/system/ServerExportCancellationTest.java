@@ -49,6 +49,26 @@ class ServerExportCancellationTest {
   }
 
   @Test
+  void pollOfRestartedExportIgnoresFailureOfCancelledRun() throws Exception {
+    Path manifest = createInterruptedExport(1, "").resolve("_manifest.json");
+    // A directory in its place makes the commit fail.
+    Files.delete(manifest);
+    Files.createDirectory(manifest);
+    String address = cluster.getClientConfig().addresses().getLast();
+    Map<String, Object> poll = Map.of("name", name, "start", false);
+    pollExport(address, poll, 0);
+    TestCluster.waitUntil(
+        "the run has failed",
+        () ->
+            listExports()
+                .anyMatch(
+                    export -> export.name().equals(name) && export.state().equals("interrupted")));
+    cluster.run("server-export", "cancel", name).requireSuccess();
+    createInterruptedExport(2, "");
+    assertThat(pollExport(address, poll).toString()).contains("\"state\":\"complete\"");
+  }
+
+  @Test
   void delayedCancellationKeepsLaterExport() throws Exception {
     try (InterceptingProxy proxy =
         new InterceptingProxy(cluster, cluster.getClientConfig().token())) {
@@ -82,7 +102,7 @@ class ServerExportCancellationTest {
   }
 
   /** Turns a finished export into one of the user {@code name} that stopped before its commit. */
-  private void createInterruptedExport(long startedAtMillis, String tokenId) throws Exception {
+  private Path createInterruptedExport(long startedAtMillis, String tokenId) throws Exception {
     String address = cluster.getClientConfig().addresses().getFirst();
     JsonNode response = pollExport(address, Map.of("name", name, "start", true));
     Path directory = Path.of(Json.fromTree(response, ServerExport.class).directory());
@@ -96,11 +116,16 @@ class ServerExportCancellationTest {
                 "started_at_millis", startedAtMillis,
                 "token_id", tokenId)));
     String stagingName = ".%s.%s.v3.partial".formatted(name, manifest.get("fingerprint").asText());
-    Files.move(directory, directory.resolveSibling(stagingName));
+    return Files.move(directory, directory.resolveSibling(stagingName));
   }
 
   private JsonNode pollExport(String address, Map<String, Object> request) throws Exception {
-    String path = "/v1/jobs/" + jobId + "/server-export?wait_millis=60000";
+    return pollExport(address, request, 60_000);
+  }
+
+  private JsonNode pollExport(String address, Map<String, Object> request, int waitMillis)
+      throws Exception {
+    String path = "/v1/jobs/" + jobId + "/server-export?wait_millis=" + waitMillis;
     HttpResponse<byte[]> response =
         cluster.sendAsRoot(
             TestCluster.createRequest(address, "POST", path, Json.toTree(request).toString()),
@@ -109,9 +134,11 @@ class ServerExportCancellationTest {
   }
 
   private List<String> listExportNames() {
+    return listExports().map(UnfinishedExport::name).toList();
+  }
+
+  private Stream<UnfinishedExport> listExports() {
     return Stream.of(
-            cluster.run("server-export", "list", "--json").decodeJson(UnfinishedExport[].class))
-        .map(UnfinishedExport::name)
-        .toList();
+        cluster.run("server-export", "list", "--json").decodeJson(UnfinishedExport[].class));
   }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One node's run of a server-side export: its parts, their size checks, and their progress. */
 final class ExportRun {
@@ -60,6 +61,7 @@ final class ExportRun {
   private final List<PartCall> calls = new ArrayList<>();
   private final List<ExportDirectory.Part> parts = Collections.synchronizedList(new ArrayList<>());
   private final AtomicLong sizeBytes = new AtomicLong();
+  private volatile ExportDirectory.@Nullable Origin origin;
 
   ExportRun(
       ResultCatalog.Result result,
@@ -85,6 +87,18 @@ final class ExportRun {
                       first,
                       piece.index() + 1));
             });
+  }
+
+  /** Binds the run to the start of the export that is staged now. */
+  void recordOrigin() throws IOException {
+    origin = directory.findOrigin().orElse(null);
+  }
+
+  /**
+   * Returns whether the export has been cancelled and started again since {@link #recordOrigin}.
+   */
+  boolean isSuperseded() throws IOException {
+    return directory.findOrigin().filter(staged -> !staged.equals(origin)).isPresent();
   }
 
   int countParts() {

@@ -244,7 +244,10 @@ public final class ServerExports {
       Optional<ExportDirectory.Manifest> manifest = directory.findManifest();
       List<String> notes = List.of();
       if (manifest.isEmpty()) {
-        if (earlier != null && (!isStaged || earlier.completion.state() == Future.State.SUCCESS)) {
+        if (earlier != null
+            && (!isStaged
+                || earlier.isSuperseded()
+                || earlier.completion.state() == Future.State.SUCCESS)) {
           runs.remove(directory, earlier);
         }
         if (!isStaged && !mayStart(request, requester, directory)) {
@@ -294,7 +297,11 @@ public final class ServerExports {
       throw DeltaspanException.from(interruption);
     } catch (ExecutionException failure) {
       runs.remove(directory, run);
+      directory.finishCancellation();
       boolean isStaged = directory.isStaged();
+      if (run.isSuperseded()) {
+        return false;
+      }
       // The run also fails when another node completes the same export first.
       if (directory.findManifest().isEmpty()) {
         throw isStaged ? DeltaspanException.from(failure) : describeCancellation(directory.name());
@@ -323,6 +330,7 @@ public final class ServerExports {
       if (!isResumed) {
         createStaging(directory, result.job().jobId(), run.countParts(), requester);
       }
+      run.recordOrigin();
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
     }
