@@ -30,8 +30,8 @@ def test_documented_script_refuses_wrong_input(cluster, client, tmp_path):
     search_path = os.pathsep.join([str(tmp_path), str(REPOSITORY / "bin"), os.environ["PATH"]])
     environment = {**os.environ, "HOME": str(tmp_path), "PATH": search_path}
 
-    def run_script(times, expected_error=None):
-        (tmp_path / "times.csv").write_text(times)
+    def run_script(times, expected_error=None, encoding="utf-8"):
+        (tmp_path / "times.csv").write_text(times, encoding)
         process = subprocess.run(
             ["sh", "-c", script], cwd=tmp_path, env=environment, capture_output=True, text=True
         )
@@ -44,15 +44,17 @@ def test_documented_script_refuses_wrong_input(cluster, client, tmp_path):
 
     times = "edge_id,weight\n1,125\n"
     load_base(5)
-    run_script("", "header")
-    run_script(times[:-2], "may be cut")
+    for headerless in ("", "\n", "\ufeff\r\n", "# no rows\n"):
+        run_script(headerless, "lacks its header")
+    for encoding in ("utf-8", "utf-16", "utf-16-be"):
+        run_script(times[:-2], "may be cut", encoding)
     run_script(times)
     assert sorted(pd.read_parquet(tmp_path / "nearest-2026-01-31.parquet").distance) == [
         0,
         125,
         130,
     ]
-    run_script(times.replace("125", "126"), "other content")
+    run_script(times.replace("125", "126"), "other content", "utf-16")
     client.delete_snapshot("network")
     load_base(50)
     run_script(times, "another base")
