@@ -6,5 +6,4 @@
 - **Cause:** The unfinished build was returned before the key was looked up, and no key was stored for it.
 - **Fix:** The key is looked up first, and `join_build` binds it to the build that it returns. The digest includes a stated priority.
 - **Test:** `RepeatedRequestTest.keyOfReindexKeepsItsBuild`; `CatalogTest.keepsAKeyBoundToTheBuildThatItJoined`.
-- **Cost and limits:** A key that joined a build is kept for 7 days, not as long as the job. A key that an earlier release stored for a
-  reindex with a priority is refused.
+- **Cost and limits:** A key that joined a build is kept for 7 days, not as long as the job.

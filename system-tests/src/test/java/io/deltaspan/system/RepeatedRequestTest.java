@@ -51,6 +51,20 @@ class RepeatedRequestTest {
   }
 
   @Test
+  void comparisonWithoutKindsOfChangeAsksForUpgrade() throws Exception {
+    String base = cluster.loadText(EDGES, "--directed");
+    // Files without a block have the digest 0.
+    derive(base, false, "--remove-edges=" + cluster.writeFile("")).requireSuccess();
+    Map<String, Object> load = Map.of("name", name, "base", base, "files", List.of());
+    JsonNode response =
+        post(
+            "/v1/snapshots/" + name + "/compare",
+            Map.of("load", load, "content_digest", "0".repeat(64)),
+            name);
+    assertThat(response.path("message").asText()).contains("upgrade the command line");
+  }
+
+  @Test
   void keyOfDerivationRefusesReplacedBase() throws Exception {
     String base = cluster.loadText(EDGES, "--directed");
     String file = writeImport("update", "edge_id,weight\n1,2\n").toString();
@@ -87,6 +101,8 @@ class RepeatedRequestTest {
     String path = "/v1/snapshots/" + snapshot + "/reindex";
     String jobId = awaitJob(post(path, Map.of(), name));
     assertConflict(post(path + "?priority=low", Map.of(), name), "another request");
+    // Like those of version 2, the stored digest lacks the job's priority.
+    assertThat(awaitJob(post(path + "?priority=normal", Map.of(), name))).isEqualTo(jobId);
     cluster.run("snapshot", "delete", snapshot).requireSuccess();
     assertThat(post(path, Map.of(), name).path("job_id").asText()).isEqualTo(jobId);
     loadReplacement(snapshot);

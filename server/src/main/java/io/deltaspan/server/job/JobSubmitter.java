@@ -178,7 +178,7 @@ public record JobSubmitter(
   public JobRecord submitReindex(
       Caller caller, ReindexRequest request, Consumer<SnapshotRecord> ownerCheck) {
     Submission submission = createSubmission(caller, JobKind.INDEX, request);
-    return findEarlierJob(submission, request)
+    return findEarlierBuild(submission, request)
         .orElseGet(
             () -> {
               SnapshotRecord snapshot =
@@ -186,6 +186,25 @@ public record JobSubmitter(
               ownerCheck.accept(snapshot);
               return startOrJoinBuild(submission, snapshot);
             });
+  }
+
+  /** The digests of version 2 omit a reindex's priority, so that of their job is compared. */
+  private Optional<JobRecord> findEarlierBuild(Submission submission, ReindexRequest request) {
+    try {
+      return findEarlierJob(submission, request);
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() != ErrorCode.CONFLICT || request.priority() == null) {
+        throw failure;
+      }
+      ReindexRequest withoutPriority =
+          new ReindexRequest(request.snapshot(), request.snapshotId(), null);
+      return Optional.of(
+          findEarlierJob(
+                  createSubmission(submission.caller(), JobKind.INDEX, withoutPriority),
+                  withoutPriority)
+              .filter(job -> job.status().priority() == request.priority())
+              .orElseThrow(() -> failure));
+    }
   }
 
   private JobRecord startOrJoinBuild(Submission submission, SnapshotRecord snapshot) {

@@ -76,7 +76,8 @@ public record LoadComparator(
     if (JobSubmitter.requireField("files", request.files()).isEmpty()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
-          "to compare a derivation, 'files' must have the name and the change of each file");
+          "snapshot '%s' already exists, but this request lacks the kinds of change to compare it with; upgrade the command line or client library, or over HTTP list the name and the change of each file in 'files'"
+              .formatted(snapshot.name()));
     }
     LoadFingerprint.Derivation stored =
         Optional.ofNullable(fingerprint.derivation()).or(this::findDerivationInJob).orElse(null);
