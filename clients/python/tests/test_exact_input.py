@@ -111,3 +111,33 @@ def test_refuses_directory_that_changes_during_upload(
     monkeypatch.setattr(loading, "upload_files", change_and_upload)
     with pytest.raises(deltaspan.InvalidInputError, match="changed during the load"):
         client.load_snapshot(snapshot_name, tmp_path, directed=True)
+
+
+@pytest.mark.parametrize("weight", [Decimal("1.125"), np.float32(1.125)])
+def test_mixed_scalars_ignore_the_decimal_separator(client, snapshot_name, weight):
+    frame = create_frame([weight, Decimal("2.250"), 4, 1.5e-7])
+    snapshot = client.load_snapshot(snapshot_name, frame, directed=True, decimal_separator=",")
+    expected = ["1.125", "2.25", "4", "1.5e-7"]
+    assert read_column(client, snapshot, "weight") == list(map(Decimal, expected))
+
+
+def test_graph_does_not_hide_the_direction_of_a_table(client, snapshot_name):
+    frame = create_frame([5]).assign(oneway=False)
+    graph = create_graph([3])
+    with pytest.raises(deltaspan.InvalidInputError, match="column for the direction"):
+        client.load_snapshot(snapshot_name, [graph, frame])
+    graph.edges[5, 6]["oneway"] = False
+    with pytest.raises(deltaspan.InvalidInputError, match="attribute 'oneway'"):
+        client.load_snapshot(snapshot_name, [graph, frame])
+    snapshot = client.load_snapshot(snapshot_name, [graph, frame], columns={"direction": None})
+    assert read_column(client, snapshot, "weight") == [3, 5]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Arrow keeps a RangeIndex when it sorts a table"
+)
+def test_keeps_the_edge_ids_of_a_sorted_arrow_table(client, snapshot_name):
+    frame = create_frame([7, 3]).set_axis(pd.RangeIndex(10, 12, name="edge_id"))
+    table = pa.Table.from_pandas(frame).sort_by("weight")
+    snapshot = client.load_snapshot(snapshot_name, table, directed=True)
+    assert read_column(client, snapshot, "weight") == [7, 3]

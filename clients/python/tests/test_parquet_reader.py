@@ -127,3 +127,19 @@ def test_reads_compressed_depot_list_without_warnings(
         [LAUNCHER, "sssp", snapshot_name, *options], capture_output=True, text=True, timeout=300
     )
     assert (process.returncode, "WARNING" in process.stderr) == (0, False), process.stderr
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_reads_booleans_of_fastparquet(client, snapshot_name, tmp_path, monkeypatch, version):
+    monkeypatch.setattr(fastparquet.writer, "DATAPAGE_VERSION", version)
+    flags = []
+    for index, (count, null_count) in enumerate([(8, 0), (9, 0), (2000, 0), (16, 3), (13, 3)]):
+        part = [None] * null_count + [row % 3 == 0 for row in range(count)]
+        rows = range(len(flags), len(flags) + len(part))
+        frame = pd.DataFrame({"u": rows, "v": -1, "km": 1})
+        frame["oneway"] = pd.array(part, "boolean" if null_count else "bool")
+        fastparquet.write(str(tmp_path / f"{index}.parquet"), frame, has_nulls=index > 0)
+        flags += part
+    edges = client.select_edges(client.load_snapshot(snapshot_name, tmp_path)).to_arrow()
+    reverse_weights = edges.sort_by("edge_id")["reverse_weight"].to_pylist()
+    assert reverse_weights == [None if flag else 1 for flag in flags]

@@ -5,6 +5,7 @@ from __future__ import annotations
 import io
 import numbers
 import os
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -66,10 +67,25 @@ def add_graph_options(items: Sequence[Any], body: Mapping[str, Any]) -> dict[str
     if directed and False in directions:
         raise InvalidInputError("an undirected graph needs directed=False, or its to_directed()")
     columns = body["columns"] or []
-    if all("=" in entry for entry in columns):
+    if not all(map(is_graph, items)):
+        _refuse_direction_attributes(items, columns)
+    elif all("=" in entry for entry in columns):
         defaults = {"source": "source", "target": "target", "direction": "-"}
         columns = format_columns(defaults | dict(entry.split("=", 1) for entry in columns))
-    return {**body, "directed": directed, "columns": columns}
+    return {**body, "directed": directed, "columns": columns or None}
+
+
+def _refuse_direction_attributes(items: Sequence[Any], columns: Sequence[str]) -> None:
+    """``columns`` applies to all items, so it cannot hide an attribute such as oneway alone."""
+    if any(entry.startswith("direction=") for entry in columns):
+        return
+    for graph in filter(is_graph, items):
+        for key in {str(key) for *_, attributes in graph.edges(data=True) for key in attributes}:
+            if re.search(r"(one|two|both)[\W_]*way|dir", key, re.IGNORECASE):
+                raise InvalidInputError(
+                    f"beside a table, the graph's attribute '{key}' may be read as a direction;"
+                    " remove it, or ignore all directions with columns={'direction': None}"
+                )
 
 
 def add_derivation_options(

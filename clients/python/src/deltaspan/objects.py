@@ -34,8 +34,20 @@ def convert_column(column: Any) -> pa.Array:
         nanoseconds = [None if value is None else pd.Timedelta(value).value for value in values]
         return pa.array(nanoseconds, pa.duration("ns"))
     if kinds == {"number"} and len(types) > 1 and not types <= {int, float, np.int64, np.float64}:
-        return pa.array([None if value is None else str(value) for value in values], pa.string())
+        texts = [None if value is None else _format_number(value) for value in values]
+        return pa.array(texts, pa.string())
     return pa.array(values.tolist(), from_pandas=True)
+
+
+def _format_number(value: object) -> str:
+    """Write 1.125 as 1125e-3, which means the same with either decimal separator."""
+    mantissa, _, exponent = str(value).lower().partition("e")
+    whole, point, fraction = mantissa.partition(".")
+    if not point:
+        return str(value)
+    fraction = fraction.rstrip("0")
+    digits = str(int(whole + fraction))
+    return f"{digits}e{int(exponent or 0) - len(fraction)}" if exponent or fraction else digits
 
 
 def _classify_type(value_type: type) -> str:

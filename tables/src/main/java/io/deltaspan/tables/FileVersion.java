@@ -1,12 +1,14 @@
 package io.deltaspan.tables;
 
+import io.deltaspan.common.Hashing;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
 
 /**
  * The attributes that change when a file is written or replaced. A copy can keep the size and the
@@ -31,9 +33,10 @@ public record FileVersion(Map<String, Object> attributes) {
     return (Long) Objects.requireNonNull(attributes.get("size"));
   }
 
-  public long getModifiedNanos() {
-    return ((FileTime) Objects.requireNonNull(attributes.get("lastModifiedTime")))
-        .to(TimeUnit.NANOSECONDS);
+  /** Returns 64 bits that are equal on all machines that share the file. */
+  public long computeDigest() {
+    byte[] text = new TreeMap<>(attributes).toString().getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.wrap(Hashing.computeSha256(text)).getLong();
   }
 
   /** Throws unless {@code path} has this version. To vouch for a read, call it after that read. */

@@ -65,13 +65,10 @@ record ChangeValidator(
     boolean mayHaveCommas =
         base.schema().ambiguousPoints()
             || (options != null && ",".equals(options.decimalSeparator()));
-    if (!mayHaveCommas
-        || notations.options().decimalComma() != null
-        || notations.locateNotation(Notation.DECIMAL).isPresent()) {
+    if (!mayHaveCommas || notations.options().decimalComma() != null) {
       return;
     }
-    Optional<String> row =
-        notations.locateNotation(Notation.AMBIGUOUS, Notation.AMBIGUOUS_WITH_ZERO);
+    Optional<String> row = notations.locateUnprovenPoint();
     if (row.isPresent()) {
       throw createError(
           row.get()

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Refuses an imported file whose copies differ between nodes, as while it is being distributed.
- * Copies of equal size and modification time count as equal, so shared storage is not read again.
+ * Refuses an imported file whose copies differ between nodes, as while it is being distributed. A
+ * file that has one version on all nodes is on shared storage, and is not read again.
  */
 record ImportCopyValidator(Exchange exchange, InputReader.NodeContext context) {
 
@@ -21,15 +21,15 @@ record ImportCopyValidator(Exchange exchange, InputReader.NodeContext context) {
     if (imports.isEmpty()) {
       return;
     }
-    long[] times =
+    long[] versions =
         imports.stream()
-            .mapToLong(file -> context.importVersions().getModifiedNanos(file.name()))
+            .mapToLong(file -> context.importVersions().computeDigest(file.name()))
             .toArray();
-    long[] earliest = exchange.allReduce(times.clone(), Exchange.Reducer.MIN);
-    long[] latest = exchange.allReduce(times, Exchange.Reducer.MAX);
+    long[] minima = exchange.allReduce(versions.clone(), Exchange.Reducer.MIN);
+    long[] maxima = exchange.allReduce(versions, Exchange.Reducer.MAX);
     List<SourceFile> copies =
         IntStream.range(0, imports.size())
-            .filter(index -> earliest[index] != latest[index])
+            .filter(index -> minima[index] != maxima[index])
             .mapToObj(imports::get)
             .toList();
     if (!copies.isEmpty()) {

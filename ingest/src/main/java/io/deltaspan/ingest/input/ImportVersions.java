@@ -27,8 +27,8 @@ public final class ImportVersions {
     }
   }
 
-  long getModifiedNanos(String name) {
-    return Objects.requireNonNull(versionsByName.get(name)).getModifiedNanos();
+  long computeDigest(String name) {
+    return Objects.requireNonNull(versionsByName.get(name)).computeDigest();
   }
 
   /** Like {@link #requireSameVersion}, for the listing of a directory. */

@@ -1,6 +1,8 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
@@ -17,9 +19,12 @@ import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.tables.edges.LayoutDetector;
 import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightReader.Notation;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The first phase of a load: turns files into chunks of edges spread over the workers. Bad or lost
@@ -191,6 +196,7 @@ public final class InputReader {
     failures.runAction(
         0,
         () -> {
+          requireSameListing(exchange, request, context, files);
           for (SourceFile file : files) {
             if (file.openContent(context) instanceof ImportedFile imported) {
               imported.requireSameVersion();
@@ -199,5 +205,25 @@ public final class InputReader {
         });
     failures.throwFirstFailure();
     return files;
+  }
+
+  /** The first worker of each node lists its own directories, which may have other parts. */
+  private static void requireSameListing(
+      Exchange exchange, LoadRequest request, NodeContext context, List<SourceFile> files) {
+    int[] nodeIdOfRank = context.nodeIdOfRank();
+    int nodeId = nodeIdOfRank[exchange.getRank()];
+    if (Arrays.stream(nodeIdOfRank, 0, exchange.getRank()).anyMatch(id -> id == nodeId)) {
+      return;
+    }
+    Set<String> names = files.stream().map(SourceFile::name).collect(Collectors.toSet());
+    for (SourceFile file :
+        SourceFile.listFiles(request, context.importDirectories(), context.importVersions())) {
+      if (!names.contains(file.name())) {
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT,
+            "cannot import %s: node %d has it, but another node does not"
+                .formatted(file.name(), nodeId));
+      }
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.edges.FileLayout;
+import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.Separator;
 import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightReader.Notation;
@@ -89,6 +90,23 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
     }
   }
 
+  /** Names the first weight such as 1.250 whose own file proves no decimal point. Collective. */
+  Optional<String> locateUnprovenPoint() {
+    long[] ownProofs = new long[input.getFileCount()];
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) ->
+                findFirstRow(parsed, Set.of(Notation.DECIMAL))
+                    .ifPresent(_ -> ownProofs[chunk.fileIndex()] = 1));
+    long[] proofs = exchange.allReduce(ownProofs, Exchange.Reducer.MAX);
+    return input.locateFirstRow(
+        (chunk, parsed) ->
+            proofs[chunk.fileIndex()] > 0
+                ? OptionalInt.empty()
+                : findFirstRow(parsed, Set.of(Notation.AMBIGUOUS, Notation.AMBIGUOUS_WITH_ZERO)));
+  }
+
   /** Names the first row whose weight has one of {@code notations}. A collective call. */
   Optional<String> locateNotation(Notation... notations) {
     return locateNotation(_ -> true, Set.of(notations));
@@ -97,10 +115,15 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
   private Optional<String> locateNotation(Predicate<FileLayout> files, Set<Notation> notations) {
     return input.locateFirstRow(
         (chunk, parsed) ->
-            parsed.getWeightReaders().stream()
-                .filter(_ -> files.test(input.getLayout(chunk)))
-                .flatMap(reader -> notations.stream().map(reader::findFirstRow))
-                .flatMapToInt(OptionalInt::stream)
-                .min());
+            files.test(input.getLayout(chunk))
+                ? findFirstRow(parsed, notations)
+                : OptionalInt.empty());
+  }
+
+  private static OptionalInt findFirstRow(ParsedChunk parsed, Set<Notation> notations) {
+    return parsed.getWeightReaders().stream()
+        .flatMap(reader -> notations.stream().map(reader::findFirstRow))
+        .flatMapToInt(OptionalInt::stream)
+        .min();
   }
 }

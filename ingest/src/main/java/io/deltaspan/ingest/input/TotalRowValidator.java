@@ -3,11 +3,14 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.TotalRow;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.DoubleAdder;
 
 /** Refuses a file whose last row is labelled as a total, and sums the ids above it. */
 record TotalRowValidator(Exchange exchange, ParsedInput input) {
@@ -30,21 +33,32 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
 
   private void refuseTotalRow(int fileIndex) {
     long[] ownSums = new long[TotalRow.SUM_COUNT];
+    DoubleAdder ownWeights = new DoubleAdder();
     input
         .getOwnChunks()
         .forEach(
             (chunk, parsed) -> {
               if (chunk.fileIndex() == fileIndex) {
-                new TotalRow(parsed).addIds(ownSums);
+                TotalRow row = new TotalRow(parsed, input.getLayout(chunk));
+                row.addIds(ownSums);
+                ownWeights.add(row.sumWeights());
               }
             });
     long[] sums = exchange.allReduce(ownSums, Exchange.Reducer.SUM);
+    double weightSum =
+        Collectives.gatherAll(
+                exchange,
+                List.of(new Collectives.Proposal<>(exchange.getRank(), ownWeights.sum())),
+                Double.class)
+            .stream()
+            .mapToDouble(Double::doubleValue)
+            .sum();
     Optional<String> row =
         input.locateFirstRow(
             (chunk, parsed) ->
                 chunk.fileIndex() == fileIndex
                         && endsWithLabel(chunk, parsed)
-                        && new TotalRow(parsed).matchesSums(sums)
+                        && new TotalRow(parsed, input.getLayout(chunk)).matchesSums(sums, weightSum)
                     ? OptionalInt.of(parsed.getRowCount() - 1)
                     : OptionalInt.empty());
     if (row.isPresent()) {
@@ -53,6 +67,6 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
   }
 
   private boolean endsWithLabel(Chunk chunk, ParsedChunk parsed) {
-    return parsed.endsWithTotalLabel() && input.hasLastRowOfFile(chunk);
+    return parsed.findTotalLabel().isPresent() && input.hasLastRowOfFile(chunk);
   }
 }

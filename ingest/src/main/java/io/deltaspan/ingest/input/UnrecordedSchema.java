@@ -58,7 +58,7 @@ public final class UnrecordedSchema {
         new BaseColumns(names, null, exclusions, columnNames != null),
         parsed,
         notes.stream().anyMatch(note -> note.startsWith("the weights are durations")),
-        parsed == null && columnNames != null,
+        true,
         maxEdgeId);
   }
 
@@ -66,7 +66,7 @@ public final class UnrecordedSchema {
   public static InputSchema recoverFromDerivation(
       Map<ColumnRole, String> columnNames, long maxEdgeId) {
     return new InputSchema(
-        new BaseColumns(convertNames(columnNames), null, List.of(), true),
+        new BaseColumns(convertNames(columnNames), null, List.of(), false),
         null,
         false,
         true,

@@ -2,7 +2,12 @@ package io.deltaspan.ingest.derive;
 
 import static io.deltaspan.api.Change.ADD_EDGES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.api.Change;
+import io.deltaspan.api.LoadRequest.InputFile;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,6 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
@@ -54,5 +63,33 @@ class ChangeSchemaTest {
       assertThat(snapshot.readRows().values()).allMatch(row -> row.reverseWeight().equals("2"));
       assertThat(snapshot.listVertices()).containsExactlyInAnyOrderElementsOf(vertices);
     }
+  }
+
+  @Test
+  void refusesTheTotalRowOfALargeUpdate() {
+    int rowCount = 30_000;
+    String rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(id -> id + ",1.5,road ")
+            .collect(Collectors.joining());
+    ChangeScript script = new ChangeScript(directory);
+    script.assertOutcome(
+        script.loadTable("1,2,5"),
+        "update edge_id,w,name %s%d,45000,Total".formatted(rows, rowCount * (rowCount - 1) / 2),
+        "!line 30002: the row is a total");
+  }
+
+  @Test
+  void takesNoProofOfADecimalPointFromAnotherFile() throws IOException {
+    StoredSnapshot base =
+        new ChangeScript(directory).loadTable("u|v|cost 1|2|1,5 2|3|1 --decimal_separator=,");
+    Files.writeString(directory.resolve("first"), "edge_id|cost\n0|1.125\n");
+    Files.writeString(directory.resolve("second"), "edge_id,weight\n1,0.5\n");
+    List<InputFile> files =
+        Stream.of("first", "second")
+            .map(name -> new InputFile(name, null).withChange(Change.UPDATE_WEIGHTS))
+            .toList();
+    assertThatThrownBy(() -> base.deriveFiles(files, Map.of(), 1 << 30))
+        .hasMessageContaining("first, line 2: the weight is ambiguous");
   }
 }

@@ -6,9 +6,13 @@ import static io.deltaspan.tables.edges.ColumnRole.REVERSE_WEIGHT;
 import static io.deltaspan.tables.edges.ColumnRole.SOURCE;
 import static io.deltaspan.tables.edges.ColumnRole.TARGET;
 import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.UnrecordedSchema;
+import io.deltaspan.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +36,8 @@ class UnrecordedSchemaTest {
       update edge_id,weight,time 0,7,8                     | !could be the weight
       update edge_id,time 0,7                              | !--columns weight=NAME
       update edge_id,time 0,7 --columns=weight=time        | 0:1>2:7
-      add source,target,weight 2,3,1.250                   | 0:1>2:5 1:2>3:1.25
+      add source,target,weight 2,3,1.250                   | !--decimal-separator
+      add source,target,weight 2,3,1.25                    | 0:1>2:5 1:2>3:1.25
       add from,to,weight 2,3,1                             | !--columns source=NAME
       add source,target,weight,oneway 2,3,1,no             | !--direction-values
       add 2,3,1                                            | !--columns source,target,weight
@@ -73,6 +78,29 @@ class UnrecordedSchemaTest {
   }
 
   @Test
+  void asksForTheDecimalMarkThatTheLoadDetected() {
+    InputSchema schema =
+        UnrecordedSchema.recoverFromLoad(
+            Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "km"), Map.of(), List.of(), 1);
+    assertOutcome("u|v|km 1|2|1,5", schema, "update edge_id|km 0|1.250", "!--decimal-separator");
+  }
+
+  @Test
+  @ExpectedFailure("error of the removal")
+  void refusesAnIdColumnThatTheLoadOfADerivedSnapshotIgnored() {
+    StoredSnapshot base =
+        new ChangeScript(directory)
+            .loadTable("edge_id,u,v,km 1,1,2,5 0,2,3,6 --columns=edge_id=-")
+            .withSchema(
+                UnrecordedSchema.recoverFromDerivation(
+                    Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "km"), 1));
+    Throwable error =
+        catchThrowable(
+            () -> base.deriveText(Map.of(Change.REMOVE_EDGES, "edge_id\n1\n"), Map.of(), 1 << 30));
+    assertThat(error).as("error of the removal").isNotNull();
+  }
+
+  @Test
   void asksForIdsIfThoseOfSkippedRowsAreUnknown() {
     InputSchema schema =
         UnrecordedSchema.recoverFromLoad(
@@ -94,8 +122,9 @@ class UnrecordedSchemaTest {
       update edge_id,cost,reverse_cost 0,7,8              | 0:1>2:7/8
       add u,v,cost,oneway 2,3,1,1                         | !--direction-values
       add u,v,cost,oneway 2,3,1,1 --direction_values=1=both | 0:1>2:5/5 7:2>3:1/1
-      add u,v,cost 2,3,1.250                              | !--decimal-separator
-      add u,v,cost 2,3,1.25                               | 0:1>2:5/5 7:2>3:1.25
+      remove id 0                                         | !--columns edge_id=NAME
+      add u,v,cost 2,3,1.250 --columns=direction=-        | !--decimal-separator
+      add u,v,cost 2,3,1.25 --columns=direction=-         | 0:1>2:5/5 7:2>3:1.25
       """)
   void derivesFromADerivedSnapshot(String changes, String expected) {
     InputSchema schema =

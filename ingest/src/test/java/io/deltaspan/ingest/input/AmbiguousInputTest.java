@@ -1,8 +1,11 @@
 package io.deltaspan.ingest.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.tables.edges.IdList;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +46,8 @@ class AmbiguousInputTest extends LoadFixture {
           u,v,cost,b_cost/1,2,5,6/2,3,7,8 ! 'b_cost' may hold ! reverse_weight=b_cost ! 0:1>2:5/6
           u,v,km,retour/1,2,5,-1/2,3,7,7 ! 'retour' may hold ! reverse_weight=retour ! 0:1>2:5/-
           u,v,km,retour/1,2,5,/2,3,7,7 ! 'retour' may hold ! reverse_weight=- ! 0:1>2:5
+          u,v,km,retour/1,2,5,5/2,3,7,7/3,4,2,3 ! 'retour' may hold ! reverse_weight=retour ! 0:1>2:5/5
+          u,v,km,retour/1,2,5,-1/2,3,7,8 ! 'retour' may hold ! reverse_weight=retour ! 0:1>2:5/-
           to from travel time/2 1 50/3 2 70 ! line 1: 'to from travel time' may be a header ! target,source,weight ! 0:1>2:50
           length (km)  source  target/50 1 2/70 2 3 ! may be a header ! weight,source,target ! 0:1>2:50
           Roads/from node  km  to node/1 50 2/2 70 3 ! line 2: ! source,weight,target ! 0:1>2:50
@@ -65,6 +70,7 @@ class AmbiguousInputTest extends LoadFixture {
         "My road network/1,2,5/2,3,7",
         "u,v,km,toll,bridge,lanes/1,2,5,yes,0,1/2,3,7,no,1,2",
         "u,v,cost,fuel_cost,maxspeed/1,2,5,2,-1/2,3,7,3,50",
+        "u,v,km,climb,toll/1,2,5,-3,5/2,3,7,-1,7",
         "id,u,v,km/e1,1,2,5/e2,2,3,7",
       })
   void loadsOrdinaryFiles(String text) {
@@ -121,5 +127,52 @@ class AmbiguousInputTest extends LoadFixture {
     Files.writeString(parts.resolve(".pig_header"), "weight\tsource\ttarget\n");
     Files.writeString(parts.resolve("part-0"), "50\t1\t2\n");
     assertThat(load(new LoadRequest.InputFile("pig", null)).edges()).containsExactly("0:1>2:50");
+  }
+
+  @Test
+  void ignoresSparseColumnsBesideMissingWeights() {
+    LoadRequest request =
+        createRequest(upload("a", "u,v,km,remark,fee\n1,2,0,,0\n2,3,,,\n3,4,1,,\n"))
+            .withField("skip_missing_weights", true);
+    assertThat(load(request).edges()).containsExactly("0:1>2:0", "2:3>4:1");
+  }
+
+  @Test
+  void refusesRowsAboveTheHeader() {
+    assertThat(loadText("A,B,5/u,v,km/B,C,7", null).error())
+        .contains("line 1: the line may be a title or a row");
+  }
+
+  @Test
+  void loadsAnExportWhoseLastVertexIsNamedTotal() {
+    String export = "edge_id,source,target,weight,reverse_weight/0,A,B,5,/1,B,C,7,/2,Total,Total,,";
+    assertThat(loadText(export, null).edges()).hasSize(2);
+    assertThat(loadText("edge_id,source,target,weight/1,1,2,5/2,2,3,4/3,Total,5,9", null).error())
+        .contains("the row is a total");
+  }
+
+  @Test
+  @ExpectedFailure("error of the load")
+  void givesNoEdgeTheIdOfAnotherRowOfATextColumn() {
+    assertThat(loadText("id,u,v,km/a,1,2,5/b,2,3,7/0,3,4,1", null).error())
+        .as("error of the load")
+        .contains("edge_id=-");
+  }
+
+  @Test
+  @ExpectedFailure("error of the load")
+  void refusesAReverseWeightWithAnUnrelatedNameAndOtherValues() {
+    assertThat(loadText("u,v,km,retour/1,2,5,6/2,3,7,9", null).error())
+        .as("error of the load")
+        .contains("reverse_weight=NAME");
+  }
+
+  @Test
+  @ExpectedFailure("error of the list")
+  void refusesTheHeaderOfPandasAboveSortedIds() throws IOException {
+    Path list = Files.writeString(directory.resolve("depots"), "0\n17\n42\n");
+    assertThat(catchThrowable(() -> IdList.readFile(list, null, () -> false)))
+        .as("error of the list")
+        .isNotNull();
   }
 }

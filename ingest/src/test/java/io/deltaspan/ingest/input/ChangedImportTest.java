@@ -83,15 +83,27 @@ class ChangedImportTest extends LoadFixture {
   @Test
   void refusesCopiesThatDifferBetweenNodes() throws IOException {
     Path copy = importDirectory.resolve("2/p0");
-    Files.setLastModifiedTime(copy, FileTime.fromMillis(2_000_000));
-    assertThat(digestCopies())
+    Files.setLastModifiedTime(copy, Files.getLastModifiedTime(importDirectory.resolve("1/p0")));
+    assertThat(digestCopies("p0"))
         .containsOnly("cannot import p0: its content differs between the nodes 1 and 2");
     Files.write(copy, Files.readAllBytes(importDirectory.resolve("1/p0")));
-    assertThat(digestCopies()).containsOnly("");
+    assertThat(digestCopies("p0")).containsOnly("");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesAPartThatOneNodeLacks(int completeNodeId) throws IOException {
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      Path parts = Files.createDirectory(importDirectory.resolve(nodeId + "/parts"));
+      Files.writeString(parts.resolve("a"), "1,2,5\n");
+    }
+    assertThat(digestCopies("parts")).containsOnly("");
+    Files.writeString(importDirectory.resolve(completeNodeId + "/parts/b"), "2,3,7\n");
+    assertThat(digestCopies("parts")).allMatch(error -> error.contains("parts/b"));
   }
 
   /** Returns the error of each worker, whose node imports from the directory named by its id. */
-  private List<String> digestCopies() {
+  private List<String> digestCopies(String name) {
     int[] nodeIdOfRank = {1, 1, 2};
     UploadStore store = stores.get(7);
     return LocalWorkers.run(
@@ -103,7 +115,7 @@ class ChangedImportTest extends LoadFixture {
             var _ =
                 InputScanner.computeFingerprint(
                     exchange,
-                    createRequest(new LoadRequest.InputFile("p0", null)),
+                    createRequest(new LoadRequest.InputFile(name, null)),
                     new InputReader.NodeContext(
                         store,
                         store::readFully,

@@ -46,6 +46,14 @@ public final class AdditionColumnResolver extends DerivationColumnResolver {
       throw new InvalidRowException(
           "the base snapshot has reverse weights and no direction column; give a closed direction the weight -1, and ignore the column with --columns direction=-");
     }
+    if (directed
+        && base.hasColumn(DIRECTION)
+        && !roles.contains(DIRECTION)
+        && !roles.contains(REVERSE_WEIGHT)
+        && !getOption().isAssigned(DIRECTION)) {
+      throw new InvalidRowException(
+          "the input of the base snapshot had a direction column, but this file has none; add it, or make every row one-way with --columns direction=-");
+    }
     return roles;
   }
 

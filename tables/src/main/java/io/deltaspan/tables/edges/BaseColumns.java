@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param namesByRole the header names of each role that had a column, and of the ignored columns
  * @param order the role of each column of the first file, or null if that was not recorded
  * @param option the entries of the load's {@code --columns}
- * @param recorded false if not even the names of the used columns are known
+ * @param recorded false if the ignored columns are unknown, so that no synonym is trusted
  */
 public record BaseColumns(
     Map<ColumnRole, List<String>> namesByRole,

@@ -43,6 +43,12 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
             || (!usedRoles.contains(WEIGHT) && fields.getFirst().matches("[^,;|]*")));
   }
 
+  /** R calls every vector x. */
+  @Override
+  boolean mayNameSingleColumn(String text) {
+    return text.matches("(?!x$)\\S+") || base.hasOtherUse(EDGE_ID, text);
+  }
+
   @Override
   List<ColumnRole> resolveRoles(Table table) {
     List<ColumnRole> roles = assignListedRoles(table);

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Fills the open roles of one change table. A role goes to the column with the name that it had in
- * the base's input, or else with the role's own name, or else with a synonym, but never to a column
- * that the base's load ignored or gave another role.
+ * the base's input, or else to the only one whose name means it, but never to a column that the
+ * base's load ignored or gave another role.
  *
  * @param roles the role of each column, which starts with those that the option gives
  */
@@ -29,6 +29,15 @@ record ChangeRoles(
   void selectBaseColumn(ColumnRole role) {
     List<Integer> similar = findUsableColumns(role, name -> base.hasName(role, name));
     selectColumn(role, preferColumns(similar, base.listNames(role)::contains));
+    String name = findName(role);
+    // The rows of an exported snapshot have these names, and each in its own role.
+    if (!similar.isEmpty()
+        && !isOwnName(role, name)
+        && ExportHeader.listNames(true, false).contains(name)) {
+      throw new InvalidRowException(
+          "the column %s was the %s in the input of the base snapshot, but is the %s in its export; state each role with --columns ROLE=NAME"
+              .formatted(quoteText(name), role.getName(), name));
+    }
   }
 
   /** Takes the column whose name means {@code role}. Throws if that could change the unit. */
@@ -38,12 +47,10 @@ record ChangeRoles(
 
   /** Considers only the columns whose index satisfies {@code condition}. */
   void selectSynonym(ColumnRole role, Predicate<Integer> condition) {
-    List<Integer> synonyms =
+    List<Integer> candidates =
         findUsableColumns(role, name -> ColumnNames.findRole(name) == role).stream()
             .filter(condition)
             .toList();
-    List<Integer> candidates =
-        base.recorded() ? preferColumns(synonyms, name -> isOwnName(role, name)) : synonyms;
     selectColumn(role, candidates);
     String name = findName(role);
     if (candidates.isEmpty() || isOwnName(role, name)) {
@@ -51,7 +58,7 @@ record ChangeRoles(
     }
     if (!base.recorded()) {
       throw new InvalidRowException(
-          "the base snapshot does not record the columns of its input; if %s is its %s, pass --columns %2$s=NAME"
+          "the base snapshot does not record all columns of its input; if %s is its %s, pass --columns %2$s=NAME"
               .formatted(quoteText(name), role.getName()));
     }
     List<String> baseNames = base.listNames(WEIGHT);

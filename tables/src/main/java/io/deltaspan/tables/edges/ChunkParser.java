@@ -55,7 +55,7 @@ public final class ChunkParser {
   }
 
   private void inspectLastRow() {
-    if (output.getRowCount() == 0 || !layout.hasColumn(ColumnRole.SOURCE)) {
+    if (output.getRowCount() == 0) {
       return;
     }
     int skippedCount = output.getLineCount() - output.getLineIndex(output.getRowCount() - 1);
@@ -64,9 +64,7 @@ public final class ChunkParser {
       start = Lines.findLineStart(bytes, start);
     }
     String line = Lines.decodeText(bytes, start, Lines.findTerminator(bytes, start));
-    if (TotalRow.hasLabel(layout.separator(), line)) {
-      output.markTotalLabel();
-    }
+    TotalRow.findLabel(layout.separator(), line).ifPresent(output::markTotalLabel);
   }
 
   /**

@@ -97,6 +97,11 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
                     .noneMatch(name -> ColumnNames.findColumns(fields, name).isEmpty())));
   }
 
+  /** Returns whether {@code text} above a table of one column may be its name, and not a title. */
+  boolean mayNameSingleColumn(String text) {
+    return false;
+  }
+
   static boolean recognizesEndpoints(List<String> fields) {
     return ColumnNames.findRoles(fields).containsAll(ENDPOINT_ROLES);
   }

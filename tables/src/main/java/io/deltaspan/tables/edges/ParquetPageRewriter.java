@@ -4,6 +4,7 @@ import dev.hardwood.HardwoodContext;
 import dev.hardwood.internal.HardwoodContextImpl;
 import dev.hardwood.internal.compression.CodecExpansion;
 import dev.hardwood.internal.compression.Decompressor;
+import dev.hardwood.internal.encoding.RleBitPackingHybridDecoder;
 import dev.hardwood.internal.metadata.DataPageHeader;
 import dev.hardwood.internal.metadata.DataPageHeaderV2;
 import dev.hardwood.internal.metadata.DictionaryPageHeader;
@@ -17,6 +18,7 @@ import dev.hardwood.metadata.Encoding;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32;
 
@@ -30,9 +32,14 @@ import java.util.zip.CRC32;
  * @param hasLevels whether the column may have nulls
  */
 record ParquetPageRewriter(
-    HardwoodContext context, CompressionCodec codec, boolean isPadded, boolean hasLevels) {
+    HardwoodContext context,
+    CompressionCodec codec,
+    boolean isPadded,
+    boolean hasLevels,
+    boolean isBoolean) {
 
   private static final int PADDING_BYTES = 8;
+  private static final int LEVEL_BATCH_SIZE = 1024;
 
   boolean isRequired() {
     return isPadded || codec == CompressionCodec.LZ4;
@@ -91,6 +98,9 @@ record ParquetPageRewriter(
         && ByteBuffer.wrap(bytes).getLong(end) == 0) {
       bytes = Arrays.copyOf(bytes, end);
     }
+    if (isPadded && isBoolean && page.encoding() == Encoding.PLAIN) {
+      bytes = cutBooleans(bytes, page.numValues());
+    }
     int crc = computeCrc(ByteBuffer.wrap(bytes));
     PageHeaderWriter.writeDataPageV1(
         output, page.numValues(), bytes.length, bytes.length, crc, page.encoding());
@@ -104,6 +114,9 @@ record ParquetPageRewriter(
     ByteBuffer values = body.slice(levelBytes, body.remaining() - levelBytes);
     if (page.isCompressed()) {
       values = ByteBuffer.wrap(decompressBytes(values, header.uncompressedPageSize() - levelBytes));
+    }
+    if (isPadded && isBoolean && page.encoding() == Encoding.PLAIN) {
+      values.limit(measureBooleans(values.remaining(), page.numValues() - page.numNulls()));
     }
     ByteBuffer bytes = ByteBuffer.allocate(levelBytes + values.remaining());
     bytes.put(body.slice(0, levelBytes)).put(values).flip();
@@ -120,6 +133,31 @@ record ParquetPageRewriter(
         page.repetitionLevelsByteLength(),
         false);
     return bytes.array();
+  }
+
+  /** Removes the padding of a page of version 1, whose levels tell how many values it has. */
+  private byte[] cutBooleans(byte[] page, int rowCount) {
+    int start = 0;
+    int valueCount = rowCount;
+    if (hasLevels) {
+      int levelBytes = ByteBuffer.wrap(page).order(ByteOrder.LITTLE_ENDIAN).getInt();
+      start = Integer.BYTES + levelBytes;
+      RleBitPackingHybridDecoder decoder =
+          new RleBitPackingHybridDecoder(page, Integer.BYTES, levelBytes, 1);
+      int[] levels = new int[LEVEL_BATCH_SIZE];
+      valueCount = 0;
+      for (int remaining = rowCount; remaining > 0; remaining -= levels.length) {
+        int count = Math.min(remaining, levels.length);
+        decoder.readInts(levels, 0, count);
+        valueCount += Arrays.stream(levels, 0, count).sum();
+      }
+    }
+    return Arrays.copyOf(page, start + measureBooleans(page.length - start, valueCount));
+  }
+
+  /** fastparquet appends a whole byte if the values fill their last one. */
+  private static int measureBooleans(int sizeBytes, int valueCount) {
+    return valueCount == Byte.SIZE * (sizeBytes - 1L) ? sizeBytes - 1 : sizeBytes;
   }
 
   private byte[] decompressBytes(ByteBuffer input, int sizeBytes) throws IOException {

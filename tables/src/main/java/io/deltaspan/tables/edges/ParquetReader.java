@@ -6,6 +6,7 @@ import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
@@ -220,7 +221,8 @@ public final class ParquetReader implements AutoCloseable {
             context,
             chunk.codec(),
             String.valueOf(reader.getFileMetaData().createdBy()).startsWith("fastparquet"),
-            schema.maxDefinitionLevel() > 0);
+            schema.maxDefinitionLevel() > 0,
+            schema.type() == PhysicalType.BOOLEAN);
     return rewriter.isRequired()
         ? ParquetChunkFile.wrapPages(
             schema, CompressionCodec.UNCOMPRESSED, chunk.numValues(), rewriter.rewritePages(pages))

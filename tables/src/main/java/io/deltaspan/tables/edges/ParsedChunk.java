@@ -34,7 +34,7 @@ public final class ParsedChunk {
   private final IntArrayList gapTotals = IntArrayList.of(0);
   private int lineCount;
   private int storedRowCount;
-  private boolean endsWithTotalLabel;
+  private OptionalInt totalLabelIndex = OptionalInt.empty();
   private boolean lacksFinalNewline;
   private OptionalInt firstCommentedRow = OptionalInt.empty();
   private byte[] remainder = new byte[0];
@@ -87,13 +87,13 @@ public final class ParsedChunk {
     return firstCommentedRow;
   }
 
-  /** Returns whether a field of the last row is a word such as Total. */
-  public boolean endsWithTotalLabel() {
-    return endsWithTotalLabel;
+  /** Returns the index of a field of the last row that is a word such as Total. */
+  public OptionalInt findTotalLabel() {
+    return totalLabelIndex;
   }
 
-  void markTotalLabel() {
-    endsWithTotalLabel = true;
+  void markTotalLabel(int fieldIndex) {
+    totalLabelIndex = OptionalInt.of(fieldIndex);
   }
 
   /** Returns whether the chunk ends its file with a row that has no line ending. */

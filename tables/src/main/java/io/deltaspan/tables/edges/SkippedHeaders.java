@@ -7,7 +7,9 @@ import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
 import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,6 +37,20 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
         && !head.getContent().getLast().equals(firstRow)
         && head.getLines().stream().limit(firstRow.index()).allMatch(line -> line.text().isBlank())
         && IntStream.range(0, names.size()).allMatch(i -> names.get(i).equals(Integer.toString(i)));
+  }
+
+  /**
+   * pandas writes the header 0 above an unnamed series. Ids in ascending order are taken to start
+   * with the id 0, as every sorted list with that id does.
+   */
+  static boolean mayHaveSeriesHeader(FileHead head, Supplier<List<String>> idReader) {
+    if (head.getLines().stream().limit(1).noneMatch(line -> line.text().equals("0"))) {
+      return false;
+    }
+    List<String> ids = idReader.get();
+    Comparator<String> numericOrder =
+        Comparator.comparing(String::length).thenComparing(Comparator.naturalOrder());
+    return !ids.equals(ids.stream().sorted(numericOrder).toList());
   }
 
   /** Throws if pandas may have written the row for columns without names. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,7 +79,7 @@ final class TableDetector {
   }
 
   FileLayout detectLayout(@Nullable FileLayout firstPart) {
-    Start start = findStart();
+    Start start = adoptSingleName(findStart());
     if (firstPart != null && continuesTable(firstPart, start)) {
       return FileLayout.createEdgeList(
           firstPart.separator(),
@@ -93,7 +94,52 @@ final class TableDetector {
       UnsupportedFormats.refuseMetis(head, columns.getOption().isOrdered());
       refuseSkippedHeader(start);
     }
-    return head.locateErrors(start.row().line(), () -> createLayout(start));
+    FileLayout layout = head.locateErrors(start.row().line(), () -> createLayout(start));
+    if (start.isHeader()) {
+      refuseRowAbove(start.row(), layout.roles());
+    }
+    return layout;
+  }
+
+  /** Directly above a single column, what seems a title may be the column's name. */
+  private Start adoptSingleName(Start start) {
+    if (start.isHeader() || createTable(start).getUsedColumnCount() != 1) {
+      return start;
+    }
+    return content.stream()
+        .filter(line -> line.index() == start.row().line().index() - 1)
+        .map(line -> new Start(Row.split(line, start.row().separator()), true))
+        .filter(
+            header ->
+                columns.mayNameSingleColumn(
+                    Row.split(header.row().line(), Separator.COMMA).fields().getFirst()))
+        .findFirst()
+        .orElse(start);
+  }
+
+  /** Rows above a header, as after joining two files, must not be skipped as titles. */
+  private void refuseRowAbove(Row header, List<ColumnRole> roles) {
+    for (HeadLine line : content) {
+      if (line.index() >= header.line().index()) {
+        return;
+      }
+      List<String> fields = header.separator().splitLeniently(line.text());
+      IntPredicate fitsRole =
+          index ->
+              switch (roles.get(index)) {
+                case SOURCE, TARGET -> !fields.get(index).isEmpty();
+                case EDGE_ID, WEIGHT -> NumberParser.isNumeric(fields.get(index));
+                default -> true;
+              };
+      if (fields.size() == roles.size()
+          && fields.stream().anyMatch(NumberParser::isNumeric)
+          && IntStream.range(0, roles.size()).allMatch(fitsRole)) {
+        throw head.createError(
+            line,
+            "the line may be a title or a row; move the header of line %d above it, or start it with '# '"
+                .formatted(header.line().index() + 1));
+      }
+    }
   }
 
   /** Only a list of roles in {@code --columns} settles that such a table has no header. */
@@ -102,6 +148,11 @@ final class TableDetector {
     SkippedHeaders headers = new SkippedHeaders(head, row.line(), row.fields());
     if (!columns.getOption().isOrdered()) {
       headers.refuseDefaultHeader();
+      if (SkippedHeaders.mayHaveSeriesHeader(head, () -> createTable(start).sampleColumn(0))) {
+        throw head.createError(
+            row.line(),
+            "'0' may be an edge id or the default header of pandas; if it is the header, replace it with 'edge_id', or else add that header above it");
+      }
       headers.refuseContradiction(
           head.locateErrors(row.line(), () -> columns.assignListedRoles(createTable(start))));
     } else if (row.fields().getFirst().isEmpty() && !createTable(start).sampleColumn(0).isEmpty()) {
@@ -288,9 +339,6 @@ final class TableDetector {
       table = table.addRowNames();
     }
     List<ColumnRole> roles = columns.resolveRoles(table);
-    if (!roles.contains(ColumnRole.SOURCE) && roles.contains(ColumnRole.WEIGHT)) {
-      table.refuseTotalRow(roles.indexOf(ColumnRole.EDGE_ID), roles.indexOf(ColumnRole.WEIGHT));
-    }
     HeadLine first = start.row().line();
     HeadLine boundary = start.isHeader() ? first : findFirstCommentAbove(first);
     return FileLayout.createEdgeList(

@@ -137,21 +137,25 @@ final class TextTable implements Table {
               if (index >= fields.size() || fields.get(index).isEmpty()) {
                 throw head.createError(line, "the vertex id is empty");
               }
+              if (NullMarkers.isLikelyMissing(fields.get(index)) && !row.isQuoted(index)) {
+                throw head.createError(
+                    line,
+                    "the vertex id %s may mark a missing value or a row of units; remove the row, or quote the id"
+                        .formatted(InvalidRowException.quoteText(fields.get(index))));
+              }
               ids.add(fields.get(index));
             });
     return ids;
   }
 
-  /** Throws if the head is the whole file, and its last row sums the ids at {@code indexes}. */
-  void refuseTotalRow(int... indexes) {
+  /** Throws if the head is the whole file, and its last row sums the ids at {@code index}. */
+  private void refuseTotalRow(int index) {
     Optional<HeadLine> total =
         head.getLines().reversed().stream()
             .filter(HeadLine::hasContent)
             .findFirst()
-            .filter(line -> TotalRow.hasLabel(separator, line.text()));
-    if (head.isWholeFile()
-        && total.isPresent()
-        && IntStream.of(indexes).allMatch(this::endsWithSum)) {
+            .filter(line -> TotalRow.findLabel(separator, line.text()).isPresent());
+    if (head.isWholeFile() && total.isPresent() && endsWithSum(index)) {
       throw head.createError(total.get(), TotalRow.MESSAGE);
     }
   }

@@ -1,24 +1,37 @@
 package io.deltaspan.tables.edges;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Recognizes the row in which a spreadsheet has summed a table, by the ids of a file's chunks. */
-public record TotalRow(ParsedChunk chunk) {
+/**
+ * Recognizes the row in which a spreadsheet has summed a table, by the values of a file's chunks.
+ */
+public record TotalRow(ParsedChunk chunk, FileLayout layout) {
   public static final String MESSAGE =
       "the row is a total, whose id is the sum of those above it; remove the row";
 
-  /** The sums of the sources and of the targets, and the row count. */
-  public static final int SUM_COUNT = 3;
+  /** The sums of the sources, of the targets and of the edge ids, and the row count. */
+  public static final int SUM_COUNT = 4;
 
-  private static final int ROW_COUNT_INDEX = SUM_COUNT - 1;
+  private static final int EDGE_ID_INDEX = 2;
+  private static final int ROW_COUNT_INDEX = 3;
+
+  /** A spreadsheet may print a sum with fewer digits. */
+  private static final double WEIGHT_TOLERANCE = 0.01;
+
   private static final Pattern LABEL = Pattern.compile("(?i)((grand )?totals?|sum|summe|gesamt):?");
 
-  static boolean hasLabel(Separator separator, String line) {
-    return separator.splitLeniently(line).stream().anyMatch(LABEL.asMatchPredicate());
+  /** Returns the index of the first field of {@code line} that is a word such as Total. */
+  static OptionalInt findLabel(Separator separator, String line) {
+    List<String> fields = separator.splitLeniently(line);
+    return IntStream.range(0, fields.size())
+        .filter(index -> LABEL.matcher(fields.get(index)).matches())
+        .findFirst();
   }
 
   /** Adds the chunk's integer ids and its row count to {@code sums}. */
@@ -29,22 +42,53 @@ public record TotalRow(ParsedChunk chunk) {
       sums[index] +=
           columns.get(index).longStream().map(id -> findInteger(endpoints, id).orElse(0)).sum();
     }
+    sums[EDGE_ID_INDEX] += chunk.getEdgeIds().longStream().sum();
     sums[ROW_COUNT_INDEX] += chunk.getRowCount();
   }
 
-  /** Returns whether each id of the last row is the label, or half the sum over the whole file. */
-  public boolean matchesSums(long[] sums) {
+  public double sumWeights() {
+    return Arrays.stream(readWeights()).sum();
+  }
+
+  /** Returns whether the labelled last row has half of the sums over the whole file. */
+  public boolean matchesSums(long[] sums, double weightSum) {
+    return sums[ROW_COUNT_INDEX] > 2
+        && (layout.hasColumn(ColumnRole.SOURCE)
+            ? matchesEndpoints(sums)
+            : matchesChange(sums[EDGE_ID_INDEX], weightSum));
+  }
+
+  /** Each id is the label or the sum. In an export, two labels are vertices. */
+  private boolean matchesEndpoints(long[] sums) {
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
     List<LongArrayList> columns = listIdColumns(endpoints);
-    return sums[ROW_COUNT_INDEX] > 2
-        && IntStream.range(0, columns.size())
-            .allMatch(
-                index -> {
-                  long id = columns.get(index).topLong();
-                  return findInteger(endpoints, id).stream()
-                          .anyMatch(last -> sums[index] == 2 * last)
-                      || LABEL.matcher(endpoints.formatId(id)).matches();
-                });
+    boolean hasSum = false;
+    for (int index = 0; index < columns.size(); index++) {
+      long id = columns.get(index).topLong();
+      OptionalLong last = findInteger(endpoints, id);
+      if (last.isPresent() && sums[index] == 2 * last.getAsLong()) {
+        hasSum |= sums[index] != 0;
+      } else if (!LABEL.matcher(endpoints.formatId(id)).matches()) {
+        return false;
+      }
+    }
+    return hasSum || !ExportHeader.isExport(layout);
+  }
+
+  /** The ids 1, 2, 3 end with their sum too, so a label after the id needs the weights' sum. */
+  private boolean matchesChange(long edgeIdSum, double weightSum) {
+    double[] weights = readWeights();
+    double last = weights[weights.length - 1];
+    return edgeIdSum == 2 * chunk.getEdgeIds().topLong()
+        && (chunk.findTotalLabel().orElseThrow() < layout.roles().indexOf(ColumnRole.EDGE_ID)
+            || Math.abs(weightSum - 2 * last) < WEIGHT_TOLERANCE * last);
+  }
+
+  private double[] readWeights() {
+    List<WeightReader> readers = chunk.getWeightReaders();
+    return (layout.hasColumn(ColumnRole.WEIGHT) ? readers.getFirst() : readers.getLast())
+        .getColumn()
+        .readDoubles();
   }
 
   private static List<LongArrayList> listIdColumns(EndpointColumns endpoints) {

@@ -32,8 +32,8 @@ record UnknownColumns(Table table) {
   }
 
   /**
-   * A reverse weight has the weight's name with an affix. Or it marks missing arcs, and has that
-   * name within its own or mostly equals the weight.
+   * A reverse weight has the weight's name with an affix. Or it mostly equals the weight, or marks
+   * missing arcs; one of the two suffices unless its name says something else.
    */
   boolean mayHoldReverseWeights(int index, int weightIndex) {
     if (!isUnknown(index)) {
@@ -51,18 +51,20 @@ record UnknownColumns(Table table) {
       return true;
     }
     List<String> weights = readValues(weightIndex);
-    long arcCount =
-        values.stream()
-            .filter(value -> !value.isEmpty() && !NO_ARC.matcher(value).matches())
-            .count();
-    long equalCount =
+    List<Integer> arcRows =
         IntStream.range(0, Math.min(values.size(), weights.size()))
-            .filter(row -> values.get(row).equals(weights.get(row)))
+            .filter(row -> !values.get(row).isEmpty() && !NO_ARC.matcher(values.get(row)).matches())
+            .boxed()
+            .toList();
+    long equalCount =
+        arcRows.stream()
+            .filter(row -> values.get(row).equals(weights.get(row)) && !values.get(row).equals("0"))
             .count();
-    boolean isMostlyEqual = 2 * equalCount > arcCount;
-    return values.stream().anyMatch(NO_ARC.asMatchPredicate())
-        ? hasWeightName || isMostlyEqual
-        : values.contains("") && isMostlyEqual;
+    boolean isMostlyEqual = 2 * equalCount > arcRows.size();
+    List<String> markers = values.stream().filter(NO_ARC.asMatchPredicate()).distinct().toList();
+    return (!markers.isEmpty() && (hasWeightName || isMostlyEqual))
+        || (!ColumnNames.matchesName(ColumnNames.OTHER_FLAG, name)
+            && (isMostlyEqual || (markers.equals(List.of("-1")) && !arcRows.isEmpty())));
   }
 
   private boolean isUnknown(int index) {

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -171,21 +172,35 @@ public final class WeightColumn {
 
   void discardRows() {
     var _ = mantissaColumn.takeValues();
-    var _ = takeDecimalCounts();
+    var _ = decodeDecimalCounts(SpillBuffer::takeBytes);
   }
 
-  private IntUnaryOperator takeDecimalCounts() {
+  private IntUnaryOperator decodeDecimalCounts(Function<SpillBuffer, byte[]> reader) {
     if (storedDecimalCounts == null) {
       return row -> decimalCounts.getArray()[row];
     }
-    PackedColumn counts = new ByteReader(storedDecimalCounts.takeBytes()).getPackedView();
+    PackedColumn counts = new ByteReader(reader.apply(storedDecimalCounts)).getPackedView();
     return row -> (int) counts.getValue(row);
+  }
+
+  /** Returns the nearest double of each weight, and 0 for a missing arc. */
+  double[] readDoubles() {
+    LongArrayList values = mantissaColumn.getValues();
+    IntUnaryOperator decimalCountOfRow = decodeDecimalCounts(SpillBuffer::readBytes);
+    double[] weights = new double[values.size()];
+    Arrays.setAll(
+        weights,
+        row ->
+            values.getLong(row) == NO_ARC
+                ? 0
+                : convertToDouble(values.getLong(row), decimalCountOfRow.applyAsInt(row)));
+    return weights;
   }
 
   /** Removes the weights and returns them in {@code format}, which must fit all of them. */
   public long[] encodeWeights(WeightFormat format) {
     long[] weights = mantissaColumn.takeValues();
-    IntUnaryOperator decimalCountOfRow = takeDecimalCounts();
+    IntUnaryOperator decimalCountOfRow = decodeDecimalCounts(SpillBuffer::takeBytes);
     if (!format.equals(WeightFormat.INTEGER)) {
       for (int row = 0; row < weights.length; row++) {
         if (weights[row] == NO_ARC) {

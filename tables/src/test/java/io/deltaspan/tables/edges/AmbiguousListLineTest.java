@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +59,24 @@ class AmbiguousListLineTest {
   @ValueSource(strings = {"Depot", "NODE", "id", "origin_id", "Customer ID"})
   void skipsCertainHeaderAboveTextIds(String name) throws IOException {
     assertThat(readIds(name + "\nA\n", null, true)).containsExactly("A");
+  }
+
+  @Test
+  void refusesTheHeaderOfPandasAboveUnsortedIds() throws IOException {
+    assertThatThrownBy(() -> readIds("0\n42\n7\n", null, false))
+        .hasMessageContaining("line 1: '0' may be a vertex id or the default header of pandas");
+    assertThat(readIds("0\n42\n7\n", "0", false)).containsExactly("42", "7");
+    assertThat(readIds("vertex\n0\n42\n7\n", null, false)).containsExactly("0", "42", "7");
+    assertThat(readIds("0\n7\n42\n", null, false)).containsExactly("0", "7", "42");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesRowOfUnits(boolean hasTextIds) throws IOException {
+    assertThatThrownBy(() -> readIds("vertex,demand\n-,t\n7,5\n", null, hasTextIds))
+        .hasMessageContaining(
+            "line 2: the vertex id '-' may mark a missing value or a row of units");
+    assertThat(readIds("vertex,demand\n\"-\",4\nNA,5\n", null, true)).containsExactly("-", "NA");
   }
 
   private List<String> readIds(String text, String idColumn, boolean hasTextIds)
