@@ -25,9 +25,4 @@ Tests that asserted the old readings now assert the refusals.
 **Cost.** Some files that loaded correctly need an option: those that start with the edge `0,1,2`, and directed ones with a flag of an unknown name.
 A Parquet load reads the first chunk of each narrow unused column.
 
-**Left.**
-
-- An id column of mostly text is still ignored, since SUMO's and Overture's tables must load.
-- A reverse cost with an unrelated name and no missing arc in its first 100 rows looks like any other number.
-- Arrow keeps a `RangeIndex` when it sorts a table. The file then states wrong ids, and pandas reads the same.
-- In a list, a first line `0` is an id, although pandas writes it as the header of an unnamed series. Too many lists start with vertex 0.
+**Left.** See [bug-loader-remainders.md](bug-loader-remainders.md).

@@ -141,3 +141,13 @@ def test_keeps_the_edge_ids_of_a_sorted_arrow_table(client, snapshot_name):
     table = pa.Table.from_pandas(frame).sort_by("weight")
     snapshot = client.load_snapshot(snapshot_name, table, directed=True)
     assert read_column(client, snapshot, "weight") == [7, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not mark doubles")
+def test_export_of_short_doubles_keeps_their_arithmetic(client, snapshot_name):
+    frame = pd.DataFrame({"u": [1, 2, 3], "v": [2, 3, 1], "km": [0.1, 0.2, 0.1 + 0.2]})
+    base = client.load_snapshot(snapshot_name, frame, directed=True)
+    derived = client.derive_snapshot(base, snapshot_name + "-derived", remove_edges=[2])
+    edges = client.select_edges(derived).to_arrow()
+    reloaded = client.load_snapshot(snapshot_name + "-reloaded", edges, directed=True)
+    assert reloaded.weight_type == derived.weight_type

@@ -12,7 +12,10 @@ import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
+import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.InputRules;
@@ -98,6 +101,7 @@ public final class InputReader {
             exchange,
             input.getOwnChunks().keySet().stream()
                 .anyMatch(chunk -> input.getLayout(chunk).decimalComma()));
+    boolean marksOnlyVertices = marksOnlyVertices(exchange, input);
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
     // Version 1 rounded every addition of doubles.
@@ -124,9 +128,11 @@ public final class InputReader {
     }
     EdgeBalancer.balanceEdges(exchange, rows.chunks(), memory.store());
     columns.describeColumns().ifPresent(notes::add);
+    BaseColumns baseColumns =
+        columns.describeBase(Objects.requireNonNullElse(request.columns(), List.of()));
     InputSchema schema =
         new InputSchema(
-            columns.describeBase(Objects.requireNonNullElse(request.columns(), List.of())),
+            marksOnlyVertices ? baseColumns.removeRole(ColumnRole.REVERSE_WEIGHT) : baseColumns,
             InputSchema.Options.fromRequest(request),
             hasDurations,
             hasDecimalCommas,
@@ -141,6 +147,20 @@ public final class InputReader {
         List.copyOf(notes),
         columns.listNames(),
         schema);
+  }
+
+  /**
+   * Collective: returns whether the input is an export without any reverse arc. It has a
+   * reverse_weight column only for its isolated vertices, and else one weight per row.
+   */
+  private static boolean marksOnlyVertices(Exchange exchange, ParsedInput input) {
+    return !Reductions.matchAny(
+        exchange,
+        input.getOwnChunks().entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getValue().hasReverseArcs()
+                        || !ExportHeader.isExport(input.getLayout(entry.getKey()))));
   }
 
   static ParsedInput parseFiles(

@@ -168,6 +168,13 @@ class AmbiguousInputTest extends LoadFixture {
   }
 
   @Test
+  @ExpectedFailure("error of the load")
+  void refusesTheMarkOfOsm2poUnderTheHeaderOfAnExport() {
+    String text = "edge_id,source,target,weight,reverse_weight/1,1,2,0.01,1000000";
+    assertThat(loadText(text, null).error()).as("error of the load").contains("osm2po");
+  }
+
+  @Test
   @ExpectedFailure("error of the list")
   void refusesTheHeaderOfPandasAboveSortedIds() throws IOException {
     Path list = Files.writeString(directory.resolve("depots"), "0\n17\n42\n");

@@ -66,6 +66,16 @@ public record BaseColumns(
     return new ColumnOption(option, List.of());
   }
 
+  public BaseColumns removeRole(ColumnRole role) {
+    Map<ColumnRole, List<String>> names = new EnumMap<>(namesByRole);
+    names.remove(role);
+    return new BaseColumns(
+        names,
+        order == null ? null : order.stream().filter(each -> each != role).toList(),
+        option,
+        recorded);
+  }
+
   /** Gives a weight column without a name that of a change table, which then states the unit. */
   public BaseColumns adoptWeightName(String name) {
     if (!recorded

@@ -118,6 +118,11 @@ public final class ParsedChunk {
     return hasReverseWeights ? List.of(weights, reverseWeights) : List.of(weights);
   }
 
+  public boolean hasReverseArcs() {
+    return Arrays.stream(reverseWeights.getColumn().getMaxMantissas())
+        .anyMatch(mantissa -> mantissa != WeightColumn.ABSENT);
+  }
+
   WeightReader getWeightReader(ColumnRole role) {
     return role == ColumnRole.REVERSE_WEIGHT ? reverseWeights : weights;
   }
