@@ -1,6 +1,6 @@
 # What the loader still guessed
 
-**Found by** the developers who fixed [the first guesses](bug-loader-guesses.md), and by `variants`.
+**Found by** the developers who fixed [the first guesses](bug-loader-guesses.md), and by the independent tester of the input.
 
 | Input | Cause | Fix |
 |---|---|---|
@@ -9,9 +9,13 @@
 | A list's row of units became the id `-` | Lists had no rule for null markers | Refused unless quoted |
 | pandas' header `0` became a depot or a removed edge | A list's first number was always an id | Refused unless the ids ascend |
 | A reverse cost with an unrelated name was ignored | It had to mark a missing arc and to resemble the weight | Either suffices, unless the name says something else |
+| A `Total` row that counts the rows became an edge | Only sums were known | The count is one too |
+| `edges_DATE1.csv` beside `edges_DATE2.csv.gz` loaded as their union | The extension was part of the compared name | It no longer is |
+| Plain numbers updated a reverse weight of durations | The check read only the weight's name | It reads either |
+| An added DIMACS file's declared vertices were dropped | Only loads read the declaration | Derivations do too, within the memory of added edges |
 | Rows above a header were skipped as titles | A known header ended the search | Refused |
 
-**Tests.** `AmbiguousInputTest`, `AmbiguousListLineTest` and `ChangeSchemaTest`.
+**Tests.** `AmbiguousInputTest`, `AmbiguousListLineTest`, `ChangeSchemaTest` and `test_incomplete_input.py`.
 
 **Cost.** An unsorted list that does start with the id 0 needs a header. A directed load with a copy of its weight column needs `reverse_weight=-`.
 

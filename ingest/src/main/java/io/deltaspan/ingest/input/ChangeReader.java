@@ -7,6 +7,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
+import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
@@ -197,6 +198,7 @@ public record ChangeReader(
     new IdTypeSelector(worker, input, idType, notes)
         .convertLikeBase(
             base, Boolean.TRUE.equals(request.normalizeIds()), memory.store(), table.vertexNames);
+    addDeclaredVertices(input, table);
     if (input.getColumns().hasEdgeIds()) {
       input
           .getOwnChunks()
@@ -219,6 +221,23 @@ public record ChangeReader(
         .flatMap(chunk -> chunk.columns().stream())
         .forEach(column -> table.skippedEndpoints.addAll(LongArrayList.wrap(column.takeLongs())));
     table.maxEdgeId = rows.maxEdgeId();
+  }
+
+  /** The vertices that a DIMACS or Matrix Market file declares are added like those of a row. */
+  private void addDeclaredVertices(ParsedInput input, ChangeTable table) {
+    Exchange exchange = worker.getExchange();
+    VertexRange range =
+        new DeclaredVertices(exchange, input).selectRange(base.textIds() != null, notes);
+    createUpgradeValidator(input).validateDeclaredVertices(range);
+    requireCapacity(
+        "vertices that a problem or size line declares",
+        range.vertexCount(),
+        memory.budgetBytes() * exchange.getWorkerCount());
+    for (long index = exchange.getRank();
+        index < range.vertexCount();
+        index += exchange.getWorkerCount()) {
+      table.skippedEndpoints.add(range.firstId() + index);
+    }
   }
 
   /** Throws {@code INSUFFICIENT_CAPACITY} if so many added edges exceed {@code budgetBytes}. */

@@ -45,7 +45,7 @@ public final class ChangeTable {
   /** The added edges. Without an id column, their ids are their row indexes. */
   public final List<EdgeBatch> addedEdges = new ArrayList<>();
 
-  /** The endpoints of the added rows that have no arc. */
+  /** The endpoints of the added rows that have no arc, and the declared vertices. */
   public final LongArrayList skippedEndpoints = new LongArrayList();
 
   /** The text id of each endpoint of the added rows, by key. */

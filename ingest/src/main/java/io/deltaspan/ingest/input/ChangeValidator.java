@@ -22,7 +22,8 @@ record ChangeValidator(
   void validateTable(Change change) {
     Map<ColumnRole, String> names = input.getColumns().listNames();
     if (change != Change.REMOVE_EDGES) {
-      validateUnit(names.getOrDefault(ColumnRole.WEIGHT, ""));
+      validateUnit(
+          names.getOrDefault(ColumnRole.WEIGHT, names.getOrDefault(ColumnRole.REVERSE_WEIGHT, "")));
       validateDecimalPoints();
     }
     if (names.containsKey(ColumnRole.DIRECTION)) {
@@ -53,7 +54,9 @@ record ChangeValidator(
           duration.get()
               + ": the weight is a duration, but the unit of the base snapshot's weights is unknown; convert the column to numbers in that unit");
     }
-    if (duration.isEmpty() && base.schema().durations() && !weightName.matches("(?i)(weight)?")) {
+    if (duration.isEmpty()
+        && base.schema().durations()
+        && !weightName.matches("(?i)((reverse_)?weight)?")) {
       throw createError(
           "the weights of the base snapshot were durations, but the column %s has no unit; write durations, or seconds in a column named weight"
               .formatted(InvalidRowException.quoteText(weightName)));

@@ -4,6 +4,7 @@ import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
@@ -52,6 +53,10 @@ record UpgradeValidator(Exchange exchange, ParsedInput input, InputRules rules) 
 
   void validateSkippedRows(ArcCollector.Result rows) {
     refuseIf(!rows.skippedRows().isEmpty(), "the endpoints of a skipped row are now vertices");
+  }
+
+  void validateDeclaredVertices(VertexRange added) {
+    refuseIf(added.vertexCount() > 0, "the vertices that an added file declares are now added");
   }
 
   /** Takes the user's {@code request}, without the options of the base. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest.InputFile;
+import io.deltaspan.ingest.input.InputSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +64,25 @@ class ChangeSchemaTest {
       assertThat(snapshot.readRows().values()).allMatch(row -> row.reverseWeight().equals("2"));
       assertThat(snapshot.listVertices()).containsExactlyInAnyOrderElementsOf(vertices);
     }
+  }
+
+  @Test
+  void addsTheVerticesThatAFileDeclares() {
+    StoredSnapshot base = new ChangeScript(directory).loadTable("1,2,5");
+    assertThat(
+            base.deriveText(Map.of(ADD_EDGES, "p sp 5 1\na 2 3 7\n"), Map.of(), 1 << 30)
+                .listVertices())
+        .containsExactlyInAnyOrder("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void refusesAReverseWeightWithoutAUnitAfterDurations() {
+    ChangeScript script = new ChangeScript(directory);
+    StoredSnapshot base = script.loadTable("u,v,time,reverse_time 1,2,5,6");
+    InputSchema schema = base.schema();
+    base = base.withSchema(new InputSchema(schema.columns(), schema.options(), true, false, 0L));
+    script.assertOutcome(base, "update edge_id,reverse_time 0,7", "!has no unit");
+    script.assertOutcome(base, "update edge_id,reverse_weight 0,7", "0:1>2:5/7");
   }
 
   @Test

@@ -100,6 +100,7 @@ class AmbiguousInputTest extends LoadFixture {
         "Total,%d,%d,9 ! true",
         "Grand total,%d.0,%d.0,9.0//# end/ ! true",
         "x,Total,%2$d,9 ! true",
+        "Total,60000,60000,9 ! true",
         "Total,%d,7,9 ! false"
       })
   void refusesTheTotalRowOfALargeFile(String lastRow, boolean isTotal) {

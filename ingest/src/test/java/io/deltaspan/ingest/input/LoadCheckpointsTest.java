@@ -52,7 +52,12 @@ class LoadCheckpointsTest extends LoadFixture {
             1,
             new MemoryArtifact(),
             worker -> LoadCheckpoints.readEdges(worker, createMemory(worker), stored, parts));
-    assertThat(shares.getFirst().schema()).extracting(InputSchema::maxEdgeId).isEqualTo(1L);
+    InputSchema expected =
+        TestWorkers.runWorkers(3, 1, new MemoryArtifact(), worker -> readEdges(worker, request))
+            .getFirst()
+            .schema();
+    assertThat(shares.getFirst().schema()).isNotNull().isEqualTo(expected);
+    assertThat(expected.maxEdgeId()).isEqualTo(1L);
     assertThat(
             shares.stream()
                 .flatMap(share -> share.skippedRows().stream())

@@ -49,7 +49,7 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
     }
     List<String> ids = idReader.get();
     Comparator<String> numericOrder =
-        Comparator.comparing(String::length).thenComparing(Comparator.naturalOrder());
+        Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
     return !ids.equals(ids.stream().sorted(numericOrder).toList());
   }
 

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  */
 public record TotalRow(ParsedChunk chunk, FileLayout layout) {
   public static final String MESSAGE =
-      "the row is a total, whose id is the sum of those above it; remove the row";
+      "the row is a total, whose id is the sum or the count of those above it; remove the row";
 
   /** The sums of the sources, of the targets and of the edge ids, and the row count. */
   public static final int SUM_COUNT = 4;
@@ -55,7 +55,7 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     return sums[ROW_COUNT_INDEX] > 2
         && (layout.hasColumn(ColumnRole.SOURCE)
             ? matchesEndpoints(sums)
-            : matchesChange(sums[EDGE_ID_INDEX], weightSum));
+            : matchesChange(sums, weightSum));
   }
 
   /** Each id is the label or the sum. In an export, two labels are vertices. */
@@ -66,8 +66,8 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     for (int index = 0; index < columns.size(); index++) {
       long id = columns.get(index).topLong();
       OptionalLong last = findInteger(endpoints, id);
-      if (last.isPresent() && sums[index] == 2 * last.getAsLong()) {
-        hasSum |= sums[index] != 0;
+      if (last.isPresent() && isTotal(last.getAsLong(), sums, index)) {
+        hasSum |= last.getAsLong() != 0;
       } else if (!LABEL.matcher(endpoints.formatId(id)).matches()) {
         return false;
       }
@@ -76,12 +76,17 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
   }
 
   /** The ids 1, 2, 3 end with their sum too, so a label after the id needs the weights' sum. */
-  private boolean matchesChange(long edgeIdSum, double weightSum) {
+  private boolean matchesChange(long[] sums, double weightSum) {
     double[] weights = readWeights();
     double last = weights[weights.length - 1];
-    return edgeIdSum == 2 * chunk.getEdgeIds().topLong()
+    return isTotal(chunk.getEdgeIds().topLong(), sums, EDGE_ID_INDEX)
         && (chunk.findTotalLabel().orElseThrow() < layout.roles().indexOf(ColumnRole.EDGE_ID)
             || Math.abs(weightSum - 2 * last) < WEIGHT_TOLERANCE * last);
+  }
+
+  /** Returns whether the last id of a column is the sum or the count of the others. */
+  private static boolean isTotal(long lastId, long[] sums, int index) {
+    return sums[index] == 2 * lastId || sums[ROW_COUNT_INDEX] == lastId + 1;
   }
 
   private double[] readWeights() {
