@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import io.deltaspan.tables.edges.InvalidRowException;
@@ -56,6 +57,10 @@ final class InputColumns {
         }
       }
     }
+  }
+
+  boolean areExports() {
+    return parts.stream().map(Part::layout).allMatch(ExportHeader::isExport);
   }
 
   boolean hasEdgeIds() {

@@ -15,11 +15,11 @@ import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.tables.edges.LayoutDetector;
+import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.util.Arrays;
@@ -154,13 +154,9 @@ public final class InputReader {
    * reverse_weight column only for its isolated vertices, and else one weight per row.
    */
   private static boolean marksOnlyVertices(Exchange exchange, ParsedInput input) {
-    return !Reductions.matchAny(
-        exchange,
-        input.getOwnChunks().entrySet().stream()
-            .anyMatch(
-                entry ->
-                    entry.getValue().hasReverseArcs()
-                        || !ExportHeader.isExport(input.getLayout(entry.getKey()))));
+    return input.getColumns().areExports()
+        && !Reductions.matchAny(
+            exchange, input.getOwnChunks().values().stream().anyMatch(ParsedChunk::hasReverseArcs));
   }
 
   static ParsedInput parseFiles(

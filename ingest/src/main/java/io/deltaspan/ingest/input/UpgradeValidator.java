@@ -44,7 +44,7 @@ record UpgradeValidator(Exchange exchange, ParsedInput input, InputRules rules) 
       refuseChunks(
           (_, parsed) ->
               Stream.of(ColumnRole.SOURCE, ColumnRole.TARGET)
-                  .flatMap(role -> parsed.getEndpoints().getColumn(role).stream())
+                  .flatMap(role -> parsed.getEndpoints().getColumn(role).longStream().boxed())
                   .filter(id -> id < 0)
                   .findFirst()
                   .map(id -> "the id " + id + " is now an integer, unless --id-type is text"));
