@@ -96,6 +96,28 @@ class RepeatedRequestTest {
   }
 
   @Test
+  void keyOfImportRefusesChangedFilesThatALoadWouldRefuse() throws Exception {
+    Path directory = Files.createDirectory(cluster.getImportDirectory().resolve(name));
+    Path part = directory.resolve("part-00000-aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa-c000.csv");
+    Files.writeString(part, EDGES);
+    Path marker = Files.createFile(directory.resolve("_SUCCESS"));
+    Path other = writeImport("other", "edge_id,source,target,weight\n4,3,4,1\n");
+    List<Map<String, String>> files =
+        List.of(Map.of("name", directory.toString()), Map.of("name", other.toString()));
+    Map<String, Object> request = Map.of("name", name, "directed", true, "files", files);
+    String jobId = awaitJob(post("/v1/jobs/load", request, name));
+    Files.delete(marker);
+    Files.delete(other);
+    assertThat(post("/v1/jobs/load", request, name).path("job_id").asText()).isEqualTo(jobId);
+    Files.writeString(part, EDGES.replace("2,3,5", "2,3,60"));
+    assertConflict(post("/v1/jobs/load", request, name), "_SUCCESS");
+    Files.createFile(marker);
+    assertConflict(post("/v1/jobs/load", request, name), "does not exist");
+    Files.delete(part);
+    assertThat(post("/v1/jobs/load", request, name).path("job_id").asText()).isEqualTo(jobId);
+  }
+
+  @Test
   void keyOfReindexKeepsItsBuild() throws Exception {
     String snapshot = cluster.loadText(EDGES, "--directed", "--wait-for-index");
     String path = "/v1/snapshots/" + snapshot + "/reindex";

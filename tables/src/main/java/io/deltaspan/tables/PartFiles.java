@@ -79,8 +79,7 @@ public final class PartFiles {
    * directory is not followed.
    */
   public List<Path> listParts(Path directory) throws IOException {
-    List<Path> files = new ArrayList<>();
-    addParts(directory, files);
+    List<Path> files = listUnvalidatedParts(directory);
     Map<Path, List<String>> namesByDirectory = groupByDirectory(files);
     refuseTables(Set.of(directory.toRealPath()), "table_format");
     refuseTables(namesByDirectory.keySet(), "table_format");
@@ -102,6 +101,13 @@ public final class PartFiles {
     List<Path> parts = files.stream().map(directory::relativize).toList();
     validatePartitions(directory, parts);
     return parts;
+  }
+
+  /** Returns the files that {@link #listParts} checks, resolved against {@code directory}. */
+  public static List<Path> listUnvalidatedParts(Path directory) throws IOException {
+    List<Path> files = new ArrayList<>();
+    addParts(directory, files);
+    return files;
   }
 
   /**

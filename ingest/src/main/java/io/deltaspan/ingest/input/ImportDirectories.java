@@ -24,11 +24,9 @@ public final class ImportDirectories {
    */
   public Path resolvePath(String name) {
     PartFiles.refuseUrl(name);
-    for (Path directory : directories) {
-      Optional<Path> path = findRealPath(directory, name).filter(this::containsPath);
-      if (path.isPresent()) {
-        return path.get();
-      }
+    Optional<Path> path = findPath(name);
+    if (path.isPresent()) {
+      return path.get();
     }
     throw new DeltaspanException(
         ErrorCode.INVALID_INPUT,
@@ -40,6 +38,22 @@ public final class ImportDirectories {
                 + name
                 + ": it does not exist inside the import directories "
                 + directories);
+  }
+
+  private Optional<Path> findPath(String name) {
+    return directories.stream()
+        .flatMap(directory -> findRealPath(directory, name).stream())
+        .filter(this::containsPath)
+        .findFirst();
+  }
+
+  /** Returns the files that {@code name} has now, even if a load would refuse them. */
+  List<Path> listExistingFiles(String name) throws IOException {
+    Path path = findPath(name).orElse(null);
+    if (path == null) {
+      return List.of();
+    }
+    return Files.isDirectory(path) ? PartFiles.listUnvalidatedParts(path) : List.of(path);
   }
 
   /** Returns {@code name} if it is a file, or else the names of its parts in order. */

@@ -9,6 +9,7 @@ import io.deltaspan.tables.ContentDigest;
 import io.deltaspan.tables.FileVersion;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -50,6 +51,7 @@ public record LoadFingerprint(
           "priority");
 
   private static final int MAX_VALUE_LENGTH = 200;
+  private static final int VERSION_DIGEST_BYTES = 12;
 
   static LoadFingerprint create(String contentDigest, LoadRequest request, List<SourceFile> files) {
     return new LoadFingerprint(
@@ -91,25 +93,33 @@ public record LoadFingerprint(
   }
 
   /**
-   * Returns a digest of the names and versions of the imported files, without reading them; null if
-   * all files are uploads. Nodes that have their own copies get different digests.
+   * Returns a digest of the names and versions of the files of each imported path, without reading
+   * them. A path without files has no entry. Nodes that have their own copies get different
+   * digests.
    */
-  public static @Nullable String digestVersions(
+  public static Map<String, String> digestVersions(
       LoadRequest request, ImportDirectories directories) {
-    List<String> versions = new ArrayList<>();
-    for (SourceFile file : SourceFile.listFiles(request, directories)) {
+    Map<String, String> digestsByName = new TreeMap<>();
+    for (LoadRequest.InputFile file : request.files()) {
+      List<String> versions = new ArrayList<>();
       try {
-        if (file.uploads() == null) {
-          FileVersion version = FileVersion.readVersion(directories.resolveFile(file.name()));
-          versions.add(file.name() + new TreeMap<>(version.attributes()));
+        if (file.chunks() == null) {
+          for (Path path : directories.listExistingFiles(file.name())) {
+            versions.add(
+                path.toString() + new TreeMap<>(FileVersion.readVersion(path).attributes()));
+          }
         }
       } catch (IOException failure) {
         throw ImportedFile.createImportError(file.name(), failure);
       }
+      if (!versions.isEmpty()) {
+        digestsByName.put(
+            file.name(),
+            HexFormat.of()
+                .formatHex(Hashing.computeSha256(Json.encode(versions)), 0, VERSION_DIGEST_BYTES));
+      }
     }
-    return versions.isEmpty()
-        ? null
-        : HexFormat.of().formatHex(Hashing.computeSha256(Json.encode(versions)));
+    return digestsByName;
   }
 
   /**

@@ -21,6 +21,7 @@ import io.deltaspan.server.record.LoadSpec;
 import io.deltaspan.server.record.SsspSpec;
 import io.deltaspan.server.record.StepOutput;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -80,23 +81,34 @@ record RepetitionChecker(
         job.state() == JobState.COMPLETE
             ? StepOutput.decodeDetail(job.steps().getLast(), LoadDetail.class).fingerprint()
             : null;
-    if (fingerprint != null && !fingerprint.matchesImports(request, imports)) {
-      throw createConflict("files with other content");
+    try {
+      if (fingerprint != null && !fingerprint.matchesImports(request, imports)) {
+        throw createConflict("files with other content");
+      }
+    } catch (DeltaspanException failure) {
+      throw failure.getCode() == ErrorCode.INVALID_INPUT
+          ? createConflict(
+              "files that may have changed, and that cannot be compared ("
+                  + failure.getMessage()
+                  + ")")
+          : failure;
     }
   }
 
-  /** Files that are gone are no difference. */
+  /** A path whose files are gone is no difference. */
   private boolean mayHaveChanged(LoadRequest request) {
-    String versions;
+    Map<String, String> versions;
     try {
       versions = LoadFingerprint.digestVersions(request, imports);
     } catch (DeltaspanException failure) {
       if (failure.getCode() != ErrorCode.INVALID_INPUT) {
         throw failure;
       }
-      return false;
+      return true;
     }
-    return versions != null && !versions.equals(decodeLoadSpec().importVersions());
+    Map<String, String> submitted =
+        Objects.requireNonNullElse(decodeLoadSpec().importVersions(), Map.of());
+    return !submitted.entrySet().containsAll(versions.entrySet());
   }
 
   private @Nullable Long resolveId(String name, @Nullable Long snapshotId) {

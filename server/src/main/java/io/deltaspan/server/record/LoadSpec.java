@@ -5,6 +5,7 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.tables.edges.InputRules;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record LoadSpec(
     @Nullable LoadRequest files,
     @Nullable GenerateRequest generator,
-    @Nullable String importVersions,
+    @Nullable Map<String, String> importVersions,
     @Nullable InputRules inputRules) {
   /** The jobs of version 1 have no {@code requestDigest}. */
   public InputRules resolveInputRules(long requestDigest) {
