@@ -2,7 +2,6 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,14 +13,16 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(400)
 class SecretReplacementTest {
   @Test
-  @ExpectedFailure("a token that is listed")
-  void listsOnlyTokensThatStillWork() throws IOException {
+  void acceptsExactlyTheListedTokens() throws IOException {
     try (TestCluster cluster =
         new TestCluster(
             "new-secret", "--nodes=1", "--fault-tolerance=0", "--memory-per-node=128m")) {
       Path config = cluster.getLauncher().getDirectory().resolve("ada.json");
       cluster.run("token", "create", "ada", "--output", config).requireSuccess();
       CommandResult.runCommand("job", "list", "--config", config).requireSuccess();
+      Path revokedConfig = config.resolveSibling("bob.json");
+      cluster.run("token", "create", "bob", "--output", revokedConfig).requireSuccess();
+      cluster.run("token", "revoke", "bob").requireSuccess();
       cluster.getLauncher().stop();
       Path file = cluster.getLauncher().getCredentialsFile();
       String oldSecret = ClusterCredentials.read(file).clusterSecret();
@@ -30,11 +31,17 @@ class SecretReplacementTest {
           Files.readString(file).replace(oldSecret, ClusterCredentials.generate().clusterSecret()));
       cluster.startNodes();
 
-      boolean isListed = cluster.run("token", "list").requireSuccess().output().contains("ada");
-      CommandResult result = CommandResult.runCommand("job", "list", "--config", config);
-      assertThat(result.exitCode() == 0)
-          .as("a token that is listed: %s", result.error())
-          .isEqualTo(isListed);
+      assertThat(cluster.run("token", "list").requireSuccess().output()).contains("ada");
+      CommandResult.runCommand("job", "list", "--config", config).requireSuccess();
+      assertRevoked(revokedConfig);
+      cluster.run("token", "revoke", "ada").requireSuccess();
+      assertRevoked(config);
     }
+  }
+
+  private static void assertRevoked(Path config) {
+    CommandResult result = CommandResult.runCommand("job", "list", "--config", config);
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.error()).contains("has been revoked");
   }
 }

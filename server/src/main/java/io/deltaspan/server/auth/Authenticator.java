@@ -25,10 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +39,10 @@ import org.jspecify.annotations.Nullable;
  * Issues named tokens, and finds the user of a request's token.
  *
  * <p>A named token is a secret followed by its signature under the cluster's secret, so a node
- * refuses a wrong token without calling the leader. The secret is derived from the name and the
- * request's idempotency key, so a retried creation returns the same token although the catalog
- * stores only its hash. A dashboard token is signed too, and is stored nowhere.
+ * refuses a wrong token without calling the leader, once it knows the tokens that an earlier
+ * cluster secret may have signed. The secret is derived from the name and the request's idempotency
+ * key, so a retried creation returns the same token although the catalog stores only its hash. A
+ * dashboard token is signed too, and is stored nowhere.
  */
 public final class Authenticator {
   /** How long a node may accept a token after its revocation. */
@@ -69,6 +72,8 @@ public final class Authenticator {
   /** Has at most one entry for each token that was ever issued. */
   private final Map<String, Lookup> lookupsByHash = new ConcurrentHashMap<>();
 
+  private volatile @Nullable Set<String> earlierHashes;
+
   public Authenticator(ControlPlane control, ClusterCredentials credentials) {
     this.control = control;
     this.credentials = credentials;
@@ -80,7 +85,9 @@ public final class Authenticator {
       return new Identity(claimedUser.get(), Role.ADMIN, Priority.HIGH);
     }
     Matcher named = NAMED_TOKEN.matcher(token);
-    if (named.matches() && isEqual(named.group(2), signText("signature", named.group(1)))) {
+    if (named.matches()
+        && (isEqual(named.group(2), signText("signature", named.group(1)))
+            || loadEarlierHashes().contains(hashToken(token)))) {
       return requireUnrevoked(hashToken(token));
     }
     Matcher dashboard = DASHBOARD_TOKEN.matcher(token);
@@ -92,8 +99,21 @@ public final class Authenticator {
         ErrorCode.UNAUTHORIZED,
         token.isEmpty()
             ? "the request lacks a token"
-            : "the token is not valid: it is mistyped, belongs to another cluster, or was issued"
-                + " before the cluster's credentials were replaced");
+            : "the token is not valid: it is mistyped, belongs to another cluster, or has been"
+                + " revoked or replaced");
+  }
+
+  /**
+   * Reads the catalog once. The cluster's secret changes only in a full stop, so every later token
+   * has a valid signature.
+   */
+  private Set<String> loadEarlierHashes() {
+    Set<String> hashes = earlierHashes;
+    if (hashes == null) {
+      hashes = control.listTokens().stream().map(TokenRecord::hash).collect(Collectors.toSet());
+      earlierHashes = hashes;
+    }
+    return hashes;
   }
 
   private Identity authenticateGrant(Grant grant) {
