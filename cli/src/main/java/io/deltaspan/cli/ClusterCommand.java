@@ -171,7 +171,7 @@ final class ClusterCommand extends BaseCommand {
                     dryRun ? "would rebuild" : "rebuilt",
                     rebuild.sourceAddress(),
                     rebuild.suspended()
-                        ? "recent commits may be missing, so jobs and garbage collection stay suspended until 'deltaspan cluster resume'"
+                        ? "recent commits may be missing, so jobs and garbage collection stay suspended until 'deltaspan cluster resume', and named tokens must be created again with 'deltaspan token create NAME --inherit'"
                         : "these are a majority of the voters, so no commit is missing"));
   }
 

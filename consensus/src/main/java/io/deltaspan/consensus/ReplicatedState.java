@@ -22,7 +22,8 @@ public interface ReplicatedState {
   void restoreSnapshot(InputStream input) throws IOException;
 
   /**
-   * Called once, before the state is saved, when it is rebuilt from a log that may lack commits.
+   * Called once, before the state is saved, when it is rebuilt from a log that may lack commits. It
+   * runs on one node only, so it need not be deterministic.
    */
   default void recordPossibleLoss() {}
 }

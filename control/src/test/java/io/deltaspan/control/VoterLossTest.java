@@ -13,8 +13,8 @@ import io.deltaspan.common.Role;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,7 +92,6 @@ class VoterLossTest {
   }
 
   @Test
-  @ExpectedFailure("the revoked token")
   void refusesARevokedTokenAfterARebuildFromAnOlderLog() throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
       cluster.getControlPlane().createToken("ana", "hash", Role.ANALYST, false, null);
@@ -112,6 +111,15 @@ class VoterLossTest {
       waitUntil("the log is found", () -> countLogs(survivor) == 1);
       assertThat(survivor.rebuildCatalog(false).complete()).isFalse();
       assertThat(survivor.getControlPlane().findToken("hash")).as("the revoked token").isEmpty();
+
+      ControlPlane control = survivor.getControlPlane();
+      control.resumeCluster();
+      assertFails(
+          ErrorCode.CONFLICT,
+          "has been revoked",
+          () -> control.createToken("ana", "hash", Role.ANALYST, false, null));
+      control.createToken("bo", "new", Role.ANALYST, true, null);
+      assertThat(control.listTokens()).extracting(TokenRecord::hash).containsExactly("new");
     }
   }
 

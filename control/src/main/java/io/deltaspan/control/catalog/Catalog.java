@@ -29,6 +29,8 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The replicated state: nodes, jobs, snapshots and artifacts. It is a function of the log alone;
@@ -70,6 +72,7 @@ public final class Catalog implements ReplicatedState {
    */
   private static final int FORMAT_VERSION = 2;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final int RELEASED_VERSION = 1;
   private static final int BYTES_PER_JOB = 512;
   private static final int BYTES_PER_ARTIFACT = 256;
@@ -164,7 +167,16 @@ public final class Catalog implements ReplicatedState {
   @Override
   public synchronized void recordPossibleLoss() {
     nodes.setSuspended(true);
-    jobs.skipLostNumbers();
+    jobs.skipLostNumbers(System.currentTimeMillis());
+    // A lost entry may have revoked any token.
+    for (TokenRecord token : tokens.listTokens()) {
+      LOG.warn(
+          "the rebuild revokes the token {}, with the role {} and the maximum priority {}",
+          token.name(),
+          token.resolveRole(),
+          token.resolveMaxPriority());
+    }
+    tokens.revokeAllTokens();
   }
 
   public synchronized ClusterSettings getSettings() {

@@ -295,9 +295,12 @@ final class JobTable {
     idempotency.removeKeys(from);
   }
 
-  /** Skips the numbers that entries lost in a rebuild may have given to other jobs. */
-  void skipLostNumbers() {
-    lastJobNumber += 1_000_000;
+  /**
+   * Skips the numbers that entries lost in a rebuild may have given to other jobs. Those entries
+   * may include another rebuild, so the number also follows the clock, which advances faster.
+   */
+  void skipLostNumbers(long nowMillis) {
+    lastJobNumber = Math.max(lastJobNumber + 1_000_000, nowMillis);
   }
 
   Image saveImage() {

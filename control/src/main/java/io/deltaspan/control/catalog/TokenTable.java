@@ -108,6 +108,15 @@ final class TokenTable {
     }
   }
 
+  /** Not a log entry, so it may also record the names of tokens from before roles. */
+  void revokeAllTokens() {
+    for (TokenRecord token : tokens.values()) {
+      revokedHashes.add(token.hash());
+      revokedNames.put(token.hash(), token.name());
+    }
+    tokens.clear();
+  }
+
   List<TokenRecord> listTokens() {
     return List.copyOf(tokens.values());
   }

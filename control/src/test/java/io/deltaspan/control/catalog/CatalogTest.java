@@ -95,6 +95,18 @@ class CatalogTest {
   }
 
   @Test
+  void repeatsNoJobIdAfterASecondRebuildFromTheSameLog() throws InterruptedException {
+    byte[] oldLog = CatalogSnapshots.saveSnapshot(catalog);
+    catalog.recordPossibleLoss();
+    String lostJobId = submitJob(createLoad("first", null));
+    // A real rebuild takes far longer.
+    Thread.sleep(5);
+    CatalogSnapshots.restoreSnapshot(catalog, oldLog);
+    catalog.recordPossibleLoss();
+    assertThat(submitJob(createLoad("second", null))).isNotEqualTo(lostJobId);
+  }
+
+  @Test
   void keepsAKeyBoundToTheBuildThatItJoined() {
     SnapshotRecord snapshot = loadSnapshot("roads", null);
     String buildId = submitJob(createRequest(JobKind.INDEX, snapshot, "first", 7));
