@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,7 @@ final class LocalRaftClient {
   private final AtomicLong nextCallId = new AtomicLong();
   private final Map<Long, CompletableFuture<RaftClientReply>> pendingReplies =
       new ConcurrentHashMap<>();
+  private final Set<CompletableFuture<byte[]>> pendingWrites = ConcurrentHashMap.newKeySet();
 
   LocalRaftClient(RaftServer server) {
     this.server = server;
@@ -97,7 +99,33 @@ final class LocalRaftClient {
     pendingReplies.values().forEach(reply -> reply.completeExceptionally(failure));
   }
 
-  private CompletableFuture<byte[]> submitMessage(Message message) {
+  /**
+   * Fails the writes that a step-down left without a reply. Ratis loses that of a write which it is
+   * applying meanwhile, and logs {@code available = -1 < 0}.
+   */
+  void failPendingWrites() {
+    DeltaspanException failure = convertFailure(new IOException("the leader has stepped down"));
+    pendingWrites.forEach(
+        response -> Thread.startVirtualThread(() -> response.completeExceptionally(failure)));
+  }
+
+  CompletableFuture<byte[]> submitMessage(Message message) {
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    pendingWrites.add(response);
+    var _ =
+        sendWrite(message)
+            .whenComplete(
+                (content, failure) -> {
+                  if (failure == null) {
+                    response.complete(content);
+                  } else {
+                    response.completeExceptionally(failure);
+                  }
+                });
+    return response.whenComplete((_, _) -> pendingWrites.remove(response));
+  }
+
+  private CompletableFuture<byte[]> sendWrite(Message message) {
     return sendRequest(
         callId ->
             server.submitClientRequestAsync(

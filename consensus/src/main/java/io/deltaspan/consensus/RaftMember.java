@@ -71,7 +71,13 @@ final class RaftMember {
     rpc = new EndpointRpc(endpoint, directory.lineage().computeGeneration(), settings, storageSync);
     adapter =
         new StateAdapter(
-            directory, state, storageSync, listener, rpc::close, settings.spaceProvider());
+            directory,
+            state,
+            storageSync,
+            listener,
+            rpc::close,
+            () -> getClient().failPendingWrites(),
+            settings.spaceProvider());
     watchdog =
         new RatisWatchdog(
             directory.member(),

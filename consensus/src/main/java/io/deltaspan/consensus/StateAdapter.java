@@ -37,6 +37,7 @@ final class StateAdapter extends BaseStateMachine {
   private final StorageSync storageSync;
   private final LeadershipListener listener;
   private final Runnable logFailureHandler;
+  private final Runnable stepDownHandler;
   private final LongConsumer spaceProvider;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
@@ -52,7 +53,9 @@ final class StateAdapter extends BaseStateMachine {
       StorageSync storageSync,
       LeadershipListener listener,
       Runnable logFailureHandler,
+      Runnable stepDownHandler,
       LongConsumer spaceProvider) {
+    this.stepDownHandler = stepDownHandler;
     this.spaceProvider = spaceProvider;
     this.logFailureHandler = logFailureHandler;
     this.directory = directory;
@@ -203,6 +206,7 @@ final class StateAdapter extends BaseStateMachine {
   @Override
   public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
     listener.stopLeading();
+    stepDownHandler.run();
   }
 
   private void recordProgress(long term, long index, Configuration configuration) {
