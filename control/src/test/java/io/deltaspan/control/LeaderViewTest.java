@@ -14,16 +14,21 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +78,50 @@ class LeaderViewTest {
     String address = getAddress((cluster.getLeaderIndex() + 1) % 5);
     delayProbes(delay, 1, address::equals, cluster.network::setDeliveryHook);
     waitUntil("the late node is slow", () -> listSlowAddresses().contains(address));
+  }
+
+  @Test
+  void keepsAVoterUpThatAnswersOnlyOtherCallsForOneTimeout() {
+    cluster = TestCluster.start(directory, 3, 1, TIMINGS);
+    int leader = cluster.getLeaderIndex();
+    String address = getAddress((leader + 1) % 3);
+    // An unanswered probe is repeated four times per timeout.
+    delayProbes(TestCluster.TIMEOUT, 6, address::equals, cluster.network::setDeliveryHook);
+    assertThat(cluster.getNode(leader).control().getControlPlane().getClusterView().nodes())
+        .extracting(NodeRecord::state)
+        .doesNotContain(NodeRecord.State.DOWN);
+  }
+
+  @Test
+  void refusesACopiedDirectoryUntilANewLeaderHasProbedTheOriginal() throws IOException {
+    // The probes of the original cannot time out during the test.
+    cluster = TestCluster.start(directory, 2, 0, TIMINGS.scaleBy(10));
+    cluster.killNode(0);
+    AtomicInteger registrationCount = new AtomicInteger();
+    CompletableFuture<Void> probesReleased = new CompletableFuture<>();
+    cluster.network.setDeliveryHook(
+        (destination, method) -> {
+          if (method.equals(PROBE) && destination.equals(getAddress(1))) {
+            probesReleased.join();
+          } else if (method.equals(LeaderProtocol.REGISTER_NODE.name())) {
+            registrationCount.incrementAndGet();
+          }
+        });
+    cluster.startNode(0);
+    ControlPlane control = cluster.getNode(0).control().getControlPlane();
+    waitUntil("the leader is up", () -> control.getClusterView().voterAddresses().size() == 1);
+    Files.copy(
+        cluster.getDirectory(1).resolve(ControlNode.IDENTITY_FILE),
+        Files.createDirectory(cluster.getDirectory(2)).resolve(ControlNode.IDENTITY_FILE));
+    registrationCount.set(0);
+    cluster.startNode(2);
+    Supplier<List<String>> addresses =
+        () -> control.getClusterView().nodes().stream().map(each -> each.node().address()).toList();
+    waitUntil(
+        "the copy has tried to register",
+        () -> registrationCount.get() >= 3 || addresses.get().contains(getAddress(2)));
+    probesReleased.complete(null);
+    assertThat(addresses.get()).containsExactlyInAnyOrder(getAddress(0), getAddress(1));
   }
 
   /** The node answers every other request at once. */

@@ -124,6 +124,7 @@ public final class MemoryNetwork {
         byte[] result = Objects.requireNonNull(target.handlers.get(methodName)).apply(request);
         checkConnection(target, methodName);
         if (!cutLinks.contains(new Link(destination, address))) {
+          peerHealth.recordResponse(destination);
           response.complete(result);
         }
       } catch (RuntimeException failure) {

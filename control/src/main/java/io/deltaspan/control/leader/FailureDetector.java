@@ -7,14 +7,19 @@ import java.time.Duration;
  *
  * <p>Two consecutive refusals or resets mean down at once; a single one may be a stale connection.
  * Silence means down after the timeout, measured on a clock that stops while the leader is paused.
+ * Probes can be stuck behind other traffic, so responses to other calls postpone that for a while.
  */
 final class FailureDetector {
   private static final int REFUSAL_LIMIT = 2;
+
+  /** Less than the timeouts after which a node without probes aborts its steps. */
+  private static final int MAX_UNANSWERED_TIMEOUT_COUNT = 3;
 
   private boolean live;
   private boolean decided;
   private int refusalCount;
   private long answeredAtNanos;
+  private long respondedAtNanos = Long.MIN_VALUE;
   private long changedAtNanos;
 
   FailureDetector(long nowNanos) {
@@ -28,6 +33,15 @@ final class FailureDetector {
     setLive(true, nowNanos);
   }
 
+  /** Records a response to any call. Only the answer to a probe makes the process live. */
+  void recordResponse(long nowNanos) {
+    respondedAtNanos = nowNanos;
+  }
+
+  boolean hasRespondedSince(long sinceNanos) {
+    return respondedAtNanos >= sinceNanos;
+  }
+
   /** Returns whether the next probe should follow at once. */
   boolean recordRefusal(long nowNanos) {
     if (++refusalCount >= REFUSAL_LIMIT) {
@@ -37,7 +51,9 @@ final class FailureDetector {
   }
 
   void checkSilence(Duration timeout, long nowNanos) {
-    if (nowNanos - answeredAtNanos > timeout.toNanos()) {
+    int timeoutCount =
+        live && hasRespondedSince(nowNanos - timeout.toNanos()) ? MAX_UNANSWERED_TIMEOUT_COUNT : 1;
+    if (nowNanos - answeredAtNanos > timeoutCount * timeout.toNanos()) {
       setLive(false, nowNanos);
     }
   }

@@ -115,11 +115,11 @@ final class Leader implements AutoCloseable {
 
   LeaderProtocol.Enrollment registerNode(Command.RegisterNode command) {
     NodeEntry.Registration registration = command.registration();
-    for (Member member : membership.getMembers().values()) {
-      NodeEntry.Registration other = member.entry().registration();
-      if (member.live()
-          && other.diskId().equals(registration.diskId())
-          && !other.address().equals(registration.address())) {
+    for (NodeEntry entry : catalog.listNodes()) {
+      NodeEntry.Registration other = entry.registration();
+      if (other.diskId().equals(registration.diskId())
+          && !other.address().equals(registration.address())
+          && membership.checkLiveness(entry)) {
         throw new DeltaspanException(
             ErrorCode.CONFLICT,
             "data directory %s is a copy of that of the live node at %s"

@@ -1,5 +1,7 @@
 package io.deltaspan.control.leader;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeFault;
@@ -116,7 +118,7 @@ final class Membership {
   }
 
   /**
-   * Like {@link #getMembers}, but a node is live only if it has answered a probe of the last {@code
+   * Like {@link #getMembers}, but a node is live only if it has responded within the last {@code
    * maxAge}, whatever the timeout scale. Probes the others, and waits up to {@code timeout} for
    * them.
    */
@@ -140,6 +142,7 @@ final class Membership {
   private synchronized List<Peer> listUnconfirmed(long sinceNanos) {
     return peers.values().stream()
         .filter(peer -> peer.detector.isLive() && peer.answeredProbeNanos < sinceNanos)
+        .filter(peer -> !peer.detector.hasRespondedSince(sinceNanos))
         .toList();
   }
 
@@ -217,6 +220,21 @@ final class Membership {
   /** Returns whether every node has answered, refused or timed out in this term. */
   boolean isDecided() {
     return decided;
+  }
+
+  /**
+   * Returns whether the process of {@code entry} answers probes. Fails with {@code UNAVAILABLE}
+   * until it has answered, refused or timed out in this term.
+   */
+  synchronized boolean checkLiveness(NodeEntry entry) {
+    Peer peer = peers.get(entry.id());
+    if (peer == null
+        || !peer.entry.registration().equals(entry.registration())
+        || !peer.detector.isDecided()) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, "the leader is still probing " + entry.getAddress());
+    }
+    return peer.detector.isLive();
   }
 
   synchronized Optional<JobRecord.Progress> findProgress(int nodeId, long artifactId) {
@@ -297,12 +315,16 @@ final class Membership {
         peer = new Peer(entry, new FailureDetector(clockNanos));
       }
       peer.entry = entry;
+      if (context.endpoint().getPeerHealth().pollResponse(entry.getAddress())) {
+        peer.detector.recordResponse(clockNanos);
+      }
       peer.detector.checkSilence(timeout, clockNanos);
       peers.put(entry.id(), peer);
     }
   }
 
   private void checkMachines() {
+    long deadlineNanos = clockNanos - context.baseTimings().probeTimeout().toNanos();
     Set<String> silentMachines =
         MachineSilence.findSilentMachines(
             peers.values().stream()
@@ -314,9 +336,10 @@ final class Membership {
                             peer.answeredProbeNanos,
                             peer.unansweredSinceNanos))
                 .toList(),
-            clockNanos - context.baseTimings().probeTimeout().toNanos());
+            deadlineNanos);
     peers.values().stream()
         .filter(peer -> silentMachines.contains(peer.entry.getMachine()))
+        .filter(peer -> !peer.detector.hasRespondedSince(deadlineNanos))
         .forEach(peer -> peer.detector.recordMachineFailure(clockNanos));
   }
 

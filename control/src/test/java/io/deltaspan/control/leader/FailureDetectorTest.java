@@ -22,6 +22,23 @@ class FailureDetectorTest {
   }
 
   @Test
+  void letsOtherResponsesPostponeButNotEndAFailure() {
+    Duration timeout = Duration.ofNanos(100);
+    detector.recordAnswer(0);
+    detector.recordResponse(250);
+    detector.checkSilence(timeout, 300);
+    assertThat(detector.isLive()).isTrue();
+    detector.checkSilence(timeout, 301);
+    detector.recordResponse(302);
+    assertThat(detector.isLive()).isFalse();
+
+    detector.recordAnswer(400);
+    detector.recordResponse(450);
+    detector.checkSilence(timeout, 551);
+    assertThat(detector.isLive()).isFalse();
+  }
+
+  @Test
   void declaresDownOnlyAfterTheTimeout() {
     detector.recordAnswer(50);
     detector.checkSilence(Duration.ofNanos(100), 150);

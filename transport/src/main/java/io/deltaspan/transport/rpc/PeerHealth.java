@@ -25,7 +25,17 @@ public final class PeerHealth {
 
   private final Map<String, LateCall> latePeers = new ConcurrentHashMap<>();
   private final Set<String> unreportedAddresses = new HashSet<>();
+  private final Set<String> respondingAddresses = ConcurrentHashMap.newKeySet();
   private volatile Set<String> excludedAddresses = Set.of();
+
+  public void recordResponse(String address) {
+    respondingAddresses.add(address);
+  }
+
+  /** Returns whether a call to {@code address} has succeeded since the previous poll of it. */
+  public boolean pollResponse(String address) {
+    return respondingAddresses.remove(address);
+  }
 
   /** Avoids {@code address} for 1 s, and twice as long whenever it is late again soon after. */
   public synchronized void recordLate(String address) {

@@ -103,7 +103,10 @@ public final class RpcClient {
       return;
     }
     switch (reply.type()) {
-      case RESPONSE -> call.response.complete(reply.payload());
+      case RESPONSE -> {
+        network.getPeerHealth().recordResponse(call.address);
+        call.response.complete(reply.payload());
+      }
       case RESPONSE_READY ->
           call.sendMessage(
               TrafficClass.BULK, new Message(Message.Type.FETCH, call.callId, Message.EMPTY));
