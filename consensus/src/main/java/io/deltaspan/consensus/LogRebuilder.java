@@ -99,12 +99,27 @@ final class LogRebuilder {
             .findFirst()
             .orElseThrow();
     boolean complete =
-        best.configuration()
-                .hasQuorum(
-                    logs.stream().filter(log -> !log.damaged()).map(LogSummary::member).toList())
+        includesEveryCommit(reports, best.configuration())
             && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
     return new Rebuild(
         source.address(), listAddresses(holders), complete, best.last().generation());
+  }
+
+  /** A copy at the log's own address was restored, while one at another address was moved. */
+  private static boolean includesEveryCommit(
+      List<VoterReport> reports, Configuration configuration) {
+    List<LogSummary> intactLogs =
+        RecoveryRules.streamAllLogs(reports).filter(log -> !log.damaged()).toList();
+    List<LogSummary> restoredLogs =
+        RecoveryRules.streamLogs(reports).filter(LogSummary::copied).toList();
+    return configuration
+            .streamAllMembers()
+            .allMatch(intactLogs.stream().map(LogSummary::member).toList()::contains)
+        || configuration.hasQuorum(
+            intactLogs.stream()
+                .filter(log -> !restoredLogs.contains(log))
+                .map(LogSummary::member)
+                .toList());
   }
 
   private static LogSummary findBestLog(List<VoterReport> reports) {

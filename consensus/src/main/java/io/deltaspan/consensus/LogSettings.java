@@ -68,6 +68,11 @@ record LogSettings(
     return 32L * segmentBytes;
   }
 
+  /** Returns the zeros that Ratis writes ahead in a segment, unless the disk is nearly full. */
+  int getPaddingBytes() {
+    return segmentBytes / 4;
+  }
+
   /** Returns the interval of surveys, liveness probes and the leader's maintenance. */
   Duration getPollInterval() {
     return electionTimeout.dividedBy(6);

@@ -6,6 +6,7 @@ package io.deltaspan.consensus;
  * @param committed the last entry known to be committed, or {@link LogPosition#ORIGIN}
  * @param configuration the last configuration in the log, committed or not
  * @param damaged whether entries after {@code last} are unreadable, so only a rebuild may use it
+ * @param copied whether the files are a copy of those that the member wrote, and so may be outdated
  */
 record LogSummary(
     Member member,
@@ -13,13 +14,14 @@ record LogSummary(
     LogPosition last,
     LogPosition committed,
     Configuration configuration,
-    boolean damaged) {
+    boolean damaged,
+    boolean copied) {
   LogSummary(
       Member member,
       Lineage lineage,
       LogPosition last,
       LogPosition committed,
       Configuration configuration) {
-    this(member, lineage, last, committed, configuration, false);
+    this(member, lineage, last, committed, configuration, false, false);
   }
 }

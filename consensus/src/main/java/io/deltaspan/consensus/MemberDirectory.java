@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -22,6 +23,7 @@ record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogP
   /** Every generation uses this Ratis group id; {@link VoterHost} separates their messages. */
   static final UUID GROUP_ID = new UUID(0, 1);
 
+  static final String CREATION_TIME_FILE = "creation-time";
   private static final String IDENTITY_FILE = "identity";
 
   private record Identity(Member member, Lineage lineage, @Nullable LogPosition committed) {}
@@ -29,6 +31,27 @@ record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogP
   void createDirectory() throws IOException {
     DurableFiles.createDirectories(getSnapshotDirectory());
     CheckedFile.writeFile(path.resolve(IDENTITY_FILE), new Identity(member, lineage, committed));
+    CheckedFile.writeFile(path.resolve(CREATION_TIME_FILE), readCreationMillis());
+  }
+
+  /**
+   * Returns whether the files were copied or restored, which gives them new creation times. False
+   * if that is unknown, as for the logs of earlier releases.
+   */
+  boolean isCopy() {
+    try {
+      return CheckedFile.readFile(path.resolve(CREATION_TIME_FILE), Long.class)
+          != readCreationMillis();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** The identity never changes, so its modification time serves where there is no other. */
+  private long readCreationMillis() throws IOException {
+    return Files.readAttributes(path.resolve(IDENTITY_FILE), BasicFileAttributes.class)
+        .creationTime()
+        .toMillis();
   }
 
   static MemberDirectory openDirectory(Path path) throws IOException {

@@ -16,6 +16,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis options that differ from their defaults. */
 final class RatisProperties {
+  private static final int MIN_PADDING_BYTES = 4096;
+
   private RatisProperties() {}
 
   static RaftProperties createProperties(Path directory, LogSettings settings) {
@@ -24,6 +26,12 @@ final class RatisProperties {
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     setTimeouts(properties, settings);
     setStorageLimits(properties, settings);
+    // A nearly full disk needs its space for entries, not for padding.
+    long paddingBytes =
+        Math.min(
+            settings.getPaddingBytes(),
+            Math.max(MIN_PADDING_BYTES, directory.toFile().getUsableSpace() / 16));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(paddingBytes));
     // Growing from one voter to two adds half of the new configuration.
     LeaderElection.setMemberMajorityAdd(properties, true);
     // EndpointRpc already serializes appends.
@@ -51,7 +59,6 @@ final class RatisProperties {
         properties, SizeInBytes.valueOf(RatisTypes.MAX_ENTRY_SIZE.getSize() + Long.BYTES));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(settings.segmentBytes()));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(settings.segmentBytes()));
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(settings.segmentBytes() / 4));
     Log.setSegmentCacheNumMax(properties, 8);
     // Each follower that catches up costs the leader several copies of one batch.
     Log.Appender.setBufferElementLimit(properties, 256);

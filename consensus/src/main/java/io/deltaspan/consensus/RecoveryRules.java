@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,8 +26,9 @@ import java.util.stream.Stream;
  *
  * <p>Every commit is on a majority of a configuration. If at most two voters are absent or stale, a
  * survey of five includes a current copy, and the best log contains every commit. Staleness cannot
- * be observed, so each absent voter delays the recovery; a log that later proves a forgotten commit
- * stops the cluster. See docs/voter-recovery.md and journal/voter-rejoin.md.
+ * be observed, so each absent voter delays the recovery, and while one is absent, a log that was
+ * copied does not count. A log that later proves a forgotten commit stops the cluster. See
+ * docs/voter-recovery.md and journal/voter-rejoin.md.
  */
 final class RecoveryRules {
   /** The result of a survey. */
@@ -75,15 +77,21 @@ final class RecoveryRules {
     List<String> voters = configuration.listAddresses();
     List<VoterReport> responses =
         reports.stream().filter(report -> voters.contains(report.address())).toList();
-    List<String> holders =
-        responses.stream()
-            .filter(report -> hasMemberLog(report, configuration))
-            .map(VoterReport::address)
-            .toList();
+    List<String> holders = listHolders(responses, configuration, _ -> true);
     if (2 * holders.size() <= voters.size()) {
       return new Refuse(
           "recovery needs the logs of %d of the voters %s, and found those of %s%s"
               .formatted(voters.size() / 2 + 1, voters, holders, describeDamage(reports)));
+    }
+    List<String> originalHolders = listHolders(responses, configuration, log -> !log.copied());
+    if (responses.size() < voters.size() && 2 * originalHolders.size() <= voters.size()) {
+      return new Refuse(
+          ("the logs of %s are copies and may lack commits, so recovery needs all of the voters %s,"
+                  + " or the original logs of %d")
+              .formatted(
+                  holders.stream().filter(holder -> !originalHolders.contains(holder)).toList(),
+                  voters,
+                  voters.size() / 2 + 1));
     }
     List<Member> running =
         streamServers(reports)
@@ -209,9 +217,18 @@ final class RecoveryRules {
     return reports.stream().map(VoterReport::server).filter(Objects::nonNull);
   }
 
-  private static boolean hasMemberLog(VoterReport report, Configuration configuration) {
-    return report.logs().stream()
-        .anyMatch(log -> configuration.streamAllMembers().anyMatch(log.member()::equals));
+  /** Returns the nodes with a log of a member of {@code configuration} that passes the filter. */
+  private static List<String> listHolders(
+      List<VoterReport> reports, Configuration configuration, Predicate<LogSummary> logFilter) {
+    List<Member> members = configuration.streamAllMembers().toList();
+    return reports.stream()
+        .filter(
+            report ->
+                report.logs().stream()
+                    .filter(logFilter)
+                    .anyMatch(log -> members.contains(log.member())))
+        .map(VoterReport::address)
+        .toList();
   }
 
   private static long findHighestGeneration(VoterReport report) {

@@ -2,14 +2,17 @@ package io.deltaspan.consensus;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -67,6 +70,20 @@ record SegmentFile(Path path, long firstIndex, long lastIndex) {
       offset = frame.endOffset();
     }
     return laterIndex;
+  }
+
+  /** Frees the zeros after the last entry. Changes nothing if any other byte follows it. */
+  void removePadding() throws IOException {
+    byte[] bytes = Files.readAllBytes(path);
+    int offset = HEADER.length;
+    for (Frame frame; offset < bytes.length && (frame = parseFrame(bytes, offset)) != null; ) {
+      offset = frame.endOffset();
+    }
+    if (IntStream.range(offset, bytes.length).allMatch(index -> bytes[index] == 0)) {
+      try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+        file.truncate(offset).force(true);
+      }
+    }
   }
 
   /** The cheap checks come first, since a search after damage tries every offset. */

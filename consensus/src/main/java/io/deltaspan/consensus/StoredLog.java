@@ -132,6 +132,7 @@ final class StoredLog {
         last,
         Objects.requireNonNullElse(directory.committed(), committed),
         configuration,
-        last.index() < requiredIndex);
+        last.index() < requiredIndex,
+        directory.isCopy());
   }
 }

@@ -139,7 +139,7 @@ final class VoterHost {
     }
     stopMember();
     discardInstallation();
-    settings.spaceProvider().accept(0);
+    provideSpace();
     store.promiseGeneration(request.generation());
     sealedGeneration = request.generation();
     return true;
@@ -163,7 +163,7 @@ final class VoterHost {
       checkSuccessor(lineage);
       stopMember();
       checkSuccessor(lineage);
-      settings.spaceProvider().accept(0);
+      provideSpace();
       Member joining = Member.createAt(endpoint.getAddress());
       running = startMember(store.createMember(joining, lineage), List.of());
     }
@@ -258,7 +258,10 @@ final class VoterHost {
     if (remote.leaderActive() && remote.applied().isAfter(LogPosition.ORIGIN)) {
       store.retainMovedLogs();
     }
-    if (isLeaderless && RecoveryRules.isRemoved(local, remote)) {
+    // A sole voter adds several members at once, and has no quorum if they stop just before that.
+    boolean mayBeAdded =
+        member != null && hasObsoleteLogs && remote.appliedConfiguration().members().size() == 1;
+    if (isLeaderless && !mayBeAdded && RecoveryRules.isRemoved(local, remote)) {
       stopMember();
       if (RecoveryRules.isRemoved(createReport(), remote)) {
         LOG.info("{} is no longer a voter", endpoint.getAddress());
@@ -293,6 +296,12 @@ final class VoterHost {
     notifyAll();
     stopMember();
     discardInstallation();
+  }
+
+  /** Makes room for a new log. Without a reserve, the only spare bytes are in the old one. */
+  private void provideSpace() {
+    settings.spaceProvider().accept(0);
+    store.removePaddingIfFull(settings.getPaddingBytes());
   }
 
   private void installChunk(InstallRequest request) throws IOException {

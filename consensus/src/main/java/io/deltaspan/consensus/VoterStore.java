@@ -91,6 +91,25 @@ final class VoterStore {
     }
   }
 
+  /** Frees the padding of the stopped logs if the disk has less than {@code minFreeBytes}. */
+  void removePaddingIfFull(long minFreeBytes) {
+    if (root.toFile().getUsableSpace() >= minFreeBytes) {
+      return;
+    }
+    for (MemberDirectory directory : stoppedLogs.keySet()) {
+      try {
+        for (Path file : MemberDirectory.listFiles(directory.getSegmentDirectory())) {
+          SegmentFile segment = SegmentFile.parseName(file).orElse(null);
+          if (segment != null && segment.lastIndex() == Long.MAX_VALUE) {
+            segment.removePadding();
+          }
+        }
+      } catch (IOException failure) {
+        LOG.warn("cannot shorten the log in {}: {}", directory.path(), failure.toString());
+      }
+    }
+  }
+
   void scrubPromise() {
     promiseScrubber.scrubFile();
   }

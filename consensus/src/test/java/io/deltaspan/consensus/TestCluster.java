@@ -252,6 +252,16 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Restores a stopped node's disk as a volume snapshot does: no file shows that it is a copy. */
+  void rollBackVolume(int index, Path backup) throws IOException {
+    restoreDisk(index, backup);
+    for (Path file : listFiles(index)) {
+      if (file.endsWith(MemberDirectory.CREATION_TIME_FILE)) {
+        Files.delete(file);
+      }
+    }
+  }
+
   void wipeDisk(int index) throws IOException {
     if (Files.exists(getDirectory(index))) {
       // A running node writes its files again, possibly before a recursive deletion has ended.

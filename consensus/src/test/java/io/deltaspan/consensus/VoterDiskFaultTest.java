@@ -108,6 +108,27 @@ final class VoterDiskFaultTest {
   }
 
   @Test
+  void removesOnlyThePaddingOfASegment() throws IOException {
+    formCluster();
+    cluster.killNodes(VOTERS);
+    Path file = findFile(1, "log_inprogress");
+    SegmentFile segment = SegmentFile.parseName(file).orElseThrow();
+    byte[] bytes = readEntryBytes(file);
+    byte[] padded = Arrays.copyOf(bytes, bytes.length + 10_000);
+    MemberDirectory directory = MemberDirectory.openDirectory(findFile(1, "identity").getParent());
+    List<Long> expected = replayLog(directory);
+    Files.write(file, padded);
+    segment.removePadding();
+    assertThat(Files.size(file)).isLessThanOrEqualTo(bytes.length);
+    assertThat(replayLog(directory)).isNotEmpty().isEqualTo(expected);
+
+    padded[bytes.length / 2] ^= 1;
+    Files.write(file, padded);
+    segment.removePadding();
+    assertThat(file).hasBinaryContent(padded);
+  }
+
+  @Test
   void leaderWithAHungDiskIsReplacedAndRejoins() throws Exception {
     formCluster();
     int leader = cluster.awaitLeader().index();
@@ -150,16 +171,22 @@ final class VoterDiskFaultTest {
   }
 
   @Test
-  @ExpectedFailure("a second leader")
   void threeObsoleteVotersThatReachNobodyFormNoSecondCluster() throws IOException {
-    cluster.formCluster(7);
-    cluster.commitCommands(1);
-    cluster.awaitEqualStates(VOTERS);
-    Path backup = cluster.backUpDisk(2);
-    cluster.killNodes(0, 1);
-    cluster.changeVoters(2, 3, 4, 5, 6);
-    cluster.killNodes(2, 3, 4, 5, 6);
-    cluster.restoreDisk(2, backup);
+    cluster.restoreDisk(2, replaceFirstTwoVoters());
+    cluster.startNodes(0, 1, 2);
+    for (int index = 0; index < 3; index++) {
+      awaitRefusal(index, "the logs of " + getAddresses(2) + " are copies");
+    }
+    assertThat(cluster.findLeader()).isEmpty();
+    cluster.startNodes(3, 4, 5, 6);
+    cluster.awaitVoters(2, 3, 4, 5, 6);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  @ExpectedFailure("a second leader")
+  void threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster() throws IOException {
+    cluster.rollBackVolume(2, replaceFirstTwoVoters());
     cluster.startNodes(0, 1, 2);
     AtomicBoolean hasLeader = new AtomicBoolean();
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
@@ -170,6 +197,19 @@ final class VoterDiskFaultTest {
           return hasLeader.get() || System.nanoTime() - deadlineNanos > 0;
         });
     assertThat(hasLeader.get()).as("a second leader").isFalse();
+  }
+
+  /** Stops all nodes after the change, and returns a backup of disk 2 from before it. */
+  private Path replaceFirstTwoVoters() throws IOException {
+    cluster.formCluster(7);
+    cluster.commitCommands(1);
+    cluster.awaitEqualStates(VOTERS);
+    Path backup = cluster.backUpDisk(2);
+    cluster.killNodes(0, 1);
+    cluster.changeVoters(2, 3, 4, 5, 6);
+    cluster.commitCommands(1);
+    cluster.killNodes(2, 3, 4, 5, 6);
+    return backup;
   }
 
   private void formCluster() {

@@ -154,7 +154,7 @@ final class VoterRecoveryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void forgottenCommitStopsTheClusterUntilItsLogIsDeleted(boolean replaced) throws IOException {
-    cluster.restoreDisk(2, commitOnlyOnLastThreeVoters().getFirst());
+    cluster.rollBackVolume(2, commitOnlyOnLastThreeVoters().getFirst());
     cluster.startNodes(0, 1, 2);
     if (replaced) {
       cluster.changeVoters(0, 1, 2, 5, 6);
@@ -169,6 +169,26 @@ final class VoterRecoveryTest {
     cluster.wipeDisk(4);
     cluster.startNodes(4);
     cluster.commitCommands(1);
+  }
+
+  @Test
+  void restoredLogDoesNotCountWhileVotersAreAbsent() throws IOException {
+    cluster.restoreDisk(2, commitOnlyOnLastThreeVoters().getFirst());
+    cluster.startNodes(0, 1, 2);
+    awaitFailure(0, "the logs of [host2:7000] are copies");
+    assertThat(cluster.getNode(0).log().rebuildLog(true).complete()).isFalse();
+    cluster.startNodes(4);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void recoversFromCopiesOfAllDisks() throws IOException {
+    cluster.killNodes(VOTERS);
+    for (int index : VOTERS) {
+      cluster.restoreDisk(index, cluster.backUpDisk(index));
+    }
+    cluster.startNodes(VOTERS);
+    assertRecovered();
   }
 
   @Test

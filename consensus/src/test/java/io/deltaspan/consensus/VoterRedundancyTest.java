@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,12 +59,10 @@ final class VoterRedundancyTest {
     int offset = 0;
     for (Damage damage : Damage.values()) {
       int index = (cluster.awaitLeader().index() + offset++) % VOTERS.length;
-      Member damaged = cluster.surveyNode(index).server().member();
+      List<Object> damaged = identifyLog(index);
       injectDamage(index, damage);
       waitUntil("redundancy is full", cluster::hasFullRedundancy);
-      assertThat(cluster.surveyNode(index).server().member())
-          .as("%s", damage)
-          .isNotEqualTo(damaged);
+      assertThat(identifyLog(index)).as("%s", damage).isNotEqualTo(damaged);
       cluster.awaitVoters(VOTERS);
     }
     assertSurvivesRestartWithout(0, 1);
@@ -104,6 +103,12 @@ final class VoterRedundancyTest {
     }
     cluster.commitCommands(1);
     cluster.assertNoCommandLost();
+  }
+
+  /** A leader gives a new log a new member id; a recovery gives it a new generation. */
+  private List<Object> identifyLog(int index) {
+    VoterReport.ServerStatus server = cluster.surveyNode(index).server();
+    return List.of(server.member(), server.lineage());
   }
 
   private void assertSurvivesRestartWithout(int first, int second) throws IOException {

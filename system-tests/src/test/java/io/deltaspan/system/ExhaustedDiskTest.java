@@ -37,7 +37,7 @@ class ExhaustedDiskTest {
     TmpfsDisks.requireNamespaces();
     cluster = new TestCluster("exhausted-disk", "--memory-per-node=256m");
     String snapshot = cluster.loadText("0 1 5\n1 2 7\n", "--undirected", "--wait-for-index");
-    jobs = Stream.generate(() -> cluster.runJob("mst", snapshot)).limit(2).toList();
+    jobs = Stream.generate(() -> cluster.runJob("mst", snapshot)).limit(3).toList();
     disks = new TmpfsDisks(cluster.getLauncher(), "size=100m,nr_inodes=" + INODE_COUNT);
   }
 
@@ -69,13 +69,20 @@ class ExhaustedDiskTest {
 
   @Test
   @Order(2)
-  @ExpectedFailure("the status of the deletion")
   void deletesAfterARestartWithoutAFreeByteOrAReserve() throws Exception {
     cluster.getLauncher().kill();
-    for (LocalNode node : cluster.getLauncher().getNodes()) {
-      Files.delete(disks.resolveFile(node, "reserve"));
-      disks.fillDisk(node);
-    }
+    fillDisks();
+    disks.startNodes();
+    cluster.run("job", "delete", jobs.get(1).jobId()).requireSuccess();
+  }
+
+  /** A clean stop frees the log's padding, which the other file then takes too. */
+  @Test
+  @Order(3)
+  @ExpectedFailure("the status of the deletion")
+  void deletesOnDisksThatFilledAfterACleanStop() throws Exception {
+    cluster.getLauncher().stop();
+    fillDisks();
     Process launcher = disks.startLauncher();
     try {
       HttpResponse<String> response;
@@ -85,6 +92,13 @@ class ExhaustedDiskTest {
       assertThat(response.statusCode()).as("the status of the deletion").isEqualTo(204);
     } finally {
       launcher.destroyForcibly().waitFor();
+    }
+  }
+
+  private void fillDisks() throws IOException {
+    for (LocalNode node : cluster.getLauncher().getNodes()) {
+      Files.deleteIfExists(disks.resolveFile(node, "reserve"));
+      disks.fillDisk(node);
     }
   }
 

@@ -1,0 +1,53 @@
+package io.deltaspan.consensus;
+
+import static io.deltaspan.consensus.TestCluster.getAddress;
+import static io.deltaspan.consensus.TestCluster.getAddresses;
+import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The step from one voter to several, after a bootstrap or a rebuild. */
+final class ClusterFormationTest {
+  @Test
+  void newMemberKeepsItsLogWhileTheSoleVoterIsSilent(@TempDir Path root) {
+    try (TestCluster cluster = new TestCluster(root)) {
+      RatisLog.formatCluster(cluster.getDirectory(0));
+      cluster.startNodes(0, 1, 2);
+      cluster.commitCommands(1);
+      AtomicInteger surveyCount = new AtomicInteger();
+      cluster.network.setDeliveryHook(
+          (address, methodName) -> {
+            if (methodName.equals(VoterMethods.SURVEY.name()) && address.equals(getAddress(0))) {
+              surveyCount.incrementAndGet();
+            }
+            // The change waits for node 2, and node 1 hears nothing once it has a log.
+            if (methodName.equals(VoterMethods.RAFT.name())
+                && (address.equals(getAddress(2))
+                    || (address.equals(getAddress(1)) && hasLog(cluster, 1)))) {
+              throw new DeltaspanException(ErrorCode.UNAVAILABLE, "injected failure");
+            }
+          });
+      var _ = cluster.awaitLeader().log().changeVoters(getAddresses(0, 1, 2));
+      waitUntil("node 1 has a log", () -> hasLog(cluster, 1));
+      int expectedCount = surveyCount.get() + 10;
+      waitUntil(
+          "node 1 has missed the leader for several rounds",
+          () -> surveyCount.get() >= expectedCount || !hasLog(cluster, 1));
+      assertThat(hasLog(cluster, 1)).isTrue();
+
+      cluster.network.setDeliveryHook((_, _) -> {});
+      cluster.changeVoters(0, 1, 2);
+      cluster.assertNoCommandLost();
+    }
+  }
+
+  private static boolean hasLog(TestCluster cluster, int index) {
+    return !cluster.surveyNode(index).logs().isEmpty();
+  }
+}
