@@ -1,6 +1,6 @@
 # A new cluster secret invalidated every token
 
-**Found by** the reviewer of the operator's tools.
+**Found by** a model that used the product as an operator.
 
 **Symptom.** After `cluster_secret` was replaced, `token list` showed the named tokens, and all were refused.
 
