@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +33,7 @@ final class LocalRaftClient {
   private final AtomicLong nextCallId = new AtomicLong();
   private final Map<Long, CompletableFuture<RaftClientReply>> pendingReplies =
       new ConcurrentHashMap<>();
-  private final Set<CompletableFuture<byte[]>> pendingWrites = ConcurrentHashMap.newKeySet();
+  private final Map<Long, CompletableFuture<byte[]>> pendingWrites = new ConcurrentHashMap<>();
 
   LocalRaftClient(RaftServer server) {
     this.server = server;
@@ -105,13 +104,16 @@ final class LocalRaftClient {
    */
   void failPendingWrites() {
     DeltaspanException failure = convertFailure(new IOException("the leader has stepped down"));
-    pendingWrites.forEach(
-        response -> Thread.startVirtualThread(() -> response.completeExceptionally(failure)));
+    pendingWrites
+        .values()
+        .forEach(
+            response -> Thread.startVirtualThread(() -> response.completeExceptionally(failure)));
   }
 
   CompletableFuture<byte[]> submitMessage(Message message) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-    pendingWrites.add(response);
+    long writeId = nextCallId.incrementAndGet();
+    pendingWrites.put(writeId, response);
     var _ =
         sendWrite(message)
             .whenComplete(
@@ -122,7 +124,7 @@ final class LocalRaftClient {
                     response.completeExceptionally(failure);
                   }
                 });
-    return response.whenComplete((_, _) -> pendingWrites.remove(response));
+    return response.whenComplete((_, _) -> pendingWrites.remove(writeId));
   }
 
   private CompletableFuture<byte[]> sendWrite(Message message) {
