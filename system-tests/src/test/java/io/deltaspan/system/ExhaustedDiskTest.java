@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -76,12 +78,15 @@ class ExhaustedDiskTest {
     cluster.run("job", "delete", jobs.get(1).jobId()).requireSuccess();
   }
 
-  /** A clean stop frees the log's padding, which the other file then takes too. */
+  /** The logs are cut to their entries, as when those have just used up the padding. */
   @Test
   @Order(3)
   @ExpectedFailure("the status of the deletion")
-  void deletesOnDisksThatFilledAfterACleanStop() throws Exception {
-    cluster.getLauncher().stop();
+  void deletesWithoutAReserveOrPadding() throws Exception {
+    cluster.getLauncher().kill();
+    for (LocalNode node : cluster.getLauncher().getNodes()) {
+      removePadding(disks.resolveFile(node, "raft"));
+    }
     fillDisks();
     Process launcher = disks.startLauncher();
     try {
@@ -92,6 +97,20 @@ class ExhaustedDiskTest {
       assertThat(response.statusCode()).as("the status of the deletion").isEqualTo(204);
     } finally {
       launcher.destroyForcibly().waitFor();
+    }
+  }
+
+  private static void removePadding(Path logDirectory) throws IOException {
+    try (Stream<Path> files = Files.walk(logDirectory)) {
+      for (Path file : files.filter(path -> path.toString().contains("log_inprogress")).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        int length = bytes.length;
+        while (length > 0 && bytes[length - 1] == 0) {
+          length--;
+        }
+        // The last checksum may end with zeros.
+        Files.write(file, Arrays.copyOf(bytes, Math.min(bytes.length, length + Integer.BYTES)));
+      }
     }
   }
 
