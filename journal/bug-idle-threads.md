@@ -5,5 +5,6 @@
 **Cause.** Two more loops of the scrubber, one for `node.json`, a pool for `DiskSpace` and the JDK's timer each had a platform thread.
 
 **Fix.** The scrubber lists its files in its pauses, and its watchdog is a virtual thread. The collector's loop checks `node.json`, and the probes of a disk share one pool.
+A reserve that has its size measures nothing, and the loop that announces a leader is a virtual thread.
 
 **Cost.** None.

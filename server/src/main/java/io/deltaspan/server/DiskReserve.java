@@ -115,10 +115,11 @@ final class DiskReserve {
 
   /** Returns false if the file is large enough, or may not grow now. */
   private synchronized boolean appendBlock(long targetBytes) throws IOException {
+    if (file.length() >= targetBytes || clockNanos.getAsLong() - releasedUntilNanos < 0) {
+      return false;
+    }
     long byteCount = Math.min(MARGIN_BYTES, freeBytes.getAsLong() - MARGIN_BYTES);
-    if (file.length() >= targetBytes
-        || byteCount <= 0
-        || clockNanos.getAsLong() - releasedUntilNanos < 0) {
+    if (byteCount <= 0) {
       return false;
     }
     // Zeros would take no space on a file system that compresses.

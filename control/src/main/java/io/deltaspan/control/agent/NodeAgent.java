@@ -99,7 +99,7 @@ public final class NodeAgent {
     endpoint.register(NodeProtocol.MAKE_COPIES, blobs::makeCopies);
     endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
     tasks.startLoop("agent", new Signal(), MAINTENANCE_INTERVAL, this::maintainRegistration);
-    tasks.startLoop("announcer", new Signal(), MAINTENANCE_INTERVAL, () -> announceLeadership(log));
+    tasks.startVirtualLoop("announcer", MAINTENANCE_INTERVAL, () -> announceLeadership(log));
     // Only this loop waits for a hung disk.
     tasks.startLoop(
         "collector",

@@ -38,19 +38,26 @@ public final class TaskGroup implements AutoCloseable {
 
   /** Runs {@code iteration} after each change of {@code signal}, and at least once per interval. */
   public void startLoop(String name, Signal signal, Duration interval, Runnable iteration) {
-    startTask(
-        name,
-        () -> {
-          while (!closed) {
-            long seenVersion = signal.getVersion();
-            try {
-              iteration.run();
-            } catch (RuntimeException | OutOfMemoryError failure) {
-              logFailure(name, failure);
-            }
-            signal.awaitChange(seenVersion, interval);
-          }
-        });
+    startTask(name, () -> runLoop(name, signal, interval, iteration));
+  }
+
+  /** Like {@link #startLoop}, on a virtual thread; {@code iteration} must not wait for a disk. */
+  public void startVirtualLoop(String name, Duration interval, Runnable iteration) {
+    Thread.ofVirtual()
+        .name("control-" + name)
+        .start(() -> runLoop(name, new Signal(), interval, iteration));
+  }
+
+  private void runLoop(String name, Signal signal, Duration interval, Runnable iteration) {
+    while (!closed) {
+      long seenVersion = signal.getVersion();
+      try {
+        iteration.run();
+      } catch (RuntimeException | OutOfMemoryError failure) {
+        logFailure(name, failure);
+      }
+      signal.awaitChange(seenVersion, interval);
+    }
   }
 
   /** Logs the failure of background work that will be repeated. */
