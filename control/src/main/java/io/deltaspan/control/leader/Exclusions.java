@@ -162,6 +162,15 @@ final class Exclusions {
     return candidates.stream().filter(retained::contains).toList();
   }
 
+  /** Returns whether {@code count} machines of {@code members} have no known broken link. */
+  static boolean hasConnectedMachines(List<Member> members, int count) {
+    List<Member> retained = removeExcluded(members, count);
+    return Member.countMachines(retained) >= count
+        && retained.stream()
+            .filter(Member::isFaulty)
+            .noneMatch(member -> hasBrokenLink(List.of(member), retained));
+  }
+
   private static boolean preventsWrites(Exclusion exclusion) {
     return exclusion.fault().kind() == NodeFault.Kind.HUNG_DISK
         || exclusion.fault().kind() == NodeFault.Kind.FAILING_DISK;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ final class LeaderHandover {
 
   private int testCount;
   private long retestAtNanos = System.nanoTime();
+  private long partitionTestAtNanos = System.nanoTime();
 
   LeaderHandover(
       LeaderContext context,
@@ -62,20 +64,72 @@ final class LeaderHandover {
 
   private void checkLeader() {
     List<Member> silentNodes = membership.listSilent();
+    if (handOverFromPartition(silentNodes)) {
+      return;
+    }
     if (membership.findMember(ownAddress).filter(Member::isFaulty).isPresent()) {
-      transferLeadership("its machine is excluded");
+      transferLeadership(listSuccessors(), "its machine is excluded");
       return;
     }
     List<String> addresses = selectTestedAddresses(silentNodes);
     List<String> cutOff = addresses.isEmpty() ? List.of() : confirmCutOff(addresses);
     if (!cutOff.isEmpty()) {
-      String detail = "the leader " + ownAddress + " could not reach " + String.join(", ", cutOff);
+      boolean isKnown =
+          silentNodes.stream()
+              .filter(node -> cutOff.contains(node.getAddress()))
+              .allMatch(Member::isFaulty);
       membership.recordFault(
           cutOff.size() > 1
-              ? NodeFault.createBrokenLink(ownAddress, cutOff.getFirst(), detail)
-              : NodeFault.createBrokenLink(cutOff.getFirst(), ownAddress, detail));
-      transferLeadership("other voters reach " + String.join(", ", cutOff));
+              ? NodeFault.createBrokenLink(ownAddress, cutOff.getFirst(), describeCutOff(cutOff))
+              : NodeFault.createBrokenLink(cutOff.getFirst(), ownAddress, describeCutOff(cutOff)));
+      List<String> successors = listSuccessors();
+      if (isKnown) {
+        // Such a successor would pass the leadership back.
+        successors.removeAll(listLinkEnds());
+      }
+      transferLeadership(successors, "other voters reach " + String.join(", ", cutOff));
     }
+  }
+
+  /**
+   * If too few of the live machines reach each other to run a stage, any voter that reaches a node
+   * that is down is a better leader, even one that is excluded for a link.
+   */
+  private boolean handOverFromPartition(List<Member> silentNodes) {
+    List<String> addresses =
+        silentNodes.stream()
+            .filter(node -> !node.live())
+            .map(Member::getAddress)
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (addresses.isEmpty()
+        || System.nanoTime() - partitionTestAtNanos < 0
+        || Exclusions.hasConnectedMachines(
+            membership.getMembers().values().stream().filter(Member::isUp).toList(),
+            context.catalog().getSettings().countReplicas())) {
+      return false;
+    }
+    partitionTestAtNanos = System.nanoTime() + context.timings().probeTimeout().toNanos();
+    Collections.shuffle(addresses);
+    List<String> tested = addresses.stream().limit(MAX_TESTED_NODE_COUNT).toList();
+    for (String voter : listVoters(LeaderHandover::hasAtMostBrokenLinks)) {
+      List<String> cutOff = checker.findCutOffAddresses(tested, List.of(voter));
+      if (!cutOff.isEmpty()) {
+        membership.recordFault(
+            NodeFault.createBrokenLink(ownAddress, cutOff.getFirst(), describeCutOff(cutOff)));
+        transferLeadership(List.of(voter), "too few of its machines reach each other");
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasAtMostBrokenLinks(Member member) {
+    Exclusions.Exclusion exclusion = member.exclusion();
+    return exclusion == null || exclusion.fault().kind() == NodeFault.Kind.BROKEN_LINK;
+  }
+
+  private String describeCutOff(List<String> cutOff) {
+    return "the leader " + ownAddress + " could not reach " + String.join(", ", cutOff);
   }
 
   /**
@@ -132,26 +186,31 @@ final class LeaderHandover {
     }
   }
 
-  /** Returns the healthy other voters, those at the end of a broken link last. */
   private List<String> listSuccessors() {
+    return listVoters(member -> !member.isFaulty());
+  }
+
+  /** Returns other responsive voters, those at the end of a broken link last. */
+  private List<String> listVoters(Predicate<Member> filter) {
     List<String> voters = context.log().getVoterAddresses();
-    List<@Nullable String> linkEnds =
-        membership.getExclusions().listFaults(System.nanoTime()).stream()
-            .map(NodeFault::peerAddress)
-            .collect(Collectors.toCollection(ArrayList::new));
-    List<String> successors =
+    List<String> selected =
         membership.listResponsive().stream()
-            .filter(member -> member.isUp() && !member.isFaulty() && member.getUsableBytes() > 0)
+            .filter(member -> member.isUp() && member.getUsableBytes() > 0 && filter.test(member))
             .map(Member::getAddress)
             .filter(address -> voters.contains(address) && !address.equals(ownAddress))
             .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(successors);
-    successors.sort(Comparator.comparing(linkEnds::contains));
-    return successors;
+    Collections.shuffle(selected);
+    selected.sort(Comparator.comparing(listLinkEnds()::contains));
+    return selected;
   }
 
-  private void transferLeadership(String reason) {
-    List<String> successors = listSuccessors();
+  private List<@Nullable String> listLinkEnds() {
+    return membership.getExclusions().listFaults(System.nanoTime()).stream()
+        .map(NodeFault::peerAddress)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private void transferLeadership(List<String> successors, String reason) {
     if (successors.isEmpty()) {
       return;
     }

@@ -1,0 +1,47 @@
+package io.deltaspan.control;
+
+import static io.deltaspan.control.TestCluster.getAddress;
+import static io.deltaspan.control.TestRequests.createQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.SnapshotRecord;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Jobs finish while three of five machines reach each other, whichever other links are broken. */
+class PartialPartitionTest {
+  /** L leads when the links break, and A, B and C stay connected. */
+  private static final String ROLES = "LABCD";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"LA LB DA DB DC", "LA LB DA DC", "LA DB DC", "LA DA DB DC", "LA LB LC DA DB"})
+  void completesJob(String brokenLinks) {
+    try (TestCluster cluster = TestCluster.start(directory, 5, 2, TestCluster.TIMINGS)) {
+      SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+      int leader = cluster.getLeaderIndex();
+      for (String link : brokenLinks.split(" ", -1)) {
+        String first = getAddress(findIndex(link.charAt(0), leader));
+        String second = getAddress(findIndex(link.charAt(1), leader));
+        cluster.network.cutLink(first, second);
+        cluster.network.cutLink(second, first);
+      }
+      ControlPlane control = cluster.getNode(findIndex('C', leader)).control().getControlPlane();
+
+      String jobId = control.submitJob(createQuery("ana", snapshot, 3)).jobId();
+
+      JobStatus job = control.awaitJobStatus(jobId, TestCluster.TIMEOUT);
+      assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMPLETE);
+    }
+  }
+
+  private static int findIndex(char role, int leader) {
+    return (leader + ROLES.indexOf(role)) % ROLES.length();
+  }
+}
