@@ -11,7 +11,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,13 @@ public final class DiskSpace {
 
   /** For the probes of a disk, which may hang and must not hold a carrier thread. */
   public static final Executor PROBE_THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("disk-probe").factory());
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("disk-probe").factory());
 
   /** Java has no call for inodes. The offsets are those of {@code struct statvfs} on Linux. */
   private static final @Nullable MethodHandle STATVFS =
