@@ -17,6 +17,8 @@ public final class MemoryArtifact implements PartSource, IndexCache {
 
   private final Map<DerivedKey<?>, Object> derivedValues = new ConcurrentHashMap<>();
 
+  private final Map<Integer, Long> decodedReadCounts = new ConcurrentHashMap<>();
+
   /** Stores a part, which must be new. */
   public void writePart(int partIndex, byte[] content) {
     if (parts.put(partIndex, content) != null) {
@@ -30,6 +32,11 @@ public final class MemoryArtifact implements PartSource, IndexCache {
     if (partIndex % 2 == 0) {
       decodedParts.put(new CacheKey(partIndex, decoder), value);
     }
+  }
+
+  /** Returns the calls of {@link #getDecoded}, each of which a node may have to decode. */
+  public long countDecodedReads(int partIndex) {
+    return decodedReadCounts.getOrDefault(partIndex, 0L);
   }
 
   public int getPartCount() {
@@ -51,6 +58,7 @@ public final class MemoryArtifact implements PartSource, IndexCache {
   @Override
   @SuppressWarnings("unchecked")
   public <T> T getDecoded(int partIndex, Decoder<T> decoder) {
+    decodedReadCounts.merge(partIndex, 1L, Long::sum);
     CacheKey key = new CacheKey(partIndex, decoder);
     if (!decodedParts.containsKey(key)) {
       decodedParts.putIfAbsent(key, decoder.function().apply(readPart(partIndex)));

@@ -21,6 +21,7 @@ import io.deltaspan.runtime.ValueFetcher;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +94,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
   private final FutureCache<Integer, MergedGraph> topGraph = new FutureCache<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
+  private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
   private final FutureCache<Key, byte[]> stripes = new FutureCache<>();
   private final FutureCache<Key, List<byte[]>> blocks = new FutureCache<>();
 
@@ -260,12 +262,10 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private CompletableFuture<UpwardSearch> computeSearch(Key key) {
     if (key.level() == CELL_LEVEL) {
-      int localIndex = VertexAddress.getLocalIndex(plan.sourceAddresses()[key.source()]);
-      return node.submitWork(
-          plan.computeCellReservation(snapshot, key.group()),
-          () ->
-              UpwardSearch.runSearch(
-                  layout, CellIndex.loadPart(indexParts, key.group()).program(), localIndex));
+      return (plan.batchesSearches()
+              ? cellSearches.getFuture(key.group(), cell -> searchCell(cell, streamSources(cell)))
+              : searchCell(key.group(), IntStream.of(key.source())))
+          .thenApply(searchesBySource -> searchesBySource.get(key.source()));
     }
     CompletableFuture<GroupIndex> group = loadGroup(key.level(), key.group());
     CompletableFuture<long[]> exit = fetchExit(key.level() - 1, key.source());
@@ -277,6 +277,27 @@ final class LevelDataflow implements ValueFetcher.Values {
             _ ->
                 node.submitWork(
                     0, () -> UpwardSearch.runSearch(layout, group.join(), member, exit.join())));
+  }
+
+  private IntStream streamSources(int cell) {
+    return IntStream.range(0, plan.sourceAddresses().length)
+        .filter(source -> findGroup(CELL_LEVEL, source) == cell);
+  }
+
+  /** Returns the upward searches of {@code sources}, for which it loads their cell once. */
+  private CompletableFuture<Map<Integer, UpwardSearch>> searchCell(int cell, IntStream sources) {
+    return node.submitWork(
+        plan.computeCellReservation(snapshot, cell),
+        () -> {
+          SweepProgram program = CellIndex.loadPart(indexParts, cell).program();
+          Map<Integer, UpwardSearch> searchesBySource = new HashMap<>();
+          sources.forEach(
+              source -> {
+                int localIndex = VertexAddress.getLocalIndex(plan.sourceAddresses()[source]);
+                searchesBySource.put(source, UpwardSearch.runSearch(layout, program, localIndex));
+              });
+          return searchesBySource;
+        });
   }
 
   private CompletableFuture<List<byte[]>> computeBlock(Key key) {

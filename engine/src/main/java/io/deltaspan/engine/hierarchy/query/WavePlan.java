@@ -18,8 +18,11 @@ import java.util.List;
  * @param blockWidths the sources that are computed together on each level, and then in the top
  *     graph: powers of two that do not increase
  * @param workerMemoryBytes the smallest memory budget of any worker
+ * @param batchesSearches whether the upward searches of one cell run as one task, because the
+ *     caches may not keep its program from one search to the next
  */
-public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes) {
+public record WavePlan(
+    long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes, boolean batchesSearches) {
   /** The lanes of the widest pass. A narrower wave leaves some idle. */
   static final int FULL_WIDTH = 512;
 
@@ -124,7 +127,10 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
         levels.getLast().remainingArcCount() < SMALL_TOP_ARC_COUNT
             ? maxTopWidth
             : Math.min(maxTopWidth, Integer.highestOneBit(2 * sourcesPerSearcher - 1));
-    return new WavePlan(Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes);
+    boolean batchesSearches =
+        estimateSweepBytes(layout, layout.vertexCount()) > workerCount * workerMemoryBytes / 2;
+    return new WavePlan(
+        Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes, batchesSearches);
   }
 
   /**
@@ -138,8 +144,13 @@ public record WavePlan(long[] sourceAddresses, int[] blockWidths, long workerMem
 
   /** Returns the reservation for decoding the program of {@code cell} and searching it. */
   long computeCellReservation(SnapshotLayout layout, int cell) {
-    long wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
-    return computeReservation(SWEEP_BYTES_PER_VERTEX * wordCount * layout.cellVertexCounts()[cell]);
+    return computeReservation(estimateSweepBytes(layout, layout.cellVertexCounts()[cell]));
+  }
+
+  private static long estimateSweepBytes(SnapshotLayout layout, long vertexCount) {
+    return SWEEP_BYTES_PER_VERTEX
+        * vertexCount
+        * layout.weightFormat().toDistanceLayout().getWordCount();
   }
 
   private static int findMaxWidth(

@@ -26,6 +26,7 @@ import io.deltaspan.testing.TestGraph;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +179,30 @@ class IndexedWaveTest {
         0,
         wave);
     assertThat(wave.readPart(0).length).as("bytes of the wave").isLessThan(budgetBytes);
+  }
+
+  /** The caches of a small node may drop a cell between any two uses. */
+  @Test
+  void loadsACellOnceForAllOfItsSourcesInLittleMemory() {
+    SplittableRandom random = new SplittableRandom(4);
+    TestGraph graph = createGrid(100, false, random);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, NO_HUBS, 0);
+    IndexedJobs jobs = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES);
+    IndexSummary summary = IndexSummary.load(jobs.index(), 4);
+    long[] sources = findAddresses(snapshot, graph.drawVertexIds(20, random));
+    WavePlan plan =
+        WavePlan.create(snapshot.layout(), summary, sources, 1, 1 << 21, MemoryBackoff.NONE);
+    assertThat(plan.sourceAddresses()).hasSize(20);
+    LongSupplier loadCount =
+        () -> IntStream.range(0, 4).mapToLong(jobs.index()::countDecodedReads).sum();
+    long startCount = loadCount.getAsLong();
+    List<SourceTotals> totals = jobs.runTasks(plan, 1, 0, new MemoryArtifact()).sources();
+    // For the searches, the sweep, and a duplicate of its task.
+    assertThat(loadCount.getAsLong() - startCount).isLessThanOrEqualTo(3 * 4);
+    assertThat(totals)
+        .isEqualTo(
+            jobs.runTasks(jobs.planWave(plan.sourceAddresses(), 1), 1, 0, new MemoryArtifact())
+                .sources());
   }
 
   @Test
