@@ -11,6 +11,11 @@ public class DeltaspanException extends RuntimeException {
   /** The message of a failure that an {@link OutOfMemoryError} has caused. */
   public static final String OUT_OF_MEMORY_MESSAGE = "a node exceeded its memory budget";
 
+  /** Part of the refusal of a job that exceeds the whole cluster, even an idle and empty one. */
+  public static final String JOB_TOO_LARGE_MESSAGE = "the job is too large";
+
+  private static final int JOB_TOO_LARGE_EXIT_CODE = 5;
+
   private final ErrorCode code;
 
   public DeltaspanException(ErrorCode code, String message) {
@@ -38,6 +43,13 @@ public class DeltaspanException extends RuntimeException {
 
   public ErrorCode getCode() {
     return code;
+  }
+
+  /** A script repeats a command after the exit code of a capacity that can return. */
+  public int getExitCode() {
+    return code == ErrorCode.INSUFFICIENT_CAPACITY && getMessage().contains(JOB_TOO_LARGE_MESSAGE)
+        ? JOB_TOO_LARGE_EXIT_CODE
+        : code.getExitCode();
   }
 
   @Override

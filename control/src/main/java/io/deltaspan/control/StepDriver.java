@@ -6,6 +6,7 @@ import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
 import io.deltaspan.control.protocol.UploadProtocol;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,6 +29,14 @@ public interface StepDriver {
     }
 
     JobRecord.Progress getProgress();
+
+    /**
+     * Returns the longest time for which a worker has neither computed nor waited for other
+     * workers. Does not block.
+     */
+    default Duration measureBlockedTime() {
+      return Duration.ZERO;
+    }
 
     /** Makes the step fail soon with {@code UNAVAILABLE}. Does not block. */
     void abort();

@@ -14,6 +14,7 @@ import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,11 @@ final class FakeStepDriver implements StepDriver {
 
     /** Runs on the leader before it opens the stage. It may throw. */
     default void interceptPlanning() {}
+
+    /** Returns what the node at {@code address} reports for its running steps. */
+    default Duration measureBlockedTime(String address) {
+      return Duration.ZERO;
+    }
   }
 
   static final int PART_COUNT = 7;
@@ -133,6 +139,11 @@ final class FakeStepDriver implements StepDriver {
       @Override
       public JobRecord.Progress getProgress() {
         return new JobRecord.Progress("rank " + rank, 0.5);
+      }
+
+      @Override
+      public Duration measureBlockedTime() {
+        return hook.get().measureBlockedTime(address);
       }
 
       @Override

@@ -103,6 +103,11 @@ public final class TestRequests {
     return Json.fromTree(fields.put("priority", priority.toString()), JobRequest.class);
   }
 
+  public static JobRequest withWorkerBytes(JobRequest request, long workerBytes) {
+    ObjectNode fields = Json.MAPPER.valueToTree(request);
+    return Json.fromTree(fields.put("worker_bytes", workerBytes), JobRequest.class);
+  }
+
   public static void assertFails(ErrorCode expectedCode, String expectedText, Runnable action) {
     assertThatThrownBy(action::run)
         .hasMessageContaining(expectedText)

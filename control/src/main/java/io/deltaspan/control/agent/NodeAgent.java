@@ -178,7 +178,8 @@ public final class NodeAgent {
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the process has not registered yet");
     }
     health.updateFaults(probe.directory().faults());
-    return blobs.createHeartbeat(health.drainSuspicions(), steps.getProgress());
+    return blobs.createHeartbeat(
+        health.drainSuspicions(), steps.getProgress(), steps.measureBlockedMillis());
   }
 
   private ControlTimings getTimings() {

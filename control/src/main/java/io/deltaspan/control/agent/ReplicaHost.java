@@ -56,9 +56,16 @@ public final class ReplicaHost {
   }
 
   NodeProtocol.Heartbeat createHeartbeat(
-      HealthProtocol.Suspicions suspicions, Map<Long, JobRecord.Progress> progress) {
+      HealthProtocol.Suspicions suspicions,
+      Map<Long, JobRecord.Progress> progress,
+      Map<Long, Long> blockedMillis) {
     return new NodeProtocol.Heartbeat(
-        incarnation, store.getFreeBytes(), store.getListingVersion(), suspicions, progress);
+        incarnation,
+        store.getFreeBytes(),
+        store.getListingVersion(),
+        suspicions,
+        progress,
+        blockedMillis);
   }
 
   NodeProtocol.Listing listCopies(NodeProtocol.ListRequest request) {

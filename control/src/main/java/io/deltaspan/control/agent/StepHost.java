@@ -121,6 +121,15 @@ public final class StepHost {
     return progress;
   }
 
+  /** Returns by artifact id the positive {@link StepDriver.RunningStep#measureBlockedTime}. */
+  Map<Long, Long> measureBlockedMillis() {
+    Map<Long, Long> blockedMillis = new HashMap<>();
+    runningSteps.forEach(
+        (artifactId, step) -> blockedMillis.put(artifactId, step.measureBlockedTime().toMillis()));
+    blockedMillis.values().removeIf(millis -> millis == 0);
+    return blockedMillis;
+  }
+
   private synchronized StepDriver.RunningStep startStep(
       StepAssignment assignment, long continuedId) {
     long artifactId = assignment.artifactId();

@@ -16,7 +16,8 @@ final class Admission {
   private static final long MIN_CATALOG_LIMIT_BYTES = 16 << 20;
 
   private static final String TOO_LARGE_ADVICE =
-      "in the cluster; the job is too large, and a retry succeeds only with more nodes or larger ones";
+      "in the cluster; %s, and a retry succeeds only with more nodes or larger ones"
+          .formatted(DeltaspanException.JOB_TOO_LARGE_MESSAGE);
 
   private Admission() {}
 
@@ -92,12 +93,7 @@ final class Admission {
     }
     List<Member> active = members.stream().filter(member -> member.entry().isActive()).toList();
     List<Member> up = active.stream().filter(Member::live).toList();
-    checkLimit(
-        ErrorCode.INSUFFICIENT_CAPACITY,
-        "memory",
-        request.memoryBytes(),
-        WorkerAllocation.computeCapacity(request, active, settings.countReplicas()),
-        TOO_LARGE_ADVICE);
+    checkMemory(ErrorCode.INSUFFICIENT_CAPACITY, request, active, settings, TOO_LARGE_ADVICE);
     long copyBytes = request.diskBytes() + request.getFollowUpDiskBytes();
     int replicaCount = settings.countReplicas();
     // A registration of 0.1.0 has no disk size.
@@ -111,11 +107,11 @@ final class Admission {
               .sum(),
           TOO_LARGE_ADVICE);
     }
-    checkLimit(
+    checkMemory(
         ErrorCode.BUSY,
-        "memory",
-        request.memoryBytes(),
-        WorkerAllocation.computeCapacity(request, up, settings.countReplicas()),
+        request,
+        up,
+        settings,
         "on the nodes that are up; retry when the others have returned");
     long diskBytes = copyBytes * replicaCount;
     checkLimit(
@@ -187,6 +183,19 @@ final class Admission {
   /** A node stores at most one copy, so its free space beyond {@code copyBytes} is of no use. */
   private static long sumPlaceableBytes(List<Member> members, long copyBytes) {
     return members.stream().mapToLong(member -> Math.min(copyBytes, member.getUsableBytes())).sum();
+  }
+
+  private static void checkMemory(
+      ErrorCode code,
+      JobRequest request,
+      List<Member> members,
+      ClusterSettings settings,
+      String advice) {
+    WorkerAllocation.findShortage(request, members, settings.countReplicas())
+        .ifPresent(
+            shortage ->
+                checkLimit(
+                    code, "memory", shortage.neededBytes(), shortage.availableBytes(), advice));
   }
 
   private static void checkLimit(

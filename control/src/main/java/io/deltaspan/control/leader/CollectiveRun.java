@@ -33,6 +33,9 @@ final class CollectiveRun {
   /** The probe timeouts within which a request or a response must be delivered. */
   private static final int LOST_CALL_FACTOR = 5;
 
+  /** A worker that is blocked for this many call timeouts waits for no call, and is stuck. */
+  private static final int STUCK_FACTOR = 3;
+
   private final StepAttempt.Services services;
   private final LeaderContext context;
   private final StepAssignment assignment;
@@ -47,6 +50,7 @@ final class CollectiveRun {
   private final AtomicInteger outcomeCount = new AtomicInteger();
   private final AtomicReference<JobRecord.@Nullable Failure> firstFailure = new AtomicReference<>();
   private boolean stalled;
+  private List<Member> stuckNodes = List.of();
   private long accountedAtNanos;
 
   CollectiveRun(
@@ -65,6 +69,10 @@ final class CollectiveRun {
 
   boolean hasStalled() {
     return stalled;
+  }
+
+  List<Member> getStuckNodes() {
+    return stuckNodes;
   }
 
   Optional<JobRecord.Progress> findProgress() {
@@ -154,6 +162,7 @@ final class CollectiveRun {
         progressedAtNanos = context.getNanos();
       }
       stalled = context.getNanos() - progressedAtNanos > context.timings().stallTimeout().toNanos();
+      stuckNodes = findStuckNodes();
       Optional<String> reason = findAbortReason();
       if (reason.isPresent()) {
         firstFailure.compareAndSet(
@@ -172,6 +181,12 @@ final class CollectiveRun {
       return Optional.of(
           "no node reported progress for " + context.timings().stallTimeout().toSeconds() + " s");
     }
+    if (!stuckNodes.isEmpty()) {
+      Member stuck = stuckNodes.getFirst();
+      return Optional.of(
+          "a worker of node %d at %s has been blocked for %d s"
+              .formatted(stuck.getId(), stuck.getAddress(), getStuckTimeout().toSeconds()));
+    }
     if (hasLostCall()) {
       return Optional.of(
           "a node has neither reported the step as running nor returned its outcome");
@@ -189,6 +204,25 @@ final class CollectiveRun {
                         slow ->
                             "node %d at %s is excluded"
                                 .formatted(slow.getId(), slow.entry().getAddress())));
+  }
+
+  /** Returns the participants with a stuck worker, if the next attempt can do without them. */
+  private List<Member> findStuckNodes() {
+    long timeoutMillis = getStuckTimeout().toMillis();
+    List<Member> stuck =
+        plan.participants().stream()
+            .filter(
+                member ->
+                    services.membership().getBlockedMillis(member.getId(), artifactId)
+                        >= timeoutMillis)
+            .toList();
+    return stuck.isEmpty() || services.planner().canAvoidStuckNodes(request, plan, stuck)
+        ? stuck
+        : List.of();
+  }
+
+  private Duration getStuckTimeout() {
+    return context.timings().callTimeout().multipliedBy(STUCK_FACTOR);
   }
 
   /** Detects a lost request or response, which the call's own timeout is too long to bound. */

@@ -37,7 +37,8 @@ final class Membership {
 
     NodeEntry entry;
     Heartbeat heartbeat =
-        new Heartbeat("", 0, 0, new HealthProtocol.Suspicions(false, List.of()), Map.of());
+        new Heartbeat(
+            "", 0, 0, new HealthProtocol.Suspicions(false, List.of()), Map.of(), Map.of());
     boolean probing;
     long sentProbeNanos;
     long answeredProbeNanos;
@@ -240,6 +241,14 @@ final class Membership {
   synchronized Optional<JobRecord.Progress> findProgress(int nodeId, long artifactId) {
     return Optional.ofNullable(peers.get(nodeId))
         .map(peer -> peer.heartbeat.progress().get(artifactId));
+  }
+
+  /** Returns for how long a worker of the node has been blocked in the stage. */
+  synchronized long getBlockedMillis(int nodeId, long artifactId) {
+    return Optional.ofNullable(peers.get(nodeId))
+        .map(peer -> peer.heartbeat.blockedMillis())
+        .map(blockedMillis -> blockedMillis.get(artifactId))
+        .orElse(0L);
   }
 
   /**

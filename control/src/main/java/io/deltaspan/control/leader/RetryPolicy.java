@@ -43,6 +43,7 @@ final class RetryPolicy {
   private boolean blocked;
   private long blockedSinceNanos;
   private long minWorkerBytes;
+  private UnreliableNodes unreliable = UnreliableNodes.NONE;
 
   /** The code of the present reason, if no node that returns can remove it. */
   private @Nullable ErrorCode permanentCode;
@@ -96,6 +97,10 @@ final class RetryPolicy {
     return new WorkerAllocation.Demand(exclusive, minWorkerBytes);
   }
 
+  UnreliableNodes getUnreliableNodes() {
+    return unreliable;
+  }
+
   /** Returns whether an attempt has found no copy of an uploaded chunk. */
   boolean hasMissedInput() {
     return inputLossCount > 0;
@@ -144,6 +149,9 @@ final class RetryPolicy {
   Optional<JobRecord.Failure> recordFailure(
       JobRecord.Failure failure, StepAttempt attempt, boolean sharedMemory) {
     lastFailure = failure;
+    StepPlanner.Plan plan = attempt.getPlan();
+    unreliable =
+        unreliable.addFailedAttempt(plan.participants()).addStuckNodes(attempt.getStuckNodes());
     int delayedCount = ++failureCount - IMMEDIATE_RETRIES;
     if (delayedCount > 0 || failure.code() == ErrorCode.DATA_LOST) {
       long delayNanos = FIRST_DELAY.toNanos() << Math.clamp(delayedCount, 0, 16);
@@ -152,10 +160,9 @@ final class RetryPolicy {
     boolean retries =
         switch (failure.code()) {
           case UNAVAILABLE -> !attempt.hasStalled() || ++stallCount < MAX_STALLS;
-          case DATA_LOST ->
-              attempt.getPlan().hasAbsentHolders() || ++dataLossCount < MAX_DATA_LOSSES;
+          case DATA_LOST -> plan.hasAbsentHolders() || ++dataLossCount < MAX_DATA_LOSSES;
           case INPUT_LOST -> ++inputLossCount < MAX_INPUT_LOSSES;
-          case INSUFFICIENT_CAPACITY -> sharedMemory || enlargeWorkers(attempt.getPlan());
+          case INSUFFICIENT_CAPACITY -> sharedMemory || plan.avoidsNodes() || enlargeWorkers(plan);
           case BUSY -> true;
           default -> false;
         };
@@ -166,7 +173,7 @@ final class RetryPolicy {
 
   /** Returns whether the next attempt can have more memory than one that had all of its plan's. */
   private boolean enlargeWorkers(StepPlanner.Plan plan) {
-    minWorkerBytes = plan.largerWorkerBytes();
-    return minWorkerBytes > 0;
+    minWorkerBytes = Math.max(minWorkerBytes, plan.largerWorkerBytes());
+    return plan.largerWorkerBytes() > 0;
   }
 }

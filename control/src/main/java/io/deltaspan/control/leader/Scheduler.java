@@ -364,7 +364,10 @@ final class Scheduler {
       if (inputLoss.isPresent()) {
         throw inputLoss.get();
       }
-      StepPlanner.Plan plan = services.planner().planStep(job, task.retryPolicy.getDemand());
+      StepPlanner.Plan plan =
+          services
+              .planner()
+              .planStep(job, task.retryPolicy.getDemand(), task.retryPolicy.getUnreliableNodes());
       task.retryPolicy.recordUnblocked();
       return plan;
     } catch (DeltaspanException reason) {
@@ -392,10 +395,7 @@ final class Scheduler {
    * Returns whether the stage has its memory. If not, stages of a lower priority may lose theirs.
    */
   private boolean grantMemory(JobRequest request, Task task, StepPlanner.Plan plan) {
-    double minShare =
-        task.retryPolicy.isExclusive()
-            ? 1
-            : Math.min(1, (double) request.memoryBytes() / plan.workers().capacityBytes());
+    double minShare = task.retryPolicy.isExclusive() ? 1 : plan.workers().computeMinShare(request);
     List<StageSlots.Grant> grants = listGrants();
     task.memoryShare = StageSlots.grantMemory(request, minShare, grants);
     if (task.memoryShare > 0) {
@@ -478,9 +478,9 @@ final class Scheduler {
       LOG.info(
           "an attempt of {} ended with {}: {}", job.jobId(), failure.code(), failure.message());
       task.restartCause = abbreviateFailure(failure).message();
-      task.failure =
-          task.retryPolicy.recordFailure(failure, attempt, task.memoryShare < 1).orElse(null);
-      if (task.failure != null
+      boolean hadAllMemory = task.memoryShare == 1 || task.retryPolicy.isExclusive();
+      task.failure = task.retryPolicy.recordFailure(failure, attempt, !hadAllMemory).orElse(null);
+      if (hadAllMemory
           && failure.message().contains(DeltaspanException.OUT_OF_MEMORY_MESSAGE)
           && services.driver().canHalveStage(job, task.halvingCount)) {
         task.halvingCount++;

@@ -78,6 +78,7 @@ final class StepAttempt {
   private volatile StepPlanner.Plan plan;
   private volatile Supplier<Optional<JobRecord.Progress>> progressSource = Optional::empty;
   private BooleanSupplier hasStalled = () -> false;
+  private Supplier<List<Member>> stuckNodes = List::of;
   private volatile JobRecord.@Nullable Progress latestProgress;
   private long artifactId;
 
@@ -128,6 +129,11 @@ final class StepAttempt {
 
   boolean hasStalled() {
     return hasStalled.getAsBoolean();
+  }
+
+  /** Returns the nodes whose stuck workers have ended the attempt. */
+  List<Member> getStuckNodes() {
+    return stuckNodes.get();
   }
 
   Optional<JobRecord.Progress> findProgress() {
@@ -209,6 +215,7 @@ final class StepAttempt {
     CollectiveRun run = new CollectiveRun(services, assignment, plan, this::isOpen);
     progressSource = run::findProgress;
     hasStalled = run::hasStalled;
+    stuckNodes = run::getStuckNodes;
     StepResult result = run.runStep(continuedId);
     if (result.continues() && stage.output() != StagePlan.Output.CHECKPOINT) {
       throw new IllegalStateException("the workers wrote a checkpoint; expected the job's result");
@@ -224,7 +231,7 @@ final class StepAttempt {
         artifactId,
         this::isOpen,
         () -> {
-          plan = services.planner().planStep(getJob(), plan.demand());
+          plan = services.planner().planStep(getJob(), plan.demand(), plan.unreliable());
           return createAssignment(artifactId, stage);
         });
   }

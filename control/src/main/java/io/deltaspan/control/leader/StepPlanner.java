@@ -30,10 +30,13 @@ final class StepPlanner {
    *
    * @param hasAbsentHolders whether a copy of the step's input is on a node that it may not read
    * @param largerWorkerBytes the next larger budget of a worker that other workers could have, or 0
+   * @param avoidsNodes whether {@code unreliable} nodes were left out
    */
   record Plan(
       WorkerAllocation workers,
       WorkerAllocation.Demand demand,
+      UnreliableNodes unreliable,
+      boolean avoidsNodes,
       List<Member> readableNodes,
       boolean hasAbsentHolders,
       long largerWorkerBytes) {
@@ -65,11 +68,12 @@ final class StepPlanner {
   }
 
   /** Fails, with the reason, if the step cannot run now. */
-  Plan planStep(JobRecord job, WorkerAllocation.Demand demand) {
+  Plan planStep(JobRecord job, WorkerAllocation.Demand demand, UnreliableNodes unreliable) {
     Map<Integer, Member> members = membership.getMembers();
     ReplicaView view = inventories.getView(members);
     JobRequest request = job.request();
-    List<Member> candidates = selectCandidates(request, members.values());
+    List<Member> usable = selectCandidates(request, members.values());
+    List<Member> candidates = removeUnreliable(request, usable, demand, unreliable);
     List<ArtifactRecord> artifacts = new ArrayList<>(getInputs(job).artifacts());
     // The leader reads the details of the input job before it opens the stage.
     long detailsId =
@@ -107,6 +111,8 @@ final class StepPlanner {
     return new Plan(
         workers,
         demand,
+        unreliable,
+        candidates.size() < usable.size(),
         readableNodes,
         hasAbsentHolders,
         workers.findLargerWorkerBytes(request, candidates, replicaCount).orElse(0L));
@@ -120,6 +126,32 @@ final class StepPlanner {
     } catch (DeltaspanException _) {
       return false;
     }
+  }
+
+  /** Returns whether the attempt after that of {@code plan} would leave out {@code stuckNodes}. */
+  boolean canAvoidStuckNodes(JobRequest request, Plan plan, List<Member> stuckNodes) {
+    UnreliableNodes unreliable = plan.unreliable().addStuckNodes(stuckNodes);
+    return plan.unreliable().allowsStuckAttempt()
+        && removeUnreliable(request, plan.participants(), plan.demand(), unreliable).stream()
+            .noneMatch(unreliable::containsNode);
+  }
+
+  /** Returns all {@code candidates} if the reliable ones lack the machines or the memory. */
+  private List<Member> removeUnreliable(
+      JobRequest request,
+      List<Member> candidates,
+      WorkerAllocation.Demand demand,
+      UnreliableNodes unreliable) {
+    int replicaCount = catalog.getSettings().countReplicas();
+    List<Member> reliable =
+        candidates.stream().filter(member -> !unreliable.containsNode(member)).toList();
+    boolean suffices =
+        reliable.size() < candidates.size()
+            && !demand.needsAllMemory()
+            && Member.countMachines(reliable) >= replicaCount
+            && WorkerAllocation.computeCapacity(request, reliable, replicaCount)
+                >= request.memoryBytes();
+    return suffices ? reliable : candidates;
   }
 
   /** Returns the nodes that are up but that a step that writes would leave out now. */
@@ -154,14 +186,15 @@ final class StepPlanner {
       checkMachineCount(
           candidates, replicaCount, ErrorCode.INSUFFICIENT_CAPACITY, "have free disk");
     }
-    long memoryBytes = WorkerAllocation.computeCapacity(request, candidates, replicaCount);
-    if (request.memoryBytes() > memoryBytes) {
+    WorkerAllocation.Shortage shortage =
+        WorkerAllocation.findShortage(request, candidates, replicaCount).orElse(null);
+    if (shortage != null) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "the job needs about %s of memory, and the usable nodes have %s"
               .formatted(
-                  Admission.formatMebibytes(request.memoryBytes()),
-                  Admission.formatMebibytes(memoryBytes)));
+                  Admission.formatMebibytes(shortage.neededBytes()),
+                  Admission.formatMebibytes(shortage.availableBytes())));
     }
     List<Member> selected = excludeFaultyNodes(candidates);
     return request.memoryBytes()

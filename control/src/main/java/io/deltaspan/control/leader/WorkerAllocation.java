@@ -12,9 +12,10 @@ import java.util.stream.LongStream;
 /**
  * The workers of a stage. Cells are divided by worker count, so the worker with the least memory
  * limits all. A node therefore runs only as many workers as get {@code workerBytes} each, and a
- * node with less takes no part.
+ * node with less takes no part. Fewer workers also hold fewer cells at once.
  *
- * @param capacityBytes the memory of all workers that the stage can use
+ * @param capacityBytes the memory of all workers that the stage can use, less {@link
+ *     JobRequest#computeOverheadBytes}; it may be negative
  */
 record WorkerAllocation(List<Member> participants, long workerBytes, long capacityBytes) {
   /**
@@ -24,6 +25,8 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
    * @param minWorkerBytes ignored if no allocation with enough capacity has it
    */
   record Demand(boolean needsAllMemory, long minWorkerBytes) {}
+
+  record Shortage(long neededBytes, long availableBytes) {}
 
   /** Capacities that differ by less are equally good, so that more workers win. */
   private static final double CAPACITY_TOLERANCE = 0.9;
@@ -54,6 +57,19 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
     return findMaxCapacity(listAllocations(request, candidates, replicaCount));
   }
 
+  /**
+   * Returns the memory that {@code request} needs and that {@code candidates} have, both with that
+   * of one worker on each node, if it does not fit.
+   */
+  static Optional<Shortage> findShortage(
+      JobRequest request, List<Member> candidates, int replicaCount) {
+    long missingBytes = request.memoryBytes() - computeCapacity(request, candidates, replicaCount);
+    long neededBytes = request.memoryBytes() + request.computeOverheadBytes(candidates.size());
+    return missingBytes <= 0
+        ? Optional.empty()
+        : Optional.of(new Shortage(neededBytes, Math.max(0, neededBytes - missingBytes)));
+  }
+
   /** Returns the budget of the next sufficient allocation whose workers are clearly larger. */
   Optional<Long> findLargerWorkerBytes(
       JobRequest request, List<Member> candidates, int replicaCount) {
@@ -61,6 +77,13 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
         .filter(each -> each.satisfies(request, workerBytes * 3 / 2))
         .map(WorkerAllocation::workerBytes)
         .min(Comparator.naturalOrder());
+  }
+
+  /** Returns the least share of every node's budget with which the stage may succeed. */
+  double computeMinShare(JobRequest request) {
+    long overheadBytes = request.computeOverheadBytes(sumWorkers(participants, workerBytes));
+    return Math.min(
+        1, (double) (request.memoryBytes() + overheadBytes) / (capacityBytes + overheadBytes));
   }
 
   /** Returns the participants, each with the number of its workers as its thread count. */
@@ -76,21 +99,21 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
     return workerBytes >= minWorkerBytes && capacityBytes >= request.memoryBytes();
   }
 
-  /** The first uses every thread, and the last those of the nodes with the most for each. */
+  /**
+   * The first uses every thread, and the last has the largest workers. A load sizes its cells by
+   * the workers' memory, so it uses every thread of the nodes with the most for each.
+   */
   private static List<WorkerAllocation> listAllocations(
       JobRequest request, List<Member> candidates, int replicaCount) {
-    long[] threadBytes =
+    long maxThreadBytes =
         candidates.stream()
             .mapToLong(member -> getMemoryBytes(member) / getThreadCount(member))
-            .sorted()
-            .toArray();
-    if (threadBytes.length == 0) {
-      return List.of();
-    }
+            .max()
+            .orElse(0);
     int minMachineCount = Math.min(replicaCount, Member.countMachines(candidates));
     return candidates.stream()
         .flatMapToLong(WorkerAllocation::streamWorkerBytes)
-        .filter(bytes -> bytes <= threadBytes[threadBytes.length - 1])
+        .filter(bytes -> request.kind() != JobKind.LOAD || bytes <= maxThreadBytes)
         .distinct()
         .sorted()
         .mapToObj(bytes -> create(request, candidates, bytes))
@@ -102,17 +125,21 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
       JobRequest request, List<Member> candidates, long workerBytes) {
     List<Member> participants =
         candidates.stream().filter(member -> countWorkers(member, workerBytes) > 0).toList();
+    long workerCount = sumWorkers(participants, workerBytes);
     // A load alone divides its work in proportion to the budgets.
-    long capacityBytes =
+    boolean usesAllMemory =
         request.kind() == JobKind.LOAD
-            ? Member.sumMemoryBytes(participants)
-            : workerBytes
-                * participants.stream().mapToInt(each -> countWorkers(each, workerBytes)).sum();
-    // The division by the thread count may have rounded down.
-    if (participants.stream().allMatch(m -> getMemoryBytes(m) / getThreadCount(m) == workerBytes)) {
-      capacityBytes = Member.sumMemoryBytes(participants);
-    }
-    return new WorkerAllocation(participants, workerBytes, capacityBytes);
+            || participants.stream()
+                .allMatch(
+                    each -> getMemoryBytes(each) / countWorkers(each, workerBytes) == workerBytes);
+    long usedBytes =
+        usesAllMemory ? Member.sumMemoryBytes(participants) : workerBytes * workerCount;
+    return new WorkerAllocation(
+        participants, workerBytes, usedBytes - request.computeOverheadBytes(workerCount));
+  }
+
+  private static long sumWorkers(List<Member> members, long workerBytes) {
+    return members.stream().mapToLong(member -> countWorkers(member, workerBytes)).sum();
   }
 
   private static long findMaxCapacity(List<WorkerAllocation> allocations) {

@@ -39,6 +39,7 @@ public record JobDetails(
             false,
             0,
             0,
+            0,
             PackedJson.EMPTY_OBJECT,
             status.priority(),
             null));

@@ -1,6 +1,7 @@
 package io.deltaspan.control.model;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.common.Priority;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param interactive whether the job is so small that it runs beside the others instead of taking
  *     turns with them
  * @param memoryBytes estimated minimum memory over all nodes, for admission
+ * @param workerBytes estimated memory of each worker while it processes the largest cell
  * @param diskBytes estimated size of one replica of the output, for admission
  * @param requestId shared by the attempts of a client's call; none is accepted after its refusal
  */
@@ -35,6 +37,7 @@ public record JobRequest(
     boolean usesIndex,
     boolean interactive,
     long memoryBytes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long workerBytes,
     long diskBytes,
     PackedJson spec,
     Priority priority,
@@ -72,6 +75,7 @@ public record JobRequest(
         usesIndex,
         interactive,
         memoryBytes,
+        0,
         diskBytes,
         spec,
         Priority.NORMAL,
@@ -81,6 +85,14 @@ public record JobRequest(
   @JsonIgnore
   public long getFollowUpDiskBytes() {
     return followUp == null ? 0 : followUp.diskBytes();
+  }
+
+  /**
+   * Returns what {@code workerCount} workers need beyond {@link #memoryBytes}. An index build has
+   * released most of that when it contracts its cells.
+   */
+  public long computeOverheadBytes(long workerCount) {
+    return Math.max(0, workerCount * workerBytes - (kind == JobKind.INDEX ? memoryBytes : 0));
   }
 
   public JobRequest withPriority(Priority newPriority) {
@@ -96,6 +108,7 @@ public record JobRequest(
         usesIndex,
         interactive,
         memoryBytes,
+        workerBytes,
         diskBytes,
         spec,
         newPriority,
@@ -117,6 +130,7 @@ public record JobRequest(
         usesIndex,
         interactive,
         memoryBytes,
+        workerBytes,
         diskBytes,
         spec,
         priority,

@@ -64,13 +64,16 @@ public final class NodeProtocol {
    * A node's answer to a probe.
    *
    * @param progress keyed by artifact id
+   * @param blockedMillis by artifact id, how long a worker has been blocked; null from an earlier
+   *     release
    */
   public record Heartbeat(
       String incarnation,
       long freeBytes,
       long lossCount,
       HealthProtocol.Suspicions suspicions,
-      Map<Long, JobRecord.Progress> progress) {}
+      Map<Long, JobRecord.Progress> progress,
+      @Nullable Map<Long, Long> blockedMillis) {}
 
   /** The addresses of the leader and the voters, as last known to one node. */
   public record LeaderHint(

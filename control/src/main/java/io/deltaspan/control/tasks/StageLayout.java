@@ -37,7 +37,15 @@ final class StageLayout {
   }
 
   String getAddress(int nodeId) {
-    return assignment.participants().get(indexesById.getOrDefault(nodeId, -1)).node().address();
+    return getParticipant(nodeId).node().address();
+  }
+
+  int countWorkers(int nodeId) {
+    return getParticipant(nodeId).threadCount();
+  }
+
+  private NodeRecord getParticipant(int nodeId) {
+    return assignment.participants().get(indexesById.getOrDefault(nodeId, -1));
   }
 
   /** Returns the holders of a part's group, with stand-ins for those that take no part. */

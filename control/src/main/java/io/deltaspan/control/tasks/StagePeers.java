@@ -106,11 +106,19 @@ final class StagePeers implements StageNode {
 
   @Override
   public <T> CompletableFuture<T> submitWork(long memoryBytes, Supplier<T> function) {
-    return queue.submitUrgentTask(memoryBytes, () -> callTimed(function));
+    return queue.submitUrgentTask(computeReservation(memoryBytes), () -> callTimed(function));
   }
 
   <T> CompletableFuture<T> submitTask(long memoryBytes, Supplier<T> function) {
-    return queue.submitTask(memoryBytes, () -> callTimed(function));
+    return queue.submitTask(computeReservation(memoryBytes), () -> callTimed(function));
+  }
+
+  /** If the node has fewer workers than threads, only that many tasks hold memory at a time. */
+  private long computeReservation(long memoryBytes) {
+    int workerCount = layout.countWorkers(selfId);
+    return memoryBytes == 0 || workerCount >= countThreads()
+        ? memoryBytes
+        : Math.max(memoryBytes, services.executor().getMemory().getLimitBytes() / workerCount);
   }
 
   /** Fails with {@code UNAVAILABLE} if the leader has excluded this node since the stage began. */

@@ -35,10 +35,37 @@ class WorkerAllocationTest {
     assertThat(listWorkerCounts(2002, nodes, 1, new WorkerAllocation.Demand(true, 0)))
         .containsExactly(4, 4);
     assertThat(WorkerAllocation.computeCapacity(request, nodes, 1)).isEqualTo(2002);
+  }
+
+  @Test
+  void runsFewerWorkersOnEqualNodesAfterEachFailure() {
+    List<Member> nodes = List.of(createWithMemory(1, 1001, 4), createWithMemory(2, 1001, 4));
+    JobRequest request = createRequest(2002);
+    WorkerAllocation.Demand demand = FIRST;
+    for (int expectedCount : new int[] {2, 1}) {
+      long largerBytes =
+          WorkerAllocation.select(request, nodes, 1, demand)
+              .findLargerWorkerBytes(request, nodes, 1)
+              .orElseThrow();
+      demand = new WorkerAllocation.Demand(true, largerBytes);
+      assertThat(listWorkerCounts(2002, nodes, 1, demand)).containsOnly(expectedCount);
+    }
     assertThat(
-            WorkerAllocation.select(request, nodes, 1, FIRST)
+            WorkerAllocation.select(request, nodes, 1, demand)
                 .findLargerWorkerBytes(request, nodes, 1))
         .isEmpty();
+  }
+
+  @Test
+  void runsOnlyAsManyWorkersAsCanEachHoldACell() {
+    List<Member> nodes = List.of(createWithMemory(1, 1000, 4), createWithMemory(2, 1000, 4));
+    JobRequest request = TestRequests.withWorkerBytes(createRequest(300), 300);
+    WorkerAllocation workers = WorkerAllocation.select(request, nodes, 1, FIRST);
+    assertThat(workers.listRecords()).map(NodeRecord::threadCount).containsExactly(2, 2);
+    assertThat(workers.computeMinShare(request)).isEqualTo(0.75);
+    assertThat(WorkerAllocation.findShortage(request, nodes, 1)).isEmpty();
+    assertThat(WorkerAllocation.findShortage(TestRequests.withWorkerBytes(request, 900), nodes, 1))
+        .contains(new WorkerAllocation.Shortage(2100, 2000));
   }
 
   @Test

@@ -20,7 +20,7 @@ import java.util.List;
  * An arc that is tight between equal distances, through a zero weight or a double sum that absorbs
  * the weight, only passes on the support that its tail has, so a cycle cannot support itself.
  *
- * <p>Sources are checked in batches that fit in half of the memory budget.
+ * <p>Sources are checked in batches that fit in half of the memory that the cells' vertices leave.
  */
 public final class DistanceVerifier {
   /** One source's totals over its reached vertices; {@code maximum} is an encoded distance. */
@@ -29,7 +29,19 @@ public final class DistanceVerifier {
   /** The verdict, and each source's summary recomputed from the stored distances. */
   public record Result(Verdict verdict, List<Summary> summaries) {}
 
+  /** For any number of sources: a vertex's support mask, and a copy's address and two links. */
+  private static final long BYTES_PER_VERTEX = 8;
+
+  private static final long BYTES_PER_COPY = 24;
+
   private DistanceVerifier() {}
+
+  /** Returns the memory for one source. {@code copyCount} counts the ghosts and the mirrors. */
+  public static long estimateBytes(long vertexCount, long copyCount, int wordCount) {
+    return BYTES_PER_VERTEX * vertexCount
+        + BYTES_PER_COPY * copyCount
+        + (vertexCount + copyCount) * Long.BYTES * wordCount;
+  }
 
   /**
    * Collective; the result is complete on rank 0. Each cell and source is read once: in aligned
@@ -59,10 +71,12 @@ public final class DistanceVerifier {
   }
 
   private static int chooseBatchSize(Worker worker, List<CellLayout> layouts, int wordCount) {
-    long laneBytes =
-        Long.BYTES * (1 + wordCount * layouts.stream().mapToLong(CellLayout::getLocalCount).sum());
-    long laneCount =
-        Reductions.minValue(worker.getExchange(), worker.getMemoryBudgetBytes() / 2 / laneBytes);
+    long localCount = layouts.stream().mapToLong(CellLayout::getLocalCount).sum();
+    long ownedCount = layouts.stream().mapToLong(CellLayout::ownedCount).sum();
+    long freeBytes =
+        worker.getMemoryBudgetBytes() - estimateBytes(ownedCount, localCount - ownedCount, 0);
+    long laneBytes = Long.BYTES * (1 + wordCount * localCount);
+    long laneCount = Reductions.minValue(worker.getExchange(), freeBytes / 2 / laneBytes);
     return Integer.highestOneBit(Math.clamp(laneCount, 1, Long.SIZE));
   }
 }

@@ -6,6 +6,7 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.ForestPart;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.DecimalSums;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
@@ -33,6 +34,12 @@ public final class ForestVerifier {
    */
   private static final int BYTES_PER_UNCLAIMED_EDGE = 512;
 
+  /** The same for a claimed edge, which every pass keeps. */
+  private static final long BYTES_PER_CLAIMED_EDGE = 300;
+
+  /** The unclaimed edges of a pass may take this fraction of the budget in any case. */
+  private static final int MIN_WINDOW_DIVISOR = 8;
+
   private final PartSource forestParts;
   private final ViolationLog violations;
   private final CrossCellCheck crossCellCheck;
@@ -56,9 +63,18 @@ public final class ForestVerifier {
     violations = pass == 0 ? log : new ViolationLog();
     crossCellCheck = new CrossCellCheck(worker.getExchange(), violations, log);
     totalWeight = new ExactSum(snapshot.layout().weightFormat());
-    long windowLength = Math.max(1, worker.getMemoryBudgetBytes() / BYTES_PER_UNCLAIMED_EDGE);
+    long budgetBytes = worker.getMemoryBudgetBytes();
+    long claimedBytes =
+        estimateClaimedBytes(snapshot.layout()) / worker.getExchange().getWorkerCount();
+    long windowBytes = Math.max(budgetBytes / MIN_WINDOW_DIVISOR, budgetBytes - claimedBytes);
+    long windowLength = Math.max(1, windowBytes / BYTES_PER_UNCLAIMED_EDGE);
     windowStart = pass * windowLength;
     windowEnd = windowStart + windowLength;
+  }
+
+  /** Returns the memory of all workers for the forest edges between boundary vertices and hubs. */
+  public static long estimateClaimedBytes(SnapshotLayout layout) {
+    return BYTES_PER_CLAIMED_EDGE * (layout.boundaryVertexCount() + layout.hubCount());
   }
 
   /** Collective; the result is complete on rank 0. */

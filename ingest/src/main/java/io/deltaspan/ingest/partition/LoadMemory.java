@@ -59,6 +59,9 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   /** The index build takes about 120 bytes per edge of a cell, beside the cells' cores. */
   private static final int BUDGET_PER_CELL_EDGE = 200;
 
+  /** Those 120 bytes are per word of a sum, and a cell may exceed the mean by a tenth. */
+  private static final int BUDGET_PER_CELL_EDGE_WORD = 132;
+
   /** A cut arc and its part of a band take about 120 bytes, and a third of the budget at most. */
   private static final int BUDGET_PER_BORDER_ARC = 360;
 
@@ -186,10 +189,10 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   }
 
   /** Returns the fewest cells per worker at which a worker can build or contract one of them. */
-  long countCellsPerWorker(long edgeCount) {
+  long countCellsPerWorker(long edgeCount, int wordCount) {
+    long edgeBytes = Math.max(BUDGET_PER_CELL_EDGE, BUDGET_PER_CELL_EDGE_WORD * wordCount);
     return Math.max(
-        MIN_CELLS_PER_WORKER,
-        Math.ceilDiv(BUDGET_PER_CELL_EDGE * edgeCount / workerCount(), budgetBytes()));
+        MIN_CELLS_PER_WORKER, Math.ceilDiv(edgeBytes * edgeCount / workerCount(), budgetBytes()));
   }
 
   long getMaxCellEdges() {

@@ -111,7 +111,7 @@ final class Partitioner {
             hubs.getHubCount(),
             Reductions.sumValue(exchange, hubEdgeCount[0]),
             options.maxCellVertexCount(),
-            memory.countCellsPerWorker(input.edgeCount()),
+            memory.countCellsPerWorker(input.edgeCount(), format.toDistanceLayout().getWordCount()),
             memory.getMaxCellEdges());
     int[] loads = plan.convertToLoads(degrees);
     Partitioner partitioner = new Partitioner(exchange, plan, memory, input.shares());

@@ -1,9 +1,15 @@
 package io.deltaspan.server.job;
 
+import io.deltaspan.engine.hierarchy.build.CellContractionTasks;
+import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.engine.verify.DistanceVerifier;
+import io.deltaspan.engine.verify.ForestVerifier;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.server.record.SearchPlan;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -11,8 +17,10 @@ import java.util.List;
  * A job's estimated minimum memory over all nodes, and the size of one replica of its output. The
  * memory constants are fitted to the smallest heaps in which jobs complete
  * (journal/priorities-and-memory.md).
+ *
+ * @param workerBytes what each worker needs while it processes the largest cell
  */
-record Footprint(long memoryBytes, long diskBytes) {
+record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
 
   /** With 63-bit or text ids, and a margin for the spill files. */
   private static final long SNAPSHOT_BYTES_PER_EDGE = 18;
@@ -21,21 +29,36 @@ record Footprint(long memoryBytes, long diskBytes) {
   private static final long INDEX_BYTES_PER_EDGE = 10;
   private static final long FOREST_MEMORY_PER_EDGE = 15;
   private static final long FOREST_MEMORY_PER_CUT_EDGE = 36;
-  private static final long FOREST_CHECK_MEMORY_PER_CUT_EDGE = 70;
-  private static final long DISTANCE_CHECK_MEMORY_PER_EDGE = 21;
-  private static final long SEARCH_MEMORY_PER_EDGE = 22;
-  private static final long SEARCH_MEMORY_PER_CUT_EDGE = 34;
 
-  /** Added for each word of an exact sum after the first. */
-  private static final long SEARCH_MEMORY_PER_EDGE_WORD = 28;
+  /** What the passes of a tree keep beside their half of the budget, and that half. */
+  private static final long FOREST_MEMORY_PER_VERTEX = 2 * 5;
+
+  private static final long FOREST_MEMORY_PER_BOUNDARY_VERTEX = 2 * 40;
+  private static final long DISTANCE_CHECK_MEMORY_PER_EDGE = 15;
+
+  /** A distance and its flags, in an array whose length is rounded up to a power of two. */
+  private static final long SEARCH_MEMORY_PER_SLOT_WORD = 17;
+
+  /** Per edge of a cell while it is decoded: its bytes, its columns and their sort keys. */
+  private static final long DECODING_MEMORY_PER_EDGE = 24;
+
+  private static final long DECODING_MEMORY_PER_EDGE_WORD = 24;
 
   /** The run streams the index, and narrows its waves until their rows fit. */
   private static final long INDEXED_RUN_MEMORY_PER_EDGE = 3;
+
+  /** Per word, in a cell: its part, the decoded program and the rows of a sweep. */
+  private static final long SWEEP_MEMORY_PER_VERTEX = 100;
+
+  private static final long SWEEP_MEMORY_PER_EDGE = 35;
 
   // Bytes per source and vertex, from the shapes of docs/sizing.md.
   private static final double SMALL_CORE_BYTES_PER_DISTANCE = 0.007;
   private static final double LARGE_CORE_BYTES_PER_DISTANCE = 0.1;
   private static final double LANDMARK_BYTES_PER_DISTANCE = 0.25;
+
+  /** With the index, a source also stores this many times the root of its cell's vertices. */
+  private static final double UPWARD_SEARCH_BYTES = 15;
 
   /** The other methods store the distances of boundary vertices only. */
   private static final double BYTES_PER_BOUNDARY_DISTANCE = 1.4;
@@ -45,16 +68,25 @@ record Footprint(long memoryBytes, long diskBytes) {
 
   static Footprint estimateLoad(long edgeCount) {
     return new Footprint(
-        LoadMemory.estimateBytes(0, edgeCount), SNAPSHOT_BYTES_PER_EDGE * edgeCount);
+        LoadMemory.estimateBytes(0, edgeCount), 0, SNAPSHOT_BYTES_PER_EDGE * edgeCount);
   }
 
-  /** The build holds one cell per worker, a small part of the graph. */
+  /** For the build that follows a load, which sizes its cells by the workers' memory. */
   static Footprint estimateIndex(long edgeCount) {
-    return new Footprint(INDEX_MEMORY_PER_EDGE * edgeCount, INDEX_BYTES_PER_EDGE * edgeCount);
+    return new Footprint(INDEX_MEMORY_PER_EDGE * edgeCount, 0, INDEX_BYTES_PER_EDGE * edgeCount);
+  }
+
+  static Footprint estimateIndex(SnapshotLayout layout) {
+    Footprint total = estimateIndex(layout.edgeCount());
+    long workerBytes =
+        IndexBuilder.isWorthBuilding(layout)
+            ? CellContractionTasks.estimateCellBytes(layout, findMax(layout.cellEdgeCounts()))
+            : 0;
+    return new Footprint(total.memoryBytes, workerBytes, total.diskBytes);
   }
 
   Footprint scaleDisk(double factor) {
-    return new Footprint(memoryBytes, (long) (factor * diskBytes));
+    return new Footprint(memoryBytes, workerBytes, (long) (factor * diskBytes));
   }
 
   /**
@@ -72,25 +104,50 @@ record Footprint(long memoryBytes, long diskBytes) {
             .max(Comparator.comparingInt(JobTotals::storedSourceCount))
             .map(result -> (double) result.resultBytes() / result.storedSourceCount())
             .orElseGet(() -> estimateBytesPerSource(layout, plan));
-    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
-    return new Footprint(
-        indexed
-            ? wordCount * INDEXED_RUN_MEMORY_PER_EDGE * layout.edgeCount()
-            : sumEdgeBytes(
-                layout,
-                SEARCH_MEMORY_PER_EDGE + (wordCount - 1) * SEARCH_MEMORY_PER_EDGE_WORD,
-                wordCount * SEARCH_MEMORY_PER_CUT_EDGE),
-        (long) (bytesPerSource * plan.sourceCount()));
+    long diskBytes = (long) (bytesPerSource * plan.sourceCount());
+    return indexed
+        ? new Footprint(
+            countWords(layout) * INDEXED_RUN_MEMORY_PER_EDGE * layout.edgeCount(),
+            estimateSweepBytes(layout),
+            diskBytes)
+        : new Footprint(estimateSearchBytes(layout), estimateDecodingBytes(layout), diskBytes);
+  }
+
+  /** Returns the size of all cells' search graphs, and of one source's distances and columns. */
+  private static long estimateSearchBytes(SnapshotLayout layout) {
+    long wordCount = countWords(layout);
+    // A weight below 2^31 shares one word with its target. Integers are assumed to be that small.
+    long arcBytes =
+        Long.BYTES * wordCount
+            + (layout.weightFormat().equals(WeightFormat.INTEGER) ? 0 : Integer.BYTES);
+    long slotBytes = wordCount * SEARCH_MEMORY_PER_SLOT_WORD;
+    return 2 * layout.edgeCount() * arcBytes
+        + layout.vertexCount() * (Integer.BYTES + slotBytes)
+        + countCopies(layout) * (Long.BYTES + slotBytes)
+        + 2 * wordCount * Long.BYTES * layout.boundaryVertexCount();
+  }
+
+  private static long estimateSweepBytes(SnapshotLayout layout) {
+    return countWords(layout)
+        * (SWEEP_MEMORY_PER_VERTEX * findMax(layout.cellVertexCounts())
+            + SWEEP_MEMORY_PER_EDGE * findMax(layout.cellEdgeCounts()));
+  }
+
+  private static long estimateDecodingBytes(SnapshotLayout layout) {
+    return (DECODING_MEMORY_PER_EDGE + countWords(layout) * DECODING_MEMORY_PER_EDGE_WORD)
+        * findMax(layout.cellEdgeCounts());
   }
 
   private static double estimateBytesPerSource(SnapshotLayout layout, SearchPlan plan) {
     double vertexCount = (double) layout.vertexCount();
     return switch (plan.method()) {
       case INDEX ->
-          vertexCount
-              * (plan.reason() == SearchPlan.Reason.LARGE_CORE
-                  ? LARGE_CORE_BYTES_PER_DISTANCE
-                  : SMALL_CORE_BYTES_PER_DISTANCE);
+          countWords(layout)
+              * (vertexCount
+                      * (plan.reason() == SearchPlan.Reason.LARGE_CORE
+                          ? LARGE_CORE_BYTES_PER_DISTANCE
+                          : SMALL_CORE_BYTES_PER_DISTANCE)
+                  + UPWARD_SEARCH_BYTES * Math.sqrt(findMax(layout.cellVertexCounts())));
       case LANDMARK_LANES -> vertexCount * LANDMARK_BYTES_PER_DISTANCE;
       case SOURCE_LANES, DELTA_STEPPING ->
           (double) (layout.boundaryVertexCount() + layout.hubCount()) * BYTES_PER_BOUNDARY_DISTANCE;
@@ -98,21 +155,47 @@ record Footprint(long memoryBytes, long diskBytes) {
   }
 
   static Footprint estimateForest(SnapshotLayout layout) {
+    long passBytes =
+        FOREST_MEMORY_PER_VERTEX * (layout.vertexCount() + countMirrors(layout))
+            + FOREST_MEMORY_PER_BOUNDARY_VERTEX
+                * (layout.boundaryVertexCount() + layout.hubCount());
     return new Footprint(
-        sumEdgeBytes(layout, FOREST_MEMORY_PER_EDGE, FOREST_MEMORY_PER_CUT_EDGE),
+        Math.max(
+            passBytes,
+            FOREST_MEMORY_PER_EDGE * layout.edgeCount()
+                + FOREST_MEMORY_PER_CUT_EDGE * layout.cutEdgeCount()),
+        0,
         layout.edgeCount() / Byte.SIZE);
   }
 
   static Footprint estimateVerify(SnapshotLayout layout, boolean isForest) {
     return new Footprint(
         isForest
-            ? sumEdgeBytes(layout, FOREST_MEMORY_PER_EDGE, FOREST_CHECK_MEMORY_PER_CUT_EDGE)
-            : sumEdgeBytes(layout, DISTANCE_CHECK_MEMORY_PER_EDGE, SEARCH_MEMORY_PER_CUT_EDGE),
+            ? FOREST_MEMORY_PER_EDGE * layout.edgeCount()
+                + ForestVerifier.estimateClaimedBytes(layout)
+            : DISTANCE_CHECK_MEMORY_PER_EDGE * layout.edgeCount()
+                + DistanceVerifier.estimateBytes(
+                    layout.vertexCount(), countCopies(layout), countWords(layout)),
+        estimateDecodingBytes(layout),
         0);
   }
 
-  /** An edge between two cells takes {@code bytesPerCutEdge} in addition. */
-  private static long sumEdgeBytes(SnapshotLayout layout, long bytesPerEdge, long bytesPerCutEdge) {
-    return bytesPerEdge * layout.edgeCount() + bytesPerCutEdge * layout.cutEdgeCount();
+  private static int countWords(SnapshotLayout layout) {
+    return layout.weightFormat().toDistanceLayout().getWordCount();
+  }
+
+  /** Returns an upper bound of the ghosts and mirrors. */
+  private static long countCopies(SnapshotLayout layout) {
+    return Math.min(2 * layout.cutEdgeCount(), layout.countCells() * layout.boundaryVertexCount())
+        + countMirrors(layout);
+  }
+
+  /** Returns an upper bound. */
+  private static long countMirrors(SnapshotLayout layout) {
+    return Math.min((long) layout.hubCount() * layout.countCells(), layout.edgeCount());
+  }
+
+  private static int findMax(int[] counts) {
+    return Arrays.stream(counts).max().orElse(0);
   }
 }

@@ -93,6 +93,7 @@ public record JobSubmitter(
           spec instanceof SsspSpec search
               && search.sourceAddresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1),
           footprint.memoryBytes(),
+          footprint.workerBytes(),
           footprint.diskBytes(),
           PackedJson.pack(spec),
           priority,
@@ -291,7 +292,7 @@ public record JobSubmitter(
         base.load().artifactId(),
         Footprint.estimateLoad(layout.edgeCount() + inputBytes / ESTIMATED_ROW_BYTES)
             .scaleDisk(changedShare),
-        Footprint.estimateIndex(layout.edgeCount()).scaleDisk(changedShare),
+        Footprint.estimateIndex(layout).scaleDisk(changedShare),
         createSpec(request.withField("base_id", base.load().artifactId())));
   }
 
@@ -319,7 +320,7 @@ public record JobSubmitter(
   }
 
   private static JobRequest prepareReindex(Submission submission, SnapshotRecord snapshot) {
-    Footprint footprint = Footprint.estimateIndex(LoadDetail.decodeLayout(snapshot).edgeCount());
+    Footprint footprint = Footprint.estimateIndex(LoadDetail.decodeLayout(snapshot));
     return submission.createRequest(snapshot, null, false, footprint, Map.of());
   }
 

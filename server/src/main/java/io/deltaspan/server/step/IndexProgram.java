@@ -76,10 +76,11 @@ final class IndexProgram implements StepProgram {
     }
     StagePlan step =
         StagePlan.createStep(
-            Stream.concat(
-                    Stream.of(draft.artifacts().getFirst().artifactId()),
-                    checkpoints.stream().map(CommittedStep::artifactId))
-                .toList());
+                Stream.concat(
+                        Stream.of(draft.artifacts().getFirst().artifactId()),
+                        checkpoints.stream().map(CommittedStep::artifactId))
+                    .toList())
+            .withHalvingCount(draft.plan().decodeHalvingCount());
     if (checkpoints.isEmpty()) {
       return step.withCheckpoint(StagePlan.Execution.COLLECTIVE);
     }

@@ -38,6 +38,9 @@ public final class NodeStepDriver implements StepDriver {
   /** How long a stage waits for other jobs' tasks to leave its share of the memory. */
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(2);
 
+  /** After an exhausted heap, a smaller budget gives smaller passes, batches and groups. */
+  private static final int MAX_BUDGET_HALVING_COUNT = 3;
+
   private final NodeConfig config;
   private final TaskExecutor executor;
   private final NettyEndpoint endpoint;
@@ -103,8 +106,19 @@ public final class NodeStepDriver implements StepDriver {
 
   @Override
   public boolean canHalveStage(JobRecord job, int halvingCount) {
-    return job.request().kind() == JobKind.SSSP
-        && SsspProgram.createBackoff(job, halvingCount).canHalveWidth();
+    return switch (job.request().kind()) {
+      case SSSP -> SsspProgram.createBackoff(job, halvingCount).canHalveWidth();
+      case INDEX, MST, VERIFY -> halvingCount < MAX_BUDGET_HALVING_COUNT;
+      case LOAD -> false;
+    };
+  }
+
+  /** A search halves its waves instead, since it refuses a budget below its fixed needs. */
+  private static int countBudgetHalvings(StepAssignment assignment) {
+    return switch (assignment.job().request().kind()) {
+      case INDEX, MST, VERIFY -> assignment.plan().decodeHalvingCount();
+      case SSSP, LOAD -> 0;
+    };
   }
 
   @Override
@@ -152,7 +166,9 @@ public final class NodeStepDriver implements StepDriver {
           Runnable endPriority = gate.registerStage(priority);
           try (MemoryPool.Withdrawal share =
               executor.getMemory().withdrawBytes(budgetBytes, MEMORY_TIMEOUT)) {
-            execution.setBudget(share.usableBytes(), share.usableBytes() < budgetBytes);
+            execution.setBudget(
+                share.usableBytes() >> countBudgetHalvings(assignment),
+                share.usableBytes() < budgetBytes);
             execution.runProgram(() -> createProgram(context), threads);
           } finally {
             endPriority.run();

@@ -16,6 +16,7 @@ import io.deltaspan.server.record.StepOutput;
 import io.deltaspan.server.trace.StepTrace;
 import io.deltaspan.server.trace.TracingExchange;
 import io.deltaspan.transport.exchange.ExchangeGroup;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ final class StepExecution implements StepDriver.RunningStep {
   private final Consumer<Runnable> pause;
   private final CompletableFuture<StepResult> result = new CompletableFuture<>();
   private final AtomicReference<@Nullable DeltaspanException> rootCause = new AtomicReference<>();
+  private final BlockedWorkerMonitor monitor = new BlockedWorkerMonitor(System::nanoTime);
   private volatile long workerBudgetBytes;
   private volatile boolean hasReducedBudget;
   private volatile int lastStageIndex;
@@ -72,6 +74,7 @@ final class StepExecution implements StepDriver.RunningStep {
   /** Runs the program to its end. The result completes after all workers have stopped. */
   void runProgram(Supplier<StepProgram> programFactory, ExecutorService threads) {
     try {
+      monitor.registerWorker(() -> false);
       StepProgram program = programFactory.get();
       List<CompletableFuture<StepResult>> workers =
           IntStream.range(0, threadCount)
@@ -99,12 +102,14 @@ final class StepExecution implements StepDriver.RunningStep {
     } catch (RuntimeException | Error failure) {
       result.completeExceptionally(recordFailure(failure));
     } finally {
+      monitor.unregisterWorker();
       group.close();
     }
   }
 
   private StepResult runWorker(StepProgram program, int threadIndex) {
     try {
+      monitor.registerWorker(() -> group.isWorkerWaiting(threadIndex));
       NodeWorker worker =
           new NodeWorker(
               new TracingExchange(group.getExchange(threadIndex), stepIndex, pause),
@@ -125,6 +130,8 @@ final class StepExecution implements StepDriver.RunningStep {
       return new StepResult(List.of(), output, outcome.lastStep());
     } catch (RuntimeException | Error failure) {
       throw recordFailure(failure);
+    } finally {
+      monitor.unregisterWorker();
     }
   }
 
@@ -160,6 +167,11 @@ final class StepExecution implements StepDriver.RunningStep {
   @Override
   public JobRecord.Progress getProgress() {
     return progress;
+  }
+
+  @Override
+  public Duration measureBlockedTime() {
+    return monitor.measureBlockedTime();
   }
 
   @Override

@@ -59,6 +59,11 @@ public final class ExchangeGroup implements AutoCloseable {
     return workers[threadIndex];
   }
 
+  /** Returns whether the local worker {@code threadIndex} waits for other workers now. */
+  public boolean isWorkerWaiting(int threadIndex) {
+    return workers[threadIndex].getMailbox().isWorkerWaiting();
+  }
+
   /**
    * Aborts the computation without blocking; only the first call counts. Local workers then throw
    * {@code UNAVAILABLE}. Workers of other members throw the code and message of {@code cause}, so

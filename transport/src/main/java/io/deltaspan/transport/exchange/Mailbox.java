@@ -22,6 +22,10 @@ final class Mailbox {
     return getQueue(superstep).poll();
   }
 
+  boolean isWorkerWaiting() {
+    return parkedThread != null;
+  }
+
   void wakeWorker() {
     LockSupport.unpark(parkedThread);
   }

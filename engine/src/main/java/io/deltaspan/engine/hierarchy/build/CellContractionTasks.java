@@ -47,9 +47,12 @@ public record CellContractionTasks(
 
   @Override
   public long estimateMemoryBytes(int cell) {
-    return BYTES_PER_EDGE
-        * layout.weightFormat().toDistanceLayout().getWordCount()
-        * layout.cellEdgeCounts()[cell];
+    return estimateCellBytes(layout, layout.cellEdgeCounts()[cell]);
+  }
+
+  /** Returns the memory for contracting a cell of {@code edgeCount} edges. */
+  public static long estimateCellBytes(SnapshotLayout layout, int edgeCount) {
+    return BYTES_PER_EDGE * layout.weightFormat().toDistanceLayout().getWordCount() * edgeCount;
   }
 
   @Override

@@ -1,0 +1,114 @@
+package io.deltaspan.control;
+
+import static io.deltaspan.control.TestCluster.TIMINGS;
+import static io.deltaspan.control.TestCluster.getAddress;
+import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.TestRequests.createQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StepAssignment;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A step does without a node that passes every check but fails its attempts. */
+class UnreliableNodesTest {
+  private static final int NODE_COUNT = 5;
+
+  private TestCluster cluster;
+  private SnapshotRecord snapshot;
+  private List<Integer> nonVoterIndexes;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster = TestCluster.start(directory, NODE_COUNT, 1, TIMINGS);
+    snapshot = cluster.loadSnapshot("roads");
+    List<String> voters = cluster.getControlPlane().getClusterView().voterAddresses();
+    nonVoterIndexes =
+        IntStream.range(0, NODE_COUNT)
+            .filter(index -> !voters.contains(getAddress(index)))
+            .boxed()
+            .toList();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private static boolean hasNode(StepAssignment assignment, int index) {
+    return assignment.participants().stream()
+        .anyMatch(record -> record.node().address().equals(getAddress(index)));
+  }
+
+  /** Returns a gate that holds every attempt with a node whose worker is stuck. */
+  private StepGate blockWorker(AtomicInteger reportCount) {
+    int stuckIndex = nonVoterIndexes.getFirst();
+    StepGate gate = new StepGate(step -> hasNode(step, stuckIndex));
+    cluster.setHook(
+        new FakeStepDriver.Hook() {
+          @Override
+          public void interceptStep(StepAssignment step, int rank, BooleanSupplier isAborted) {
+            gate.interceptStep(step, rank, isAborted);
+          }
+
+          @Override
+          public Duration measureBlockedTime(String address) {
+            if (!address.equals(getAddress(stuckIndex))) {
+              return Duration.ZERO;
+            }
+            reportCount.incrementAndGet();
+            return Duration.ofDays(1);
+          }
+        });
+    return gate;
+  }
+
+  @Test
+  void leavesOutANodeWithAStuckWorker() {
+    StepGate gate = blockWorker(new AtomicInteger());
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
+    assertThat(job.state()).isEqualTo(JobState.COMPLETE);
+    assertThat(gate.getAssignments().getLast().participants()).hasSize(NODE_COUNT - 1);
+  }
+
+  @Test
+  void waitsForAStuckWorkerWhoseMemoryTheJobNeeds() {
+    AtomicInteger reportCount = new AtomicInteger();
+    StepGate gate = blockWorker(reportCount);
+    long memoryBytes = NODE_COUNT * TestCluster.NODE_MEMORY_BYTES;
+    JobRecord job =
+        cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1, memoryBytes, 0));
+    waitUntil("the leader has had several reports", () -> reportCount.get() > 10);
+    gate.openGate();
+    assertThat(cluster.awaitJob(job).attemptCount()).isEqualTo(1);
+  }
+
+  /** Each attempt starts while one of the two nodes is down, and loses the other. */
+  @Test
+  void leavesOutTwoNodesThatRestartInTurn() {
+    StepGate gate = new StepGate(step -> nonVoterIndexes.stream().anyMatch(i -> hasNode(step, i)));
+    cluster.setHook(gate);
+    JobRecord job = cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1));
+    gate.waitUntilHeld(NODE_COUNT);
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      int index = nonVoterIndexes.get(restartCount % 2);
+      cluster.killNode(index);
+      waitUntil("the next attempt runs", () -> !hasNode(gate.getAssignments().getLast(), index));
+      cluster.startNode(index);
+      cluster.waitUntilHealthy();
+    }
+    assertThat(gate.getAssignments().getLast().participants()).hasSize(NODE_COUNT - 2);
+    assertThat(cluster.awaitJob(job).state()).isEqualTo(JobState.COMPLETE);
+  }
+}
