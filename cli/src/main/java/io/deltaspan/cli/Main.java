@@ -38,7 +38,7 @@ import picocli.CommandLine.ScopeType;
       "  deltaspan sssp roads --sources-file depots.txt",
       "  deltaspan export JOB --output distances.csv",
       "%nExit codes: 0 success; 1 failed job or internal error; 2 bad usage or input;",
-      "3 busy; 4 cluster unreachable."
+      "3 busy; 4 cluster unreachable; 5 job too large for the cluster."
     })
 public final class Main {
   private static final int HELP_WIDTH = 100;
@@ -216,7 +216,7 @@ public final class Main {
     if (!(thrown instanceof DeltaspanException)) {
       thrown.printStackTrace(standardError);
     }
-    int exitCode = failure.getCode().getExitCode();
+    int exitCode = failure.getExitCode();
     Object document = new ErrorResponse(failure.getCode(), failure.getMessage());
     if (failure instanceof JobFailedException failedJob) {
       document = failedJob.getJob();

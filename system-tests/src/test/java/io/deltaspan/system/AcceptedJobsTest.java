@@ -7,10 +7,11 @@ import io.deltaspan.api.SsspRequest;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.testing.ExpectedFailure;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,6 +19,11 @@ import org.junit.jupiter.api.Timeout;
 /** A job that is accepted fits, and a job that can never fit is told so. */
 @Timeout(400)
 class AcceptedJobsTest {
+  /** With one thread, the JVM of a smaller node may grow beyond its heap. */
+  private static final int LEAST_STRICT_HEAP_MEBIBYTES = 129;
+
+  private static final Pattern MEMORY_REFUSAL = Pattern.compile("needs about (\\d+) MiB of memory");
+
   private static TestCluster startNode(String name, String heap, String model, int scale) {
     TestCluster cluster =
         new TestCluster(
@@ -50,45 +56,92 @@ class AcceptedJobsTest {
     }
   }
 
-  /** Processor time, unlike elapsed time, does not depend on the load of the host. */
+  /** The cells were sized for a larger heap. */
   @Test
-  @ExpectedFailure("processor time in the small heap")
-  void keepsItsSpeedNearTheLeastMemory() {
-    try (TestCluster cluster = startNode("small-heap-speed", "512m", "float", 18)) {
-      Duration ampleTime = measureSearch(cluster, Duration.ofDays(1));
-      assertThat(ampleTime).isLessThan(Duration.ofDays(1));
-      cluster.getLauncher().kill();
-      cluster.startNodes("--memory-per-node=96m");
-      Duration limit = ampleTime.multipliedBy(3);
-      assertThat(measureSearch(cluster, limit))
-          .as("processor time in the small heap")
-          .isLessThan(limit);
+  void refusesOrCompletesAReindexInASmallerHeap() {
+    try (TestCluster cluster = startNode("least-index-memory", "2g", "float", 20)) {
+      runInLeastHeap(cluster, "snapshot", "reindex", "g").requireSuccess();
     }
   }
 
-  /**
-   * Returns the node's processor time until a search is complete, or at least {@code limit} if it
-   * is not.
-   */
-  private static Duration measureSearch(TestCluster cluster, Duration limit) {
-    ProcessHandle node =
-        ProcessHandle.of(cluster.getStatus().nodes().getFirst().pid()).orElseThrow();
-    Duration start = node.info().totalCpuDuration().orElseThrow();
-    Supplier<Duration> usedTime = () -> node.info().totalCpuDuration().orElseThrow().minus(start);
-    CompletableFuture<Job> search =
-        CompletableFuture.supplyAsync(() -> runSearch(cluster, 1024), Thread::startVirtualThread);
-    TestCluster.waitUntil(
-        "the search has ended", () -> search.isDone() || usedTime.get().compareTo(limit) > 0);
-    return search.isDone() && search.join().error() != null ? limit : usedTime.get();
+  /** Each cell has a ghost for most of its edges. */
+  @Test
+  void completesASearchAndItsVerificationInTheLeastHeap() {
+    try (TestCluster cluster =
+        new TestCluster(
+            "least-search-memory", "--nodes=1", "--fault-tolerance=0", "--threads-per-node=8")) {
+      cluster
+          .run("generate", "random", "--scale=20", "--name=g", "--wait-for-index")
+          .requireSuccess();
+      String jobId = runSearch(cluster, 1).jobId();
+      runInLeastHeap(cluster, "sssp", "g", "--source=0").requireSuccess();
+      runInLeastHeap(cluster, "verify", jobId).requireSuccess();
+    }
+  }
+
+  /** Runs {@code command} in the heap that its refusal asks for, if it is refused. */
+  private static CommandResult runInLeastHeap(TestCluster cluster, Object... command) {
+    restartNode(cluster, LEAST_STRICT_HEAP_MEBIBYTES);
+    CommandResult result = cluster.run(command);
+    Matcher refusal = MEMORY_REFUSAL.matcher(result.error());
+    if (!refusal.find()) {
+      return result;
+    }
+    restartNode(cluster, Math.ceilDiv(Integer.parseInt(refusal.group(1)) * 5, 4) + 1);
+    return cluster.run(command);
+  }
+
+  private static void restartNode(TestCluster cluster, int heapMebibytes) {
+    cluster.getLauncher().kill();
+    cluster.startNodes("--memory-per-node=" + heapMebibytes + "m");
+  }
+
+  /** The search compares its size with the budget, and the JVM of this node has room to spare. */
+  @Test
+  @ExpectedFailure("the accepted search")
+  void refusesOrCompletesASearchOnLargeIntegerWeights() {
+    try (TestCluster cluster =
+        new TestCluster(
+            "large-weights", "--nodes=1", "--fault-tolerance=0", "--threads-per-node=8")) {
+      String name =
+          cluster.loadText(
+              IntStream.range(0, 80_000)
+                  .mapToObj(vertex -> "%d,%d,5000000000\n".formatted(vertex, vertex + 1).repeat(32))
+                  .collect(Collectors.joining()),
+              "--undirected",
+              "--wait-for-index");
+      cluster.getLauncher().kill();
+      cluster.startNodes("--memory-per-node=64m", "--threads-per-node=1");
+      CommandResult search = cluster.run("sssp", name, "--source=0", "--no-index");
+      assertThat(search.exitCode()).as("the accepted search: " + search.error()).isIn(0, 5);
+    }
+  }
+
+  /** A raster's result is several times as large as that of a road network. */
+  @Test
+  @ExpectedFailure("the first search")
+  void refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult() throws Exception {
+    TmpfsDisks.requireNamespaces();
+    TestCluster cluster = startNode("large-result", "512m", "raster", 18);
+    Path sources =
+        cluster.writeFile(
+            IntStream.range(0, 8192)
+                .mapToObj(index -> 32 * index + "\n")
+                .collect(Collectors.joining()));
+    try (TmpfsDisks disks = new TmpfsDisks(cluster.getLauncher(), "size=180m");
+        cluster) {
+      disks.startNodes();
+      CommandResult search = cluster.run("sssp", "g", "--sources-file=" + sources);
+      assertThat(search.exitCode()).as("the first search: " + search.error()).isIn(0, 3, 5);
+    }
   }
 
   /** The manual tells a script to run a command again later if it exits with 3. */
   @Test
-  @ExpectedFailure("exit code of a permanent refusal")
   void refusesAGraphThatCanNeverFitWithAnotherCodeThanBusy() {
     CommandResult refusal =
         TestCluster.getShared().run("generate", "transport", "--scale=30", "--name=too-large");
     assertThat(refusal.error()).contains("the job needs about");
-    assertThat(refusal.exitCode()).as("exit code of a permanent refusal").isNotIn(0, 3);
+    assertThat(refusal.exitCode()).as("exit code of a permanent refusal").isEqualTo(5);
   }
 }

@@ -110,7 +110,7 @@ class CommandLineTest {
   void exitsWithThreeWhenLoadExceedsClusterMemory() {
     CommandResult refusal =
         cluster.run("generate", "transport", "--scale=30", "--name=oversized", "--json");
-    refusal.requireFailure(3, "MiB of memory");
+    refusal.requireFailure(5, "MiB of memory");
     assertThat(
             Json.decode(refusal.output().getBytes(StandardCharsets.UTF_8), ErrorResponse.class)
                 .code())

@@ -47,7 +47,7 @@ class MemoryLimitTest {
       assertThat(cluster.runJob("sssp", "g", "--sources-file=" + depots).summary())
           .isNotNull()
           .isEqualTo(expected.summary());
-      cluster.run("mst", "g").requireFailure(3, "the job needs about");
+      cluster.run("mst", "g").requireFailure(5, "the job needs about");
 
       // The budget is 16 bytes per edge, as little as a load needs.
       cluster.getLauncher().kill();
