@@ -13,5 +13,9 @@ with `INSUFFICIENT_CAPACITY`, also while nodes are down.
 
 **Cost.** A submission with 64 sources or more lists the snapshot's jobs. A first job with an unusually small result can be refused although it would fit.
 
-**Open.** The command still exits with 3 for a job that is too large, as the released manual promises and `CommandLineTest` checks.
-`AcceptedJobsTest.refusesAGraphThatCanNeverFitWithAnotherCodeThanBusy` is expected to fail. A first result above the typical size still fails after its first batch.
+**Small graphs.** With the index, a source also stores its upward search, and an exact sum has several words. The estimate ignored both: 115 bytes per source for `transport-14` and `float-14`,
+which took 1,743 and 5,439. It is now 2,035 and 4,069. The exit code is in [its own entry](bug-too-large-exit-code.md).
+
+**Open.** A first result above the typical size still fails after its first batch: `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` is expected to fail.
+The layout does not predict the size: `transport-18` and `raster-18` both have 3,400 boundary vertices in six cells, and take 4,326 and 22,542 bytes per source.
+An upper bound would refuse most jobs that fit.
