@@ -17,5 +17,5 @@ with `INSUFFICIENT_CAPACITY`, also while nodes are down.
 which took 1,743 and 5,439. It is now 2,035 and 4,069. The exit code is in [its own entry](bug-too-large-exit-code.md).
 
 **Open.** A first result above the typical size still fails after its first batch: `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` is expected to fail.
-The layout does not predict the size: `transport-18` and `raster-18` both have 3,400 boundary vertices in six cells, and take 4,326 and 22,542 bytes per source.
+The layout does not predict the size: `transport-14` and `express-14` are both one cell without a boundary, and take 1,743 and 6,259 bytes per source.
 An upper bound would refuse most jobs that fit.

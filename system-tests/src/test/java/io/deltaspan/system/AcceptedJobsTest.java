@@ -117,18 +117,18 @@ class AcceptedJobsTest {
     }
   }
 
-  /** A raster's result is several times as large as that of a road network. */
+  /** The estimate is 32 MiB, and express links make the result 85 MiB. */
   @Test
   @ExpectedFailure("the first search")
   void refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult() throws Exception {
     TmpfsDisks.requireNamespaces();
-    TestCluster cluster = startNode("large-result", "512m", "raster", 18);
+    TestCluster cluster = startNode("large-result", "512m", "express", 14);
     Path sources =
         cluster.writeFile(
-            IntStream.range(0, 8192)
-                .mapToObj(index -> 32 * index + "\n")
+            IntStream.range(0, 1 << 14)
+                .mapToObj(vertex -> vertex + "\n")
                 .collect(Collectors.joining()));
-    try (TmpfsDisks disks = new TmpfsDisks(cluster.getLauncher(), "size=180m");
+    try (TmpfsDisks disks = new TmpfsDisks(cluster.getLauncher(), "size=140m");
         cluster) {
       disks.startNodes();
       CommandResult search = cluster.run("sssp", "g", "--sources-file=" + sources);
