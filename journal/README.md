@@ -119,3 +119,150 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Exports that other tools read correctly](export-encodings.md)
 - [Output files and Python tables](client-files.md)
 - [Bounding what requests take from a node](request-limits.md)
+
+## Bugs
+
+One file per bug, by file name. See also [the open bugs and their tests](open-bugs.md), and [what the fixes cost](cost-of-the-fixes.md).
+
+- [An accepted job exhausted the heap](bug-accepted-job-exhausts-heap.md)
+- [A job was accepted and then failed for disk](bug-accepted-then-no-disk.md)
+- [The uploads of an accepted load expired](bug-accepted-uploads-expire.md)
+- [An added edge took the id of a skipped row](bug-added-id-of-skipped-row.md)
+- [Added edges were read by guesses that a load refuses](bug-addition-guesses-columns.md)
+- [A derivation failed if every added row was skipped](bug-all-additions-skipped.md)
+- [A blocked job failed as soon as the last node returned](bug-blocked-start-time.md)
+- [The time bounds of a job started again under each leader](bug-bounds-restart-under-new-leader.md)
+- [Exit code 3 followed an attempt that the JDK had resent](bug-busy-after-resend.md)
+- [Exit code 3 did not mean that nothing was accepted](bug-busy-after-unanswered-attempt.md)
+- [The copies on a dead disk counted while they were in the page cache](bug-cached-copies.md)
+- [Near the least memory a depot run took 95 times as long](bug-cell-decoded-per-source.md)
+- [A change file was matched by another id column](bug-change-id-column.md)
+- [The values of an ignored id column were applied as row indexes](bug-change-ignored-id-column.md)
+- [Added edges ignored the options of the base's load](bug-change-ignores-load-options.md)
+- [A change file was read from another reverse weight](bug-change-reverse-weight-column.md)
+- [A change file was read from another weight column](bug-change-weight-column.md)
+- [A change in metres was applied to a base in kilometres](bug-change-weight-unit.md)
+- [A copied data directory displaced its original after an election](bug-copy-displaces-original.md)
+- [Input that is cut at a boundary loads as complete](bug-cut-input.md)
+- [Python took a response cut within its headers for an empty one](bug-cut-response-headers.md)
+- [A damaged Parquet page could hang a worker](bug-damaged-parquet.md)
+- [A job's plots disagreed with its metrics](bug-dashboard-plots.md)
+- [The dashboard showed an outage as healthy](bug-dashboard-stale-data.md)
+- [Changes to a base with decimal commas were off by 1000](bug-decimal-comma-changes.md)
+- [A delayed deletion removed a later snapshot or token](bug-delayed-deletion.md)
+- [A node whose `blobs/` was deleted reported a full disk for good](bug-deleted-blob-directory.md)
+- [A node served a deleted result without the leader](bug-deleted-result-served.md)
+- [A depot list was read from a value column](bug-depot-column.md)
+- [One new weight rounded the unchanged ones](bug-derivation-rounds-weights.md)
+- [A derived snapshot shared a part that had lost a copy](bug-derive-shares-lost-copy.md)
+- [An index shared parts that had two copies](bug-derived-index-shares-lost-copy.md)
+- [A new leader accepted a drain that left four live machines](bug-drain-after-leader-change.md)
+- [A drained node had the only copy of a queued load's upload](bug-drain-loses-uploads.md)
+- [An empty column was refused as a possible reverse weight](bug-empty-column-as-reverse-weight.md)
+- [An excluded holder blocked a repair for five minutes](bug-excluded-holder-blocks-repair.md)
+- [A download that spanned the upgrade had missing and repeated rows](bug-export-across-upgrade.md)
+- [An export failed beside a running job](bug-export-fails-beside-job.md)
+- [A loaded export behaved unlike its snapshot](bug-export-reload-semantics.md)
+- [An error suggested the internal fields of an export](bug-export-request-fields.md)
+- [An exported snapshot did not load as the same graph](bug-export-round-trip.md)
+- [An export's rows were added back reversed](bug-export-rows-reversed.md)
+- [Python's Parquet export joined two snapshots](bug-export-splices-snapshots.md)
+- [Exports took the memory of a running job](bug-export-takes-job-memory.md)
+- [fastparquet's boolean columns were refused as damaged](bug-fastparquet-boolean.md)
+- [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
+- [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
+- [A hung disk on one holder blocked reads](bug-hung-holder.md)
+- [A hung disk on the leader stopped the cluster](bug-hung-leader-disk.md)
+- [The fixes for hung disks added five threads to every node](bug-idle-threads.md)
+- [`--if-absent` ignored the kind of change](bug-if-absent-change-kind.md)
+- [`--if-absent` ignored a replaced base](bug-if-absent-replaced-base.md)
+- [An import's idempotency key ignored a changed file](bug-import-key-changed-file.md)
+- [An import's key returned its first job for changed files that a load would refuse](bug-import-key-unlistable-files.md)
+- [An import loaded a fragment if one node lacked a part](bug-import-missing-part.md)
+- [A job of high priority waited for an index build of low priority](bug-index-priority-inversion.md)
+- [The index build failed when shortcuts raised a vertex's degree](bug-index-region-overflow.md)
+- [A file or directory that changed during its load gave rows of two versions](bug-input-changes-during-load.md)
+- [Isolated vertices were lost in a load and in an export](bug-isolated-vertices-dropped.md)
+- [A paused node started a finished or cancelled export again](bug-late-export-start.md)
+- [The leader marked nodes down that answered its other calls](bug-late-probes.md)
+- [A leader stayed among machines that could not run a stage](bug-leader-in-partition.md)
+- [Rows of a depot or target list were dropped](bug-list-drops-rows.md)
+- [The loader guessed where a file had two readings](bug-loader-guesses.md)
+- [What the loader still guessed](bug-loader-remainders.md)
+- [Long source lists exhausted the heap of one leader after another](bug-long-source-lists.md)
+- [A lost response made one command submit two jobs](bug-lost-response-second-job.md)
+- [A valid LZ4 Parquet file loaded with wrong weights](bug-lz4-parquet.md)
+- [One missing locale garbled arguments](bug-missing-locale.md)
+- [A rolling restart from fe5e171 failed accepted loads](bug-mixed-releases.md)
+- [The command line printed JVM warnings for a compressed Parquet list](bug-native-access-warning.md)
+- [Python ignored the direction of an added graph](bug-networkx-addition-direction.md)
+- [Python read the oneway attribute of an added graph](bug-networkx-addition-oneway.md)
+- [A new cluster could stay without a leader](bug-new-members-stop-during-formation.md)
+- [A new cluster secret invalidated every token](bug-new-secret-invalidates-tokens.md)
+- [The nightly script accepted a blank `times.csv` and a cut UTF-16 list](bug-nightly-blank-or-utf16-file.md)
+- [The nightly script accepted an empty or cut file](bug-nightly-cut-file.md)
+- [No documented alert fired without a leader](bug-no-alert-without-leader.md)
+- [Voters without free inodes elected no leader](bug-no-free-inodes.md)
+- [No test dropped unsynced writes, and three could skip in CI](bug-no-power-loss-test.md)
+- [A null element in a request got status 500](bug-null-request-element.md)
+- [Changes to snapshots of earlier releases were misread](bug-old-snapshot-changes.md)
+- [One job's exception stopped the scheduling of all](bug-one-job-stops-scheduler.md)
+- [A partial partition failed every collective job](bug-partial-partition-stalls-jobs.md)
+- [The load of a skewed graph never finished](bug-partitioner-recursion.md)
+- [`path` did not return in a zero-weight region with hubs](bug-path-cache-thrashing.md)
+- [`path` was refused in a large zero-weight region](bug-path-refused-in-zero-weight-region.md)
+- [Prune deleted a snapshot that took a planned name](bug-prune-by-name.md)
+- [Prune measured age by the client's clock](bug-prune-client-clock.md)
+- [A fork deadlocked the Python client](bug-python-fork-deadlock.md)
+- [Python's output names differed from the command line's](bug-python-output-names.md)
+- [A set of text ids gave another request in every process](bug-python-set-order.md)
+- [Python changed weights of mixed types](bug-python-weights.md)
+- [A queued load became another graph at an upgrade](bug-queued-load-across-upgrade.md)
+- [A quoted depot lost its padding](bug-quoted-depot.md)
+- [Damage under a Raft log went unnoticed, and a restart dropped later commits](bug-raft-damage.md)
+- [Three failures that were each seen once](bug-rare-consensus-failures.md)
+- [The README compared with a slow build of the peer](bug-ratios-against-stock-peer.md)
+- [A refused load kept its uploads for six hours](bug-refused-load-keeps-uploads.md)
+- [A reindex with a priority could not be repeated after the upgrade](bug-reindex-key-after-upgrade.md)
+- [A repeated reindex key returned another job](bug-reindex-key.md)
+- [A stage used one index and pinned another](bug-reindex-race.md)
+- [`install-node` dropped the options that it was not given](bug-reinstall-drops-options.md)
+- [The released Python client got a false edge from a new node](bug-released-client-false-edge.md)
+- [The released clients could not repeat a derivation, and the error did not say why](bug-released-client-repeats-derivation.md)
+- [A removal list's header was skipped as a title](bug-removal-header-skipped.md)
+- [A request that was applied while the leader stepped down got no reply](bug-reply-lost-at-step-down.md)
+- [A request id without an idempotency key did not make a success final](bug-request-id-without-key.md)
+- [Another spelling of a base's id became a second vertex](bug-respelled-vertex-id.md)
+- [The CSV of a stored result changed its bytes with the upgrade](bug-result-csv-bytes.md)
+- [Reverse costs were misread on an undirected base](bug-reverse-cost-undirected-base.md)
+- [An update removed an edge of a base with one weight per row](bug-reverse-weight-role-persists.md)
+- [A rebuild brought back revoked tokens, and a second one repeated job ids](bug-revoked-token-after-rebuild.md)
+- [A voter's scrubber logged errors of Ratis](bug-scrubber-errors.md)
+- [Sentinel weights put all distances into one bucket](bug-sentinel-weights.md)
+- [A cancelled server-side export started again](bug-server-export-cancellation.md)
+- [Server-side exports shared a name, and passed to a new token](bug-server-export-name-and-owner.md)
+- [`redundancy full` held after a loss](bug-silent-node-counts-as-up.md)
+- [A damaged copy counted for hours](bug-slow-scrubber.md)
+- [A user's small jobs starved the same user's large job](bug-small-jobs-starve-large-job.md)
+- [One small node failed jobs that the others could run](bug-small-node.md)
+- [A stage that was longer than the time between faults never ended](bug-stage-longer-than-faults.md)
+- [A poll of a healthy export got the error of a cancelled run](bug-stale-export-failure.md)
+- [A node kept an outdated list of nodes](bug-stale-node-list.md)
+- [A job that ran again after a rebuild was unreadable](bug-stale-result-after-rebuild.md)
+- [A Python `Snapshot` acted on a later snapshot of its name](bug-stale-snapshot-object.md)
+- [Stale voters formed a second cluster](bug-stale-voters.md)
+- [One stalled connection held up a table export and Python's timeouts](bug-stalled-connection.md)
+- [A stuck worker cost 30 minutes and then its job](bug-stuck-worker.md)
+- [A cancelled task ended a thread of the task executor](bug-task-thread-ends-on-cancellation.md)
+- [An error about `client.json` printed the token](bug-token-in-config-error.md)
+- [A job that could never fit had the exit code of a busy cluster](bug-too-large-exit-code.md)
+- [The word total in a change file caused an internal error](bug-total-in-change-file.md)
+- [A job that failed before its stage opened was retried forever](bug-unbounded-retry.md)
+- [No fixture pinned the formats after 68553c8](bug-unpinned-formats.md)
+- [The columns of one change altered the meaning of later updates](bug-update-rule-from-change-tables.md)
+- [The upgrade guard took paused or cut-off nodes for stopped ones](bug-upgrade-guard.md)
+- [An accepted load lost its input within the fault tolerance](bug-upload-lost-within-tolerance.md)
+- [`verify` rejected a correct forest that has the vertex -1](bug-verify-vertex-minus-one.md)
+- [A job that waited before its first stage showed no reason](bug-wait-reason.md)
+- [A wave's width ignored the memory of its upward searches](bug-wave-width-ignores-memory.md)
+- [Four tests had been deleted or weakened](bug-weakened-tests.md)

@@ -12,4 +12,4 @@
 
 **Cost.** A new kind of log entry, one per blocked job every 10 s.
 
-**Open.** A stuck worker on a node that answers probes still costs three attempts of 10 minutes.
+A stuck worker on a node that answers probes has [its own fix](bug-stuck-worker.md).

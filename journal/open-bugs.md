@@ -1,22 +1,44 @@
-# The tests of the open bugs
+# The open bugs and their tests
 
-Independent testers (models), the independent checks and the runs on many machines found these. No fix was attempted when the tests were written.
-A test must fail the same way on every host, so some show the cause instead of the symptom.
+Each is a line of the README's [known issues](../README.md#known-issues). Its test is expected to fail, and must fail the same way on every host,
+so some show the cause instead of the symptom. The linked entry says what was tried.
 
-| Bug | Test | What it shows |
+## Input
+
+In most of these, an ordinary file has the same form as the misread one.
+
+| Bug | Test |
+|---|---|
+| [A pipe that is cut at a row's end](bug-cut-input.md) | `TruncatedInputTest.refusesPipeThatIsCutAtTheEndOfARow` |
+| [An id column of mostly text](bug-loader-remainders.md) | `AmbiguousInputTest.givesNoEdgeTheIdOfAnotherRowOfATextColumn` |
+| [A reverse weight with an unrelated name](bug-loader-remainders.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameAndOtherValues` |
+| [The `RangeIndex` of a sorted Arrow table](bug-loader-remainders.md) | `test_keeps_the_edge_ids_of_a_sorted_arrow_table` |
+| [pandas' header `0` above ascending ids](bug-loader-remainders.md) | `AmbiguousInputTest.refusesTheHeaderOfPandasAboveSortedIds` |
+| [osm2po's mark under an export's header](bug-export-reload-semantics.md) | `AmbiguousInputTest.refusesTheMarkOfOsm2poUnderTheHeaderOfAnExport` |
+| [An export of short doubles loads as decimals](bug-export-reload-semantics.md) | `test_export_of_short_doubles_keeps_their_arithmetic` |
+| [What a snapshot derived by fe5e171 does not record](bug-old-snapshot-changes.md) | `UnrecordedSchemaTest.refusesAnIdColumnThatTheLoadOfADerivedSnapshotIgnored` |
+
+## Cluster and clients
+
+| Bug | Test | Note |
 |---|---|---|
-| A small node fails jobs | `AcceptedJobsTest` | The symptom, with 48 threads in 96 MiB |
-| An accepted job exhausts the heap | `IndexedWaveTest` | One cause: a wave runs in a budget of 1,000 bytes. On a real node, 500 depots on `transport-20` in 64 MiB failed after 131 s of garbage collection, which is too slow for a test |
-| Slow near the least memory | `AcceptedJobsTest` | The node's processor time. A tree's supersteps did not double in its least budget, so no counter shows it |
-| Wide waves | `IndexedWaveTest` | The cause: the upward searches alone exceed the budget. 1,024 sources on `float-15` still completed in 96 MiB |
-| Exports beside jobs, in both directions | `ReadResourcesTest` | The cause: both pools grant memory that a stage holds |
-| Accepted, then no disk | `AcceptedJobsTest` | Only the exit code of a permanent refusal |
-| 100 attempts | `JobProgressTest` | Planted faults. The loads of 417 and 505 s under faults remain unexplained |
-| Unbounded retries, starvation, the wait for an index and its missing reason | `JobProgressTest` | The symptoms, with the real scheduler and fake steps |
-| Time bounds under a new leader | `LeaderViewTest` | A job that has waited for four thirds of its bound still runs |
-| Healthy nodes marked down | `LeaderViewTest` | Late probes of a node that answers everything else. The overload itself was not reproduced on one host |
-| The index build, `path` with hubs, sentinel weights, hubs of a derivation | `UnusualGraphsTest` | The symptoms |
-| `path` is refused | `PathTracerTest` | The symptom, with a small limit |
-| Imbalance without the index | `ScaleFailureTest` | 2.9 with 3 sources on 64 workers |
-| A revoked token after a rebuild | `VoterLossTest` | The symptom |
-| Tokens after a new secret | `SecretReplacementTest` | The symptom. The refusal now names this cause |
+| [Memory estimates that are too low](bug-accepted-job-exhausts-heap.md) | `AcceptedJobsTest.refusesOrCompletesASearchOnLargeIntegerWeights` | Only the search, not the index of a raster |
+| [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
+| [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
+| [Full disks without a reserve](bug-full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |
+| [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
+| [The upgrade guard misses an old node](bug-upgrade-guard.md) | `UpgradeGuardTest.refusesWhileAnOldNodeRunsBehindARejectingFirewall` | The guard sees exactly what it sees after a full stop |
+| [A call takes effect after `UNAVAILABLE`](bug-busy-after-unanswered-attempt.md) | `DelayedRequestTest.deletionHasNoEffectAfterItsCallHasEndedAsUnavailable` | |
+| [A stalled connection costs 10 minutes](bug-stalled-connection.md) | `DelayedRequestTest.exportOvertakesStalledRequestForItsPlan` | A plan that stalls for 5 s is not requested again |
+| [A stage that is longer than the time between faults](bug-stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
+| [A derivation makes no old vertex a hub](derived-snapshots.md) | `UnusualGraphsTest.delegatesAnOldVertexThatADerivationMakesAHub` | |
+| [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
+| [Healthy nodes are marked down](bug-late-probes.md) | `LeaderViewTest.keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued` | Late probes. The overload itself was not reproduced on one host |
+
+## Without a test
+
+| Bug | Why |
+|---|---|
+| [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | The behavior is in the released program alone |
+| [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | The same |
+| [A pending change of voters, and a connection that closed](bug-rare-consensus-failures.md) | Each was seen once, and not reproduced |
