@@ -92,7 +92,7 @@ final class LeaderHandover {
   }
 
   /**
-   * If too few of the live machines reach each other to run a stage, any voter that reaches a node
+   * If a stage cannot avoid a broken link between the live machines, any voter that reaches a node
    * that is down is a better leader, even one that is excluded for a link.
    */
   private boolean handOverFromPartition(List<Member> silentNodes) {
@@ -101,11 +101,7 @@ final class LeaderHandover {
             .filter(node -> !node.live())
             .map(Member::getAddress)
             .collect(Collectors.toCollection(ArrayList::new));
-    if (addresses.isEmpty()
-        || System.nanoTime() - partitionTestAtNanos < 0
-        || Exclusions.hasConnectedMachines(
-            membership.getMembers().values().stream().filter(Member::isUp).toList(),
-            context.catalog().getSettings().countReplicas())) {
+    if (addresses.isEmpty() || System.nanoTime() - partitionTestAtNanos < 0 || hasSpareMachine()) {
       return false;
     }
     partitionTestAtNanos = System.nanoTime() + context.timings().probeTimeout().toNanos();
@@ -116,11 +112,19 @@ final class LeaderHandover {
       if (!cutOff.isEmpty()) {
         membership.recordFault(
             NodeFault.createBrokenLink(ownAddress, cutOff.getFirst(), describeCutOff(cutOff)));
-        transferLeadership(List.of(voter), "too few of its machines reach each other");
+        transferLeadership(List.of(voter), "it reaches too few machines");
         return true;
       }
     }
     return false;
+  }
+
+  /** Without a spare machine no write is hedged, so a broken link may remain unknown. */
+  private boolean hasSpareMachine() {
+    List<Member> live = membership.getMembers().values().stream().filter(Member::isUp).toList();
+    int replicaCount = context.catalog().getSettings().countReplicas();
+    return Member.countMachines(live) > replicaCount
+        && Exclusions.hasConnectedMachines(live, replicaCount);
   }
 
   private static boolean hasAtMostBrokenLinks(Member member) {
