@@ -7,7 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.transport.PeerUnreachableException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,18 +33,34 @@ class PartialPartitionTest {
     try (TestCluster cluster = TestCluster.start(directory, 5, 2, TestCluster.TIMINGS)) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
       int leader = cluster.getLeaderIndex();
+      Set<List<String>> cutLinks = new HashSet<>();
       for (String link : brokenLinks.split(" ", -1)) {
         String first = getAddress(findIndex(link.charAt(0), leader));
         String second = getAddress(findIndex(link.charAt(1), leader));
         cluster.network.cutLink(first, second);
         cluster.network.cutLink(second, first);
+        cutLinks.add(List.of(first, second));
       }
+      cluster.setHook((assignment, rank, _) -> reportCutLink(assignment, rank, cutLinks));
       ControlPlane control = cluster.getNode(findIndex('C', leader)).control().getControlPlane();
 
       String jobId = control.submitJob(createQuery("ana", snapshot, 3)).jobId();
 
       JobStatus job = control.awaitJobStatus(jobId, TestCluster.TIMEOUT);
       assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMPLETE);
+    }
+  }
+
+  /** A real step's exchange fails in this way after its timeout. */
+  private static void reportCutLink(
+      StepAssignment assignment, int rank, Set<List<String>> cutLinks) {
+    List<String> addresses =
+        assignment.participants().stream().map(each -> each.node().address()).toList();
+    for (String peer : addresses) {
+      if (cutLinks.contains(List.of(addresses.get(rank), peer))) {
+        LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+        throw new PeerUnreachableException(peer, "the link is cut");
+      }
     }
   }
 
