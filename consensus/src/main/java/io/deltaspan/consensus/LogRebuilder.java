@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class LogRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(LogRebuilder.class);
   private static final Duration TIMEOUT = Duration.ofHours(1);
+  private static final Duration SURVEY_TIMEOUT = Duration.ofMinutes(1);
 
   private final VoterHost host;
   private final RpcEndpoint endpoint;
@@ -47,10 +48,7 @@ final class LogRebuilder {
         List.copyOf(
             client
                 .callNodes(
-                    List.of(holders),
-                    VoterMethods.SURVEY,
-                    endpoint.getAddress(),
-                    Duration.ofMinutes(1))
+                    List.of(holders), VoterMethods.SURVEY, endpoint.getAddress(), SURVEY_TIMEOUT)
                 .values());
     planRebuild(reports);
     LogSummary best = findBestLog(reports);
@@ -74,8 +72,25 @@ final class LogRebuilder {
     return plan;
   }
 
-  private static Rebuild planRebuild(List<VoterReport> reports) {
-    if (!(RecoveryRules.decideRecovery(reports) instanceof RecoveryRules.Refuse)) {
+  /** Returns whether this node refuses to start as the only voter. */
+  boolean isSoleVoterRefused() {
+    VoterReport local = host.createReport();
+    return client.checkSoleVoter(local, client.surveyNodes(local)).isPresent();
+  }
+
+  private Rebuild planRebuild(List<VoterReport> reports) {
+    RecoveryRules.Decision decision = RecoveryRules.decideRecovery(reports);
+    // Only the voter itself knows its seeds.
+    boolean isSoleVoterRefused =
+        decision instanceof RecoveryRules.Recover recovery
+            && recovery.hasSoleVoter()
+            && Futures.awaitResult(
+                endpoint.call(
+                    recovery.source().member().address(),
+                    VoterMethods.CHECK_SOLE_VOTER,
+                    endpoint.getAddress(),
+                    SURVEY_TIMEOUT));
+    if (!isSoleVoterRefused && !(decision instanceof RecoveryRules.Refuse)) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
           "the catalog needs no rebuild: the cluster has a leader, or enough voters to recover by itself");
@@ -99,7 +114,9 @@ final class LogRebuilder {
             .findFirst()
             .orElseThrow();
     boolean complete =
-        includesEveryCommit(reports, best.configuration())
+        !isSoleVoterRefused
+            && includesEveryCommit(reports, best.configuration())
+            && RecoveryRules.listLogsWithLaterCommits(best, logs.stream()).isEmpty()
             && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
     return new Rebuild(
         source.address(), listAddresses(holders), complete, best.last().generation());

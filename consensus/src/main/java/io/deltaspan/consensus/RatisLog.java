@@ -111,6 +111,8 @@ public final class RatisLog implements ReplicatedLog {
     log.registerMethod(VoterMethods.VERIFY, VoterHost::handleVerify);
     log.registerMethod(
         VoterMethods.REBUILD, (_, holders) -> log.rebuilder.join().handleRebuild(holders));
+    log.registerMethod(
+        VoterMethods.CHECK_SOLE_VOTER, (_, _) -> log.rebuilder.join().isSoleVoterRefused());
     log.registerMethod(VoterMethods.RAFT, VoterHost::handleRaftMessage);
     log.registerMethod(VoterMethods.REPORT_CONFLICT, (_, address) -> log.checkConflict(address));
     Thread.ofPlatform()

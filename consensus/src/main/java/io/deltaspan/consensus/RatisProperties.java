@@ -59,6 +59,7 @@ final class RatisProperties {
         properties, SizeInBytes.valueOf(RatisTypes.MAX_ENTRY_SIZE.getSize() + Long.BYTES));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(settings.segmentBytes()));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(settings.segmentBytes()));
+    Log.setForceSyncNum(properties, SegmentFile.MAX_UNSYNCED_ENTRY_COUNT);
     Log.setSegmentCacheNumMax(properties, 8);
     // Each follower that catches up costs the leader several copies of one batch.
     Log.Appender.setBufferElementLimit(properties, 256);

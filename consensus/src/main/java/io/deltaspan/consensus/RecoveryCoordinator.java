@@ -73,7 +73,7 @@ final class RecoveryCoordinator {
       case Refuse refusal -> resetDelay(refusal.reason());
       case Recover recovery -> {
         Optional<String> refusal =
-            recovery.source().configuration().listAddresses().equals(List.of(local.address()))
+            recovery.hasSoleVoter() && recovery.source().member().address().equals(local.address())
                 ? client.checkSoleVoter(local, responses)
                 : Optional.empty();
         refusal.ifPresentOrElse(this::resetDelay, this::advanceDelay);

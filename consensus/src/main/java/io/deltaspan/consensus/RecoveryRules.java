@@ -48,7 +48,12 @@ final class RecoveryRules {
    * @param quorumRunning whether enough Raft servers run to elect a leader without recovery
    */
   record Recover(LogSummary source, int absentCount, boolean complete, boolean quorumRunning)
-      implements Decision {}
+      implements Decision {
+    /** Returns whether {@link #checkSoleVoter} must also allow the holder of the source. */
+    boolean hasSoleVoter() {
+      return source.configuration().listAddresses().equals(List.of(source.member().address()));
+    }
+  }
 
   private static final int FULL_VOTER_COUNT = 5;
 
@@ -72,6 +77,12 @@ final class RecoveryRules {
     Optional<String> conflict = findConflict(best.lineage(), streamLogs(reports));
     if (conflict.isPresent()) {
       return new Refuse(conflict.get());
+    }
+    List<String> damaged = listLogsWithLaterCommits(best, streamLogs(reports));
+    if (!damaged.isEmpty()) {
+      return new Refuse(
+          "the logs of %s are damaged, and no other log has the entries that they record as committed"
+              .formatted(damaged));
     }
     Configuration configuration = best.configuration();
     List<String> voters = configuration.listAddresses();
@@ -105,6 +116,17 @@ final class RecoveryRules {
         configuration.hasQuorum(running));
   }
 
+  /**
+   * Returns the addresses of the logs that record a commit after the end of {@code best}. A
+   * majority has synced that entry, so what looks like a torn write may be the loss of it.
+   */
+  static List<String> listLogsWithLaterCommits(LogSummary best, Stream<LogSummary> logs) {
+    return logs.filter(log -> log.committed().isAfter(best.last()))
+        .map(log -> log.member().address())
+        .distinct()
+        .toList();
+  }
+
   private static String describeDamage(Collection<VoterReport> reports) {
     List<String> addresses =
         reports.stream()
@@ -126,6 +148,12 @@ final class RecoveryRules {
       Set<String> seeds,
       Map<String, VoterReport> responses,
       int faultTolerance) {
+    // A rebuild has replaced the seeds and the voters that other nodes remember.
+    if (findBestLog(local.logs().stream())
+        .filter(log -> !log.copied() && log.lineage().hasRebuildAfter(0))
+        .isPresent()) {
+      return Optional.empty();
+    }
     int neededCount = Math.min(2 * faultTolerance, seeds.size() / 2) + 1;
     if (responses.size() < neededCount) {
       return Optional.of(

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,23 @@ import org.jspecify.annotations.Nullable;
  * @param lastIndex {@link Long#MAX_VALUE} for an open segment
  */
 record SegmentFile(Path path, long firstIndex, long lastIndex) {
+  /**
+   * Invalid bytes that valid entries follow.
+   *
+   * @param index the first entry that is unreadable
+   * @param laterIndex the last valid entry after it
+   * @param mayBeTorn whether a power loss before the last sync can have left it: a disk persists
+   *     the sectors of one write in any order, and the others keep their zeros
+   * @param laterCommit the last commit that the entries after it record
+   */
+  record Gap(long index, long laterIndex, boolean mayBeTorn, @Nullable TermIndex laterCommit) {}
+
   private record Frame(LogEntryProto entry, int endOffset) {}
+
+  /** Ratis syncs a segment after this many entries at the latest. */
+  static final int MAX_UNSYNCED_ENTRY_COUNT = 128;
+
+  private static final int SECTOR_BYTES = 512;
 
   private static final Pattern NAME =
       Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
@@ -47,29 +64,58 @@ record SegmentFile(Path path, long firstIndex, long lastIndex) {
   }
 
   /**
-   * Passes the entries up to the first invalid one to {@code consumer}. Returns the index of the
-   * last valid entry after that, which a partial write does not leave, or 0 if there is none.
+   * Passes the entries up to the first invalid one to {@code consumer}, and describes the valid
+   * entries after that, if there are any.
    */
-  long readEntries(Consumer<LogEntryProto> consumer) throws IOException {
+  Optional<Gap> readEntries(Consumer<LogEntryProto> consumer) throws IOException {
     byte[] bytes = Files.readAllBytes(path);
     boolean isContiguous = Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER);
+    boolean mayBeTorn = isContiguous && lastIndex == Long.MAX_VALUE;
     long nextIndex = firstIndex;
     long laterIndex = 0;
+    TermIndex laterCommit = null;
+    int previousEnd = HEADER.length;
     for (int offset = HEADER.length; offset < bytes.length; ) {
       Frame frame = bytes[offset] == 0 ? null : parseFrame(bytes, offset);
-      isContiguous &= frame != null && frame.entry().getIndex() == nextIndex++;
       if (frame == null) {
         offset++;
         continue;
       }
+      LogEntryProto entry = frame.entry();
+      isContiguous &= offset == previousEnd && entry.getIndex() == nextIndex;
       if (isContiguous) {
-        consumer.accept(frame.entry());
+        consumer.accept(entry);
+        nextIndex++;
       } else {
-        laterIndex = Math.max(laterIndex, frame.entry().getIndex());
+        mayBeTorn &=
+            offset == previousEnd
+                ? entry.getIndex() == laterIndex + 1
+                : hasUnwrittenSector(bytes, previousEnd, offset);
+        laterIndex = Math.max(laterIndex, entry.getIndex());
+        if (entry.hasMetadataEntry()) {
+          // A leader's commit index is always that of an entry of its own term.
+          laterCommit =
+              TermIndex.valueOf(entry.getTerm(), entry.getMetadataEntry().getCommitIndex());
+        }
       }
       offset = frame.endOffset();
+      previousEnd = offset;
     }
-    return laterIndex;
+    mayBeTorn &= laterIndex - nextIndex < MAX_UNSYNCED_ENTRY_COUNT;
+    return laterIndex == 0
+        ? Optional.empty()
+        : Optional.of(new Gap(nextIndex, laterIndex, mayBeTorn, laterCommit));
+  }
+
+  /** Returns whether some sector that ends in the range has only zeros from {@code start} on. */
+  private static boolean hasUnwrittenSector(byte[] bytes, int start, int end) {
+    return IntStream.rangeClosed(start / SECTOR_BYTES + 1, end / SECTOR_BYTES)
+        .map(sectorCount -> sectorCount * SECTOR_BYTES)
+        .anyMatch(limit -> hasOnlyZeros(bytes, Math.max(start, limit - SECTOR_BYTES), limit));
+  }
+
+  private static boolean hasOnlyZeros(byte[] bytes, int start, int end) {
+    return IntStream.range(start, end).allMatch(index -> bytes[index] == 0);
   }
 
   /** Frees the zeros after the last entry. Changes nothing if any other byte follows it. */
@@ -79,7 +125,7 @@ record SegmentFile(Path path, long firstIndex, long lastIndex) {
     for (Frame frame; offset < bytes.length && (frame = parseFrame(bytes, offset)) != null; ) {
       offset = frame.endOffset();
     }
-    if (IntStream.range(offset, bytes.length).allMatch(index -> bytes[index] == 0)) {
+    if (hasOnlyZeros(bytes, offset, bytes.length)) {
       try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
         file.truncate(offset).force(true);
       }

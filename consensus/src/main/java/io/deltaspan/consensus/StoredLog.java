@@ -29,6 +29,9 @@ final class StoredLog {
   /** The log is damaged unless it reaches this index. */
   private long requiredIndex;
 
+  /** The last commit that the entries of a torn write record. It may be after {@link #last}. */
+  private LogPosition laterCommit = LogPosition.ORIGIN;
+
   private StoredLog(MemberDirectory directory, Snapshot snapshot, @Nullable ReplicatedState state)
       throws IOException {
     this.directory = directory;
@@ -57,10 +60,7 @@ final class StoredLog {
     StoredLog log = new StoredLog(directory, snapshot, state);
     for (SegmentFile segment : listSegments(directory, snapshot)) {
       PageCache.evictFile(segment.path());
-      long laterIndex = segment.readEntries(log::appendEntry);
-      if (!log.ended) {
-        log.requiredIndex = Math.max(log.requiredIndex, laterIndex);
-      }
+      segment.readEntries(log::appendEntry).ifPresent(log::recordGap);
     }
     return Optional.of(log.summarize());
   }
@@ -119,6 +119,18 @@ final class StoredLog {
     }
   }
 
+  private void recordGap(SegmentFile.Gap gap) {
+    if (ended) {
+      return;
+    }
+    TermIndex commit = gap.laterCommit();
+    if (!gap.mayBeTorn() || gap.index() != last.index() + 1) {
+      requiredIndex = Math.max(requiredIndex, gap.laterIndex());
+    } else if (commit != null) {
+      laterCommit = directory.createPosition(commit.getTerm(), commit.getIndex());
+    }
+  }
+
   private LogSummary summarize() {
     long commitTerm = Objects.requireNonNull(termsByFirstIndex.floorEntry(commitIndex)).getValue();
     // A generation's first snapshot is only a proposal until a later entry commits.
@@ -126,6 +138,9 @@ final class StoredLog {
         commitIndex > directory.lineage().computeStart().index()
             ? directory.createPosition(commitTerm, commitIndex)
             : LogPosition.ORIGIN;
+    if (laterCommit.isAfter(committed)) {
+      committed = laterCommit;
+    }
     return new LogSummary(
         directory.member(),
         directory.lineage(),

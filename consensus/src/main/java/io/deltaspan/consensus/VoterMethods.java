@@ -94,6 +94,12 @@ final class VoterMethods {
   static final RpcMethod<String[], ReplicatedLog.Rebuild> REBUILD =
       RpcMethod.forJson("consensus.rebuild", String[].class, ReplicatedLog.Rebuild.class);
 
+  /**
+   * Asks whether {@link RecoveryRules#checkSoleVoter} stops the node; the request is the caller.
+   */
+  static final RpcMethod<String, Boolean> CHECK_SOLE_VOTER =
+      RpcMethod.forJson("consensus.check_sole_voter", String.class, Boolean.class);
+
   /** Tells a server that the node at the request's address has a commit that the server lacks. */
   static final RpcMethod<String, Boolean> REPORT_CONFLICT =
       RpcMethod.forJson("consensus.conflict", String.class, Boolean.class);

@@ -54,6 +54,23 @@ final class LogRebuilderTest extends FormedClusterTest {
   }
 
   @Test
+  void rebuiltVoterRecoversBeforeItHasAddedOthers() {
+    cluster.awaitEqualStates(0);
+    cluster.killNodes(VOTERS);
+    cluster.knownVoters.put(5, getAddresses(VOTERS));
+    cluster.setSeeds(0, 1, 2, 3, 5);
+    cluster.startNodes(0);
+    awaitRebuild(0, false);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      cluster.commitCommands(1);
+      cluster.killNodes(0);
+      cluster.startNodes(0);
+    }
+    cluster.changeVoters(0, 5, 6);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
   void votersWithLostCommitsJoinTheRebuiltClusterAndCanGoBack() throws IOException {
     cluster.awaitEqualStates(0);
     List<Long> expected = cluster.getNode(0).state().getCommandIds();

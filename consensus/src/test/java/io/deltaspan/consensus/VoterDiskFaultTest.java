@@ -103,7 +103,7 @@ final class VoterDiskFaultTest {
   @Test
   void readingSegmentsChangesNoFile(@TempDir Path directory) throws IOException {
     Path empty = Files.createFile(directory.resolve("log_inprogress_7"));
-    assertThat(SegmentFile.parseName(empty).orElseThrow().readEntries(_ -> {})).isZero();
+    assertThat(SegmentFile.parseName(empty).orElseThrow().readEntries(_ -> {})).isEmpty();
     assertThat(empty).exists();
   }
 
@@ -167,6 +167,19 @@ final class VoterDiskFaultTest {
 
     cluster.startNodes(1, 2, 3, 4);
     cluster.awaitVoters(VOTERS);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void refusedSoleVoterCanBeRebuilt() {
+    RatisLog.formatCluster(cluster.getDirectory(0));
+    cluster.startNodes(0);
+    cluster.commitCommands(1);
+    cluster.killNodes(0);
+    cluster.setSeeds(1, 2, 3);
+    cluster.startNodes(0);
+    awaitRefusal(0, "the first voter waits");
+    assertThat(cluster.getNode(0).log().rebuildLog(false).complete()).isFalse();
     cluster.assertNoCommandLost();
   }
 

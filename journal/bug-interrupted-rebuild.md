@@ -1,0 +1,14 @@
+# A crash right after a rebuild left a cluster that could neither recover nor be rebuilt
+
+**Found by** the independent tester of the operator's tools.
+
+**Symptom.** The rebuilt voter was killed before it had added another. After its restart it refused to lead, and `cluster rebuild` said that none was needed.
+
+**Cause.** `RecoveryRules.checkSoleVoter` took it for a disk that was rolled back to the bootstrap, since other nodes remembered the lost voters.
+`LogRebuilder` did not know of that check.
+
+**Fix.** The check passes an original log whose lineage has a rebuild. `LogRebuilder` asks a sole voter whether the check stops it, and then rebuilds with a suspended catalog.
+
+**Tests.** `LogRebuilderTest.rebuiltVoterRecoversBeforeItHasAddedOthers`, `VoterDiskFaultTest.refusedSoleVoterCanBeRebuilt`.
+
+**Cost.** One more RPC method. A volume snapshot from the seconds after a rebuild starts alone if no later voter responds, which is beyond the limit of two rolled-back or absent voters.
