@@ -8,6 +8,7 @@ import io.deltaspan.transport.connection.PreviousReleaseProbe;
 import io.deltaspan.transport.connection.PreviousReleaseProbe.Outcome;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -41,12 +42,13 @@ final class UpgradeGuard {
             .limit(voters.isEmpty() ? MAX_SEED_COUNT_WITHOUT_VOTERS : Long.MAX_VALUE);
     List<String> addresses = Stream.concat(voters.stream(), seeds).distinct().toList();
     ClusterCredentials credentials = ClusterCredentials.read(config.credentialsFile());
+    int attemptCount = voters.isEmpty() ? 1 : ATTEMPT_COUNT;
     Map<String, Outcome> outcomes =
-        PreviousReleaseProbe.probeNodes(addresses, credentials, config.tls(), probeTimeout);
-    for (int attempt = 1; attempt < ATTEMPT_COUNT && !voters.isEmpty(); attempt++) {
-      List<String> silent = selectAddresses(addresses, outcomes, Outcome.SILENT);
-      outcomes.putAll(
-          PreviousReleaseProbe.probeNodes(silent, credentials, config.tls(), probeTimeout));
+        probeNodes(addresses, credentials, config.tls(), probeTimeout, attemptCount);
+    if (!voters.isEmpty()) {
+      // The upgrade may also turn TLS on or off, and a node closes a connection of the other kind.
+      List<String> absent = selectAddresses(addresses, outcomes, Outcome.ABSENT);
+      outcomes.putAll(probeNodes(absent, credentials, !config.tls(), probeTimeout, attemptCount));
     }
 
     List<String> running = selectAddresses(addresses, outcomes, Outcome.RUNNING);
@@ -67,6 +69,21 @@ final class UpgradeGuard {
           "may still run on the voters %s, which cannot be reached (if they are gone for good, list only reachable nodes in --join)"
               .formatted(String.join(", ", unreachable)));
     }
+  }
+
+  private static Map<String, Outcome> probeNodes(
+      List<String> addresses,
+      ClusterCredentials credentials,
+      boolean tls,
+      Duration timeout,
+      int attemptCount) {
+    Map<String, Outcome> outcomes = new HashMap<>();
+    List<String> pending = addresses;
+    for (int attempt = 0; attempt < attemptCount && !pending.isEmpty(); attempt++) {
+      outcomes.putAll(PreviousReleaseProbe.probeNodes(pending, credentials, tls, timeout));
+      pending = selectAddresses(addresses, outcomes, Outcome.SILENT);
+    }
+    return outcomes;
   }
 
   /** With such seeds an operator states where the cluster is now, after a loss or a move. */

@@ -88,8 +88,8 @@ abstract class ReleasedClusterChecks {
     this.resultCount = resultCount;
   }
 
-  /** A node must refuse to start while the release runs. */
-  private void checkBeforeUpgrade() throws IOException {
+  /** A node must refuse to start while the release runs, also if only that has {@code tls}. */
+  private void checkBeforeUpgrade(boolean tls) throws IOException {
     LocalCluster launcher = cluster.getLauncher();
     LocalNode node = launcher.getNodes().getFirst();
     Map<Path, Object> files = readAttributes(node.getDataDirectory(), "unix:mode,ctime");
@@ -97,7 +97,8 @@ abstract class ReleasedClusterChecks {
         new ReleasedNodeMock(
             basePort + 4,
             releasedVersion,
-            ClusterCredentials.read(launcher.getCredentialsFile()))) {
+            ClusterCredentials.read(launcher.getCredentialsFile()),
+            tls)) {
       launcher.startNode(node);
       TestCluster.waitUntil("the node exits", () -> !node.isRunning());
     }
@@ -123,7 +124,8 @@ abstract class ReleasedClusterChecks {
     assertThat(tar.waitFor()).as(output).isZero();
     expected = Json.decode(Files.readAllBytes(directory.resolve("expected.json")), Expected.class);
     cluster = new TestCluster(directory);
-    checkBeforeUpgrade();
+    checkBeforeUpgrade(false);
+    checkBeforeUpgrade(true);
     cluster.startNodes();
     ada = createClient("ada");
   }

@@ -11,18 +11,30 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import javax.net.ServerSocketFactory;
 
-/** Answers a hello of its protocol version as a released node does, without TLS. */
+/** Answers a hello of its protocol version as a released node does. */
 final class ReleasedNodeMock implements AutoCloseable {
+  private static final int MAX_HELLO_BYTES = 512;
+
   private final ServerSocket listener;
   private final int protocolVersion;
   private final ClusterCredentials credentials;
 
   ReleasedNodeMock(int port, int protocolVersion, ClusterCredentials credentials)
       throws IOException {
+    this(port, protocolVersion, credentials, false);
+  }
+
+  ReleasedNodeMock(int port, int protocolVersion, ClusterCredentials credentials, boolean tls)
+      throws IOException {
     this.protocolVersion = protocolVersion;
     this.credentials = credentials;
-    listener = new ServerSocket(port, 16, InetAddress.getLoopbackAddress());
+    ServerSocketFactory sockets =
+        tls
+            ? credentials.createServerSslContext().getServerSocketFactory()
+            : ServerSocketFactory.getDefault();
+    listener = sockets.createServerSocket(port, 16, InetAddress.getLoopbackAddress());
     Thread.ofPlatform().daemon().start(this::acceptConnections);
   }
 
@@ -30,6 +42,9 @@ final class ReleasedNodeMock implements AutoCloseable {
     while (!listener.isClosed()) {
       try (Socket socket = listener.accept()) {
         int length = new ByteReader(socket.getInputStream().readNBytes(6)).getInt();
+        if (length > MAX_HELLO_BYTES) {
+          continue;
+        }
         byte[] hello = socket.getInputStream().readNBytes(length);
         if (hello[0] == protocolVersion) {
           socket.getOutputStream().write(createChallenge(hello));

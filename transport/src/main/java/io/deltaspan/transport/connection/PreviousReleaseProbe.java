@@ -8,12 +8,12 @@ import io.deltaspan.transport.tls.ClusterCredentials;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -47,7 +47,7 @@ public final class PreviousReleaseProbe {
   /** Returns what each of {@code addresses} shows within {@code timeout}, in their order. */
   public static Map<String, Outcome> probeNodes(
       Collection<String> addresses, ClusterCredentials credentials, boolean tls, Duration timeout) {
-    SocketFactory sockets = tls ? createTlsSocketFactory(credentials) : SocketFactory.getDefault();
+    SocketFactory sockets = tls ? createTlsSocketFactory() : SocketFactory.getDefault();
     int timeoutMillis = Math.toIntExact(timeout.toMillis());
     Map<String, Outcome> outcomes = new LinkedHashMap<>();
     addresses.stream()
@@ -59,14 +59,17 @@ public final class PreviousReleaseProbe {
     return outcomes;
   }
 
-  private static SocketFactory createTlsSocketFactory(ClusterCredentials credentials) {
+  /**
+   * An upgrade may replace the certificate. The hello has no secret, and the proof authenticates.
+   */
+  private static SocketFactory createTlsSocketFactory() {
     try {
       SslContextBuilder builder =
           SslContextBuilder.forClient()
               .sslProvider(SslProvider.JDK)
-              .trustManager(credentials.parseCertificate());
+              .trustManager(InsecureTrustManagerFactory.INSTANCE);
       return ((JdkSslContext) builder.build()).context().getSocketFactory();
-    } catch (GeneralSecurityException | SSLException failure) {
+    } catch (SSLException failure) {
       throw DeltaspanException.from(failure);
     }
   }
