@@ -182,6 +182,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A job of high priority waited for an index build of low priority](bug-index-priority-inversion.md)
 - [The index build failed when shortcuts raised a vertex's degree](bug-index-region-overflow.md)
 - [A file or directory that changed during its load gave rows of two versions](bug-input-changes-during-load.md)
+- [A crash right after a rebuild left a cluster that could neither recover nor be rebuilt](bug-interrupted-rebuild.md)
 - [Isolated vertices were lost in a load and in an export](bug-isolated-vertices-dropped.md)
 - [A paused node started a finished or cancelled export again](bug-late-export-start.md)
 - [The leader marked nodes down that answered its other calls](bug-late-probes.md)
@@ -256,10 +257,12 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A cancelled task ended a thread of the task executor](bug-task-thread-ends-on-cancellation.md)
 - [An error about `client.json` printed the token](bug-token-in-config-error.md)
 - [A job that could never fit had the exit code of a busy cluster](bug-too-large-exit-code.md)
+- [A power loss during a log write left the cluster without a leader](bug-torn-log-write.md)
 - [The word total in a change file caused an internal error](bug-total-in-change-file.md)
 - [A job that failed before its stage opened was retried forever](bug-unbounded-retry.md)
 - [No fixture pinned the formats after 68553c8](bug-unpinned-formats.md)
 - [The columns of one change altered the meaning of later updates](bug-update-rule-from-change-tables.md)
+- [The upgrade guard missed a running cluster with another TLS setting](bug-upgrade-guard-tls.md)
 - [The upgrade guard took paused or cut-off nodes for stopped ones](bug-upgrade-guard.md)
 - [An accepted load lost its input within the fault tolerance](bug-upload-lost-within-tolerance.md)
 - [`verify` rejected a correct forest that has the vertex -1](bug-verify-vertex-minus-one.md)

@@ -7,5 +7,6 @@
 - **Check of the test.** It requires that a file of its own, written without a sync, is lost. With the fsync removed from `DurableFiles.writeFile`, it failed: the snapshot had no copy left.
   The fsync of the Raft log is inside Ratis, and was not removed.
 - **Rejected on paper.** A copy of the mounted image is not atomic while the kernel writes back. A FUSE file system or a preloaded library would add a program in another language.
+- **What failed.** One run found a disk busy right after the kill, probably because a killed process counts as ended before its files are closed. The unmount now waits.
 - **Cost.** About a minute on an overloaded host, root, and the package `xfsprogs`.
 - **Left.** A missing sync of a directory can pass, since any fsync commits the journal of ext4.

@@ -21,6 +21,10 @@ final class LoopDisks implements AutoCloseable {
   private static final String MOUNT =
       "mount -o loop,data=writeback,noauto_da_alloc,commit=600 \"$image\" \"$node\"";
 
+  /** A killed process loses its command line, and counts as ended, before its files are closed. */
+  private static final String UNMOUNT =
+      "timeout 120 sh -c 'until umount \"$0\"; do sleep 0.2; done' \"$node\"; ";
+
   private final LocalCluster launcher;
   private final MountNamespace namespace;
 
@@ -55,7 +59,7 @@ final class LoopDisks implements AutoCloseable {
     // Without -f, the shutdown flushes neither data nor journal. It must never reach the host's
     // disk.
     namespace.runForEachNode("mountpoint \"$node\"; xfs_io -x -c shutdown \"$node\"");
-    namespace.runForEachNode(IMAGE + "umount \"$node\"; " + MOUNT);
+    namespace.runForEachNode(IMAGE + UNMOUNT + MOUNT);
     assertThat(unsyncedFiles)
         .as("the power loss discards unsynced files")
         .anyMatch(file -> file.toFile().length() < content.length);
