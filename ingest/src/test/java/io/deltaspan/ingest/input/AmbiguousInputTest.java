@@ -177,7 +177,7 @@ class AmbiguousInputTest extends LoadFixture {
 
   @Test
   @ExpectedFailure("error of the list")
-  void refusesTheHeaderOfPandasAboveSortedIds() throws IOException {
+  void refusesTheHeaderOfPandasAboveDepots() throws IOException {
     Path list = Files.writeString(directory.resolve("depots"), "0\n17\n42\n");
     assertThat(catchThrowable(() -> IdList.readFile(list, null, () -> false)))
         .as("error of the list")

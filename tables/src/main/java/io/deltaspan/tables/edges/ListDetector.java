@@ -29,7 +29,6 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
     }
     TextTable table =
         findKnownStart().or(this::findUnknownHeader).orElseGet(() -> createColumn(List.of(), 0));
-    refuseDefaultHeader(table);
     Finding rowNames =
         table.getHeader().size() > 1 ? RowNames.inspectTable(table, List.of()) : Finding.ABSENT;
     if (rowNames == Finding.AMBIGUOUS
@@ -39,15 +38,6 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
           RowNames.describeMismatch(table) + "; write a name for every field in the header");
     }
     return rowNames == Finding.PRESENT ? table.addRowNames() : table;
-  }
-
-  private void refuseDefaultHeader(TextTable table) {
-    if (table.getHeader().isEmpty()
-        && SkippedHeaders.mayHaveSeriesHeader(head, () -> table.readIds(0))) {
-      throw head.createError(
-          head.getLines().getFirst(),
-          "'0' may be a vertex id or the default header of pandas; pass --id-column 0 if it is the header, or else add the header 'vertex' above it");
-    }
   }
 
   /** Finds a header with a known name, or the first integer id. */

@@ -62,9 +62,8 @@ class AmbiguousListLineTest {
   }
 
   @Test
-  void refusesTheHeaderOfPandasAboveUnsortedIds() throws IOException {
-    assertThatThrownBy(() -> readIds("0\n42\n7\n", null, false))
-        .hasMessageContaining("line 1: '0' may be a vertex id or the default header of pandas");
+  void readsAFirstZeroAsAnIdUnlessItIsNamedAsTheHeader() throws IOException {
+    assertThat(readIds("0\n42\n7\n", null, false)).containsExactly("0", "42", "7");
     assertThat(readIds("0\n42\n7\n", "0", false)).containsExactly("42", "7");
     assertThat(readIds("vertex\n0\n42\n7\n", null, false)).containsExactly("0", "42", "7");
     assertThat(readIds("0\n7\n42\n", null, false)).containsExactly("0", "7", "42");
