@@ -81,6 +81,11 @@ public interface StepDriver {
     return List.of();
   }
 
+  /** Returns the size of the input job's details, which every stage of {@code request} copies. */
+  default long countInputJobBytes(JobRequest request) {
+    return 0;
+  }
+
   /** Returns the few bytes that a list of jobs needs of {@code job}'s details. */
   default byte[] summarizeJob(JobRecord job) {
     return new byte[0];

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.api.SsspRequest;
+import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 
 class LongSourceListTest {
   private static final int SOURCE_COUNT = 20_000;
+  private static final int VERIFICATION_COUNT = 24;
   private static final int ID_BYTES = 150;
 
   /** Each list takes 6 MB, of a heap of 256 MiB. */
@@ -43,13 +46,7 @@ class LongSourceListTest {
       SsspRequest request = new SsspRequest(name, ids, null, false);
       List<Job> jobs = new ArrayList<>();
       for (int round = 0; round < 6; round++) {
-        Stream.generate(
-                () ->
-                    CompletableFuture.supplyAsync(
-                        () -> submitUnlessBusy(client, request), Thread::startVirtualThread))
-            .limit(8)
-            .toList()
-            .forEach(submission -> submission.join().ifPresent(jobs::add));
+        jobs.addAll(submitConcurrently(8, () -> client.submitSssp(request)));
       }
       assertThat(jobs).isNotEmpty();
       for (Job job : jobs) {
@@ -59,6 +56,7 @@ class LongSourceListTest {
             .extracting(Job.SourceSummary::distanceSum)
             .containsOnly(Integer.toString(SOURCE_COUNT * SOURCE_COUNT / 4));
       }
+      assertBoundsVerifications(client, jobs.getFirst(), ids.getFirst());
       for (LocalNode node : cluster.getLauncher().getNodes()) {
         assertThat(node.isRunning()).isTrue();
         assertThat(Files.readAllLines(node.getLogFile()))
@@ -67,15 +65,37 @@ class LongSourceListTest {
     }
   }
 
+  /** Every stage of a verification holds the details of the job that it checks. */
+  private static void assertBoundsVerifications(DeltaspanClient client, Job search, String source) {
+    VerifyRequest request = new VerifyRequest(search.jobId(), List.of(source));
+    List<Job> accepted = submitConcurrently(VERIFICATION_COUNT, () -> client.submitVerify(request));
+    assertThat(accepted).hasSizeBetween(1, VERIFICATION_COUNT - 1);
+    for (Job job : accepted) {
+      assertThat(client.awaitCompletion(job, ProgressListener.NONE).summary().valid()).isTrue();
+    }
+  }
+
+  private static List<Job> submitConcurrently(int count, Supplier<Job> submission) {
+    return Stream.generate(
+            () ->
+                CompletableFuture.supplyAsync(
+                    () -> submitUnlessBusy(submission), Thread::startVirtualThread))
+        .limit(count)
+        .toList()
+        .stream()
+        .flatMap(pending -> pending.join().stream())
+        .toList();
+  }
+
   private static String createId(SplittableRandom random) {
     byte[] bytes = new byte[ID_BYTES];
     random.nextBytes(bytes);
     return "d" + HexFormat.of().formatHex(bytes);
   }
 
-  private static Optional<Job> submitUnlessBusy(DeltaspanClient client, SsspRequest request) {
+  private static Optional<Job> submitUnlessBusy(Supplier<Job> submission) {
     try {
-      return Optional.of(client.submitSssp(request));
+      return Optional.of(submission.get());
     } catch (DeltaspanException refusal) {
       assertThat(refusal.getCode()).as(refusal.getMessage()).isEqualTo(ErrorCode.BUSY);
       return Optional.empty();

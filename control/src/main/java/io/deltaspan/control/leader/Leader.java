@@ -61,7 +61,7 @@ final class Leader implements AutoCloseable {
     ArtifactPublisher publisher =
         new ArtifactPublisher(context, node.blobs(), inventories, reconciler);
     uploads = new UploadReconciler(context, membership, node.driver());
-    specs = new SpecBudget(context, membership);
+    specs = new SpecBudget(context, membership, node.driver());
     planner = new StepPlanner(catalog, membership, inventories);
     scheduler =
         new Scheduler(
@@ -147,7 +147,7 @@ final class Leader implements AutoCloseable {
     try {
       return admitJob(request);
     } finally {
-      specs.releaseBytes(LeaderProtocol.SpecReservation.fromRequest(request));
+      specs.releaseBytes(request);
     }
   }
 
@@ -269,7 +269,7 @@ final class Leader implements AutoCloseable {
                       scheduler.sumPendingDiskBytes());
                   Admission.checkCatalogSize(
                       catalog.estimateSize(), membership.getMembers().values());
-                  specs.reserveBytes(LeaderProtocol.SpecReservation.fromRequest(request));
+                  specs.reserveBytes(request);
                 }
                 return earlier.map(job -> new LeaderProtocol.Submission(job, null));
               } catch (DeltaspanException refusal) {

@@ -2,8 +2,12 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.protocol.LeaderProtocol.KeyQuery;
 import io.deltaspan.control.protocol.LeaderProtocol.SpecReservation;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -17,9 +21,11 @@ final class SpecBudget {
 
   private final LeaderContext context;
   private final Membership membership;
+  private final StepDriver driver;
   private final Map<SpecReservation, Long> expiryNanosByReservation = new HashMap<>();
 
-  SpecBudget(LeaderContext context, Membership membership) {
+  SpecBudget(LeaderContext context, Membership membership, StepDriver driver) {
+    this.driver = driver;
     this.context = context;
     this.membership = membership;
   }
@@ -40,19 +46,40 @@ final class SpecBudget {
         reservation, context.getNanos() + context.timings().callTimeout().toNanos());
   }
 
-  synchronized void releaseBytes(SpecReservation reservation) {
-    expiryNanosByReservation.remove(reservation);
+  /** Also reserves the details of the job that {@code request} reads. */
+  synchronized void reserveBytes(JobRequest request) {
+    listReservations(request).forEach(this::reserveBytes);
+  }
+
+  synchronized void releaseBytes(JobRequest request) {
+    KeyQuery key = SpecReservation.fromRequest(request).key();
+    expiryNanosByReservation.keySet().removeIf(reservation -> reservation.key().equals(key));
+  }
+
+  /** A complete job is never too large to read, so its details count for less than the limit. */
+  private List<SpecReservation> listReservations(JobRequest request) {
+    SpecReservation spec = SpecReservation.fromRequest(request);
+    long inputBytes = driver.countInputJobBytes(request);
+    return inputBytes == 0
+        ? List.of(spec)
+        : List.of(
+            spec,
+            new SpecReservation(spec.key(), Math.min(inputBytes, computeLimitBytes() / 4 * 3)));
+  }
+
+  private long computeLimitBytes() {
+    return Math.max(
+        MIN_LIMIT_BYTES,
+        Admission.findMinMemoryBytes(membership.getMembers().values()) / BUDGET_DIVISOR);
   }
 
   private void checkLimit(long sizeBytes) {
-    long limitBytes =
-        Math.max(
-            MIN_LIMIT_BYTES,
-            Admission.findMinMemoryBytes(membership.getMembers().values()) / BUDGET_DIVISOR);
+    long limitBytes = computeLimitBytes();
     long usedBytes =
         expiryNanosByReservation.keySet().stream().mapToLong(SpecReservation::sizeBytes).sum()
             + context.catalog().listUnfinishedJobs().stream()
-                .mapToLong(entry -> entry.job().request().spec().countJsonBytes())
+                .flatMap(entry -> listReservations(entry.job().request()).stream())
+                .mapToLong(SpecReservation::sizeBytes)
                 .filter(SpecReservation::isNeeded)
                 .sum();
     if (usedBytes + sizeBytes > limitBytes) {

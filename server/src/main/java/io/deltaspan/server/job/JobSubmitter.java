@@ -415,7 +415,11 @@ public record JobSubmitter(
     DistanceResult distances = result.distances();
     VerifySpec spec =
         new VerifySpec(
-            distances == null ? new int[0] : distances.findSourceIndexes(request.sources()));
+            distances == null ? new int[0] : distances.findSourceIndexes(request.sources()),
+            result.job().request().spec().getSizeBytes()
+                + result.job().steps().stream()
+                    .mapToLong(step -> step.output().getSizeBytes())
+                    .sum());
     Footprint footprint = Footprint.estimateVerify(result.layout(), distances == null);
     return submission.createRequest(result.snapshot(), request.jobId(), false, footprint, spec);
   }

@@ -1,4 +1,11 @@
 package io.deltaspan.server.record;
 
-/** The sources to check, as indexes into the input job's; empty for a forest. */
-public record VerifySpec(int[] sourceIndexes) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a verification checks.
+ *
+ * @param sourceIndexes indexes into the input job's sources; empty for a forest
+ * @param inputJobBytes the size of that job's details, for admission; null in released jobs
+ */
+public record VerifySpec(int[] sourceIndexes, @Nullable Long inputJobBytes) {}

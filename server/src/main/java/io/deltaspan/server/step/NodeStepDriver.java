@@ -18,6 +18,7 @@ import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.server.record.LoadSpec;
+import io.deltaspan.server.record.VerifySpec;
 import io.deltaspan.server.upload.UploadService;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
@@ -27,6 +28,7 @@ import io.deltaspan.transport.exchange.GroupMember;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
@@ -209,6 +211,13 @@ public final class NodeStepDriver implements StepDriver {
         : request.spec().unpackStrictly(LoadSpec.class).listUploads().stream()
             .map(UploadService::identifyChunk)
             .toList();
+  }
+
+  @Override
+  public long countInputJobBytes(JobRequest request) {
+    return request.kind() != JobKind.VERIFY
+        ? 0
+        : Objects.requireNonNullElse(request.spec().unpack(VerifySpec.class).inputJobBytes(), 0L);
   }
 
   /** A reset on a connection to a restarted node's predecessor would count against the node. */
