@@ -181,7 +181,8 @@ class DerivedIndexTest {
   private TestSnapshot removeEdges(TestSnapshot snapshot, Set<Long> edgeIds) throws IOException {
     Path file =
         Files.write(
-            directory.resolve("closed.txt"), edgeIds.stream().map(String::valueOf).toList());
+            directory.resolve("closed.txt"),
+            Stream.concat(Stream.of("edge_id"), edgeIds.stream().map(String::valueOf)).toList());
     LoadRequest request =
         LoadRequest.create("name")
             .withField(
