@@ -8,6 +8,7 @@ import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -108,7 +109,16 @@ final class RecoveryCoordinator {
             .toList();
     List<VoterReport> sealed =
         client.sealNodes(participants, proposal.source().lineage().clusterId(), generation);
-    if (RecoveryRules.decideRecovery(sealed) instanceof Recover recovery) {
+    RecoveryRules.Decision decision = RecoveryRules.decideRecovery(sealed);
+    if (decision instanceof Refuse) {
+      List<String> unsealed = new ArrayList<>(participants);
+      sealed.forEach(report -> unsealed.remove(report.address()));
+      Map<String, VoterReport> responses =
+          client.callNodes(
+              unsealed, VoterMethods.SURVEY, endpoint.getAddress(), settings.getLeaderTimeout());
+      decision = RecoveryRules.decideRecovery(sealed, responses.values());
+    }
+    if (decision instanceof Recover recovery) {
       Optional<LogSummary> source = findLocalSource(recovery, sealed);
       if (source.isPresent()) {
         installGeneration(source.get(), generation, sealed);

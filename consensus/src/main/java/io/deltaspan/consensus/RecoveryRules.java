@@ -65,6 +65,15 @@ final class RecoveryRules {
   private RecoveryRules() {}
 
   static Decision decideRecovery(Collection<VoterReport> reports) {
+    return decideRecovery(reports, List.of());
+  }
+
+  /**
+   * Decides after the seal. The {@code unsealed} nodes, as on a read-only disk, were surveyed after
+   * it. They hold no log for the majority, but show that the copies among those logs are current.
+   */
+  static Decision decideRecovery(
+      Collection<VoterReport> reports, Collection<VoterReport> unsealed) {
     if (streamServers(reports).anyMatch(ServerStatus::leaderActive)
         || reports.stream().anyMatch(VoterReport::replaying)) {
       return new FollowLeader();
@@ -95,7 +104,20 @@ final class RecoveryRules {
               .formatted(voters.size() / 2 + 1, voters, holders, describeDamage(reports)));
     }
     List<String> originalHolders = listHolders(responses, configuration, log -> !log.copied());
-    if (responses.size() < voters.size() && 2 * originalHolders.size() <= voters.size()) {
+    long witnessCount =
+        unsealed.stream()
+            .filter(report -> voters.contains(report.address()))
+            .filter(report -> report.server() == null && !report.replaying())
+            .filter(
+                report ->
+                    report.logs().stream()
+                        .noneMatch(
+                            log ->
+                                log.last().isAfter(best.last())
+                                    || log.committed().isAfter(best.last())))
+            .count();
+    if (responses.size() + witnessCount < voters.size()
+        && 2 * originalHolders.size() <= voters.size()) {
       return new Refuse(
           ("the logs of %s are copies and may lack commits, so recovery needs all of the voters %s,"
                   + " or the original logs of %d")

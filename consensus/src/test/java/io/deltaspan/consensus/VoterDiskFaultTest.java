@@ -4,6 +4,8 @@ import static io.deltaspan.consensus.TestCluster.getAddresses;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.TestDevice;
 import java.io.IOException;
@@ -167,6 +169,25 @@ final class VoterDiskFaultTest {
 
     cluster.startNodes(1, 2, 3, 4);
     cluster.awaitVoters(VOTERS);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void copiedLogsRecoverBesideAVoterThatCannotBeSealed() throws IOException {
+    formCluster();
+    int follower = (cluster.awaitLeader().index() + 1) % VOTERS.length;
+    cluster.killNodes(VOTERS);
+    for (int index : VOTERS) {
+      cluster.restoreDisk(index, cluster.backUpDisk(index));
+    }
+    cluster.network.setDeliveryHook(
+        (address, methodName) -> {
+          if (methodName.equals(VoterMethods.SEAL.name())
+              && address.equals(TestCluster.getAddress(follower))) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "injected failure");
+          }
+        });
+    cluster.startNodes(VOTERS);
     cluster.assertNoCommandLost();
   }
 
