@@ -19,7 +19,8 @@ final class TokenTable {
   record Image(
       List<TokenRecord> tokens,
       List<String> revokedHashes,
-      @Nullable Map<String, String> revokedNames) {}
+      @Nullable Map<String, String> revokedNames,
+      @Nullable Map<String, TokenRecord> replaceableTokens) {}
 
   static final int MAX_TOKEN_COUNT = 10_000;
 
@@ -31,10 +32,13 @@ final class TokenTable {
   /** The names of {@code revokedHashes}, except those of tokens from before roles. */
   private final Map<String, String> revokedNames = new TreeMap<>();
 
+  /** The tokens that a rebuild revoked, by name, until the name has a new one. */
+  private final Map<String, TokenRecord> replaceableTokens = new TreeMap<>();
+
   TokenRecord createToken(Command.CreateToken command, long nowMillis) {
     return addToken(
         new TokenRecord(
-            command.name(), command.hash(), command.admin(), nowMillis, null, null, null));
+            command.name(), command.hash(), command.admin(), nowMillis, null, null, null, null));
   }
 
   /** Adds a token, and has {@code userRenamer} take from or give to it what its name has owned. */
@@ -42,6 +46,8 @@ final class TokenTable {
       Command.IssueToken command, long nowMillis, BiConsumer<String, String> userRenamer) {
     String name = command.name();
     boolean isRepeated = tokens.containsKey(name);
+    // A replacement owns what that token did, and nothing more of the name's earlier users.
+    TokenRecord replaced = command.inherit() ? replaceableTokens.get(name) : null;
     TokenRecord token =
         addToken(
             new TokenRecord(
@@ -51,7 +57,8 @@ final class TokenTable {
                 nowMillis,
                 command.role(),
                 command.maxPriority(),
-                command.storedInherit()));
+                replaced == null ? command.storedInherit() : replaced.inherit(),
+                replaced == null ? null : replaced.listIds()));
     if (isRepeated) {
       if (token.resolveRole() != command.role() || token.maxPriority() != command.maxPriority()) {
         throw createConflict(
@@ -63,7 +70,9 @@ final class TokenTable {
                 + token.resolveMaxPriority());
       }
     } else if (command.inherit()) {
-      userRenamer.accept(name + TokenRecord.REVOKED_SUFFIX, name);
+      if (replaced == null) {
+        userRenamer.accept(name + TokenRecord.REVOKED_SUFFIX, name);
+      }
     } else if (revokedNames.containsValue(name) || revokedNames.size() < revokedHashes.size()) {
       // A revoked token whose name is unknown may have had this one.
       userRenamer.accept(name, name + TokenRecord.REVOKED_SUFFIX);
@@ -87,6 +96,7 @@ final class TokenTable {
       throw createConflict("the cluster has " + MAX_TOKEN_COUNT + " tokens, which is the limit");
     }
     tokens.put(token.name(), token);
+    replaceableTokens.remove(token.name());
     return token;
   }
 
@@ -114,6 +124,7 @@ final class TokenTable {
       revokedHashes.add(token.hash());
       revokedNames.put(token.hash(), token.name());
     }
+    replaceableTokens.putAll(tokens);
     tokens.clear();
   }
 
@@ -125,13 +136,15 @@ final class TokenTable {
     return new Image(
         listTokens(),
         List.copyOf(revokedHashes),
-        revokedNames.isEmpty() ? null : new TreeMap<>(revokedNames));
+        revokedNames.isEmpty() ? null : new TreeMap<>(revokedNames),
+        replaceableTokens.isEmpty() ? null : new TreeMap<>(replaceableTokens));
   }
 
   void restoreImage(Image image) {
     image.tokens().forEach(token -> tokens.put(token.name(), token));
     revokedHashes.addAll(image.revokedHashes());
     revokedNames.putAll(Objects.requireNonNullElse(image.revokedNames(), Map.of()));
+    replaceableTokens.putAll(Objects.requireNonNullElse(image.replaceableTokens(), Map.of()));
   }
 
   private static DeltaspanException createConflict(String message) {

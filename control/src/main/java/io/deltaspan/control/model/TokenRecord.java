@@ -2,7 +2,9 @@ package io.deltaspan.control.model;
 
 import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param role null in a token from before roles
  * @param inherit true if the token owns the data of revoked tokens of its name; else, or if an
  *     earlier release created it, null
+ * @param replacedIds the ids of the tokens that a rebuild revoked and this one replaces, or null
  */
 public record TokenRecord(
     String name,
@@ -20,7 +23,8 @@ public record TokenRecord(
     long createdAtMillis,
     @Nullable Role role,
     @Nullable Priority maxPriority,
-    @Nullable Boolean inherit) {
+    @Nullable Boolean inherit,
+    @Nullable List<String> replacedIds) {
   /** Marks the owner of a revoked user's data. No token's name has the character. */
   public static final String REVOKED_SUFFIX = "~revoked";
 
@@ -29,6 +33,13 @@ public record TokenRecord(
   /** Returns what distinguishes this token from the others that have had its name. */
   public String deriveId() {
     return hash.substring(0, Math.min(ID_LENGTH, hash.length()));
+  }
+
+  /** Returns the ids of this token and of those that it replaces. */
+  public List<String> listIds() {
+    return Stream.concat(
+            Stream.ofNullable(replacedIds).flatMap(List::stream), Stream.of(deriveId()))
+        .toList();
   }
 
   public Priority resolveMaxPriority() {

@@ -40,6 +40,21 @@ class TokenTableTest {
   }
 
   @Test
+  void replacementAfterARebuildInheritsOnlyFromTheLastUser() {
+    assertThat(issueToken("ada", "1", Role.READER, false)).isEmpty();
+    table.revokeToken("ada", null);
+    assertThat(issueToken("ada", "2", Role.READER, false)).containsExactly("ada to ada~revoked");
+    for (String hash : List.of("3", "4")) {
+      table.revokeAllTokens();
+      assertThat(issueToken("ada", hash, Role.READER, true)).isEmpty();
+    }
+    assertThat(table.listTokens().getFirst().inherit()).isNull();
+    assertThat(table.listTokens().getFirst().listIds()).containsExactly("2", "3", "4");
+    table.revokeToken("ada", null);
+    assertThat(issueToken("ada", "5", Role.READER, true)).containsExactly("ada~revoked to ada");
+  }
+
+  @Test
   void takesDataFromANameThatWasRevokedBeforeRoles() {
     table.createToken(new Command.CreateToken("ada", "1", false), 0);
     table.createToken(new Command.CreateToken("bob", "2", true), 0);

@@ -155,7 +155,7 @@ public final class ServerExports {
                 .token()
                 .get()
                 .filter(token -> token.name().equals(origin.user()))
-                .filter(token -> !token.deriveId().equals(origin.tokenId()))
+                .filter(token -> !token.listIds().contains(origin.tokenId()))
                 .filter(token -> !Boolean.TRUE.equals(token.inherit()))
                 .isPresent();
     return isOfRevokedToken ? origin.user() + TokenRecord.REVOKED_SUFFIX : origin.user();
