@@ -238,6 +238,9 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Reverse costs were misread on an undirected base](bug-reverse-cost-undirected-base.md)
 - [An update removed an edge of a base with one weight per row](bug-reverse-weight-role-persists.md)
 - [A rebuild brought back revoked tokens, and a second one repeated job ids](bug-revoked-token-after-rebuild.md)
+- [The documented steps after a rebuild gave a user the data of an earlier one](bug-rebuild-inherits-revoked-data.md)
+- [Copied logs and one unwritable voter left the cluster without a leader](bug-copied-logs-block-recovery.md)
+- [The source of an abandoned rebuild returned and hid the real catalog](bug-abandoned-rebuild-takes-over.md)
 - [A voter's scrubber logged errors of Ratis](bug-scrubber-errors.md)
 - [Sentinel weights put all distances into one bucket](bug-sentinel-weights.md)
 - [A cancelled server-side export started again](bug-server-export-cancellation.md)

@@ -7,8 +7,8 @@
 **Cause.** `RecoveryRules.checkSoleVoter` took it for a disk that was rolled back to the bootstrap, since other nodes remembered the lost voters.
 `LogRebuilder` did not know of that check.
 
-**Fix.** The check passes an original log whose lineage has a rebuild. `LogRebuilder` asks a sole voter whether the check stops it, and then rebuilds with a suspended catalog.
+**Fix.** For an original log whose lineage has a rebuild, the check ignores remembered voters that include the node, since those predate the rebuild. `LogRebuilder` asks a sole voter whether the check stops it, and then rebuilds with a suspended catalog.
 
 **Tests.** `LogRebuilderTest.rebuiltVoterRecoversBeforeItHasAddedOthers`, `VoterDiskFaultTest.refusedSoleVoterCanBeRebuilt`.
 
-**Cost.** One more RPC method. A volume snapshot from the seconds after a rebuild starts alone if no later voter responds, which is beyond the limit of two rolled-back or absent voters.
+**Cost.** One more RPC method. Without a majority of its seeds, or at a new address, such a voter needs a second rebuild.

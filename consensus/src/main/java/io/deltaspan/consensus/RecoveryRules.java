@@ -170,22 +170,22 @@ final class RecoveryRules {
       Set<String> seeds,
       Map<String, VoterReport> responses,
       int faultTolerance) {
-    // A rebuild has replaced the seeds and the voters that other nodes remember.
-    if (findBestLog(local.logs().stream())
-        .filter(log -> !log.copied() && log.lineage().hasRebuildAfter(0))
-        .isPresent()) {
-      return Optional.empty();
-    }
     int neededCount = Math.min(2 * faultTolerance, seeds.size() / 2) + 1;
     if (responses.size() < neededCount) {
       return Optional.of(
           "the first voter waits until %d of the nodes %s or others respond, and only %s do"
               .formatted(neededCount, seeds, responses.keySet()));
     }
+    boolean isRebuilt =
+        findBestLog(local.logs().stream())
+            .filter(log -> !log.copied() && log.lineage().hasRebuildAfter(0))
+            .isPresent();
     // If most of those voters respond, their logs decide.
     return responses.values().stream()
         .filter(report -> !report.address().equals(local.address()))
         .filter(report -> !report.listKnownVoters().isEmpty())
+        // Voters that include this node predate its rebuild, or its log would have them too.
+        .filter(report -> !(isRebuilt && report.listKnownVoters().contains(local.address())))
         .filter(
             report ->
                 local.logs().isEmpty()

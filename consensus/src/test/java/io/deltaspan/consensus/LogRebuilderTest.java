@@ -58,7 +58,7 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.awaitEqualStates(0);
     cluster.killNodes(VOTERS);
     cluster.knownVoters.put(5, getAddresses(VOTERS));
-    cluster.setSeeds(0, 1, 2, 3, 5);
+    cluster.setSeeds(0, 1, 5);
     cluster.startNodes(0);
     awaitRebuild(0, false);
     for (int restartCount = 0; restartCount < 2; restartCount++) {
@@ -68,6 +68,29 @@ final class LogRebuilderTest extends FormedClusterTest {
     }
     cluster.changeVoters(0, 5, 6);
     cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void abandonedRebuildDoesNotLeadAlone() {
+    cluster.awaitEqualStates(0);
+    cluster.killNodes(VOTERS);
+    cluster.startNodes(0);
+    awaitRebuild(0, false);
+    cluster.commitCommands(1);
+    cluster.killNodes(0, 5, 6);
+    cluster.setSeeds(0, 1, 5);
+    cluster.startNodes(0);
+    awaitRefusal("the first voter waits");
+
+    // A later rebuild has chosen other voters.
+    cluster.knownVoters.put(5, getAddresses(1, 2, 3, 4, 6));
+    cluster.startNodes(5);
+    awaitRefusal("host5:7000 belongs to a cluster");
+    assertThat(cluster.findLeader()).isEmpty();
+  }
+
+  private void awaitRefusal(String expected) {
+    waitUntil(expected, () -> cluster.getNode(0).log().getRefusalReason().contains(expected));
   }
 
   @Test
