@@ -41,6 +41,11 @@ public record ControlTimings(
           Duration.ofMinutes(1),
           System::nanoTime);
 
+  /** Returns the wall-clock time, which is as far ahead as {@link #nanoClock}. */
+  public long getMillis() {
+    return System.currentTimeMillis() + Math.round((getNanos() - System.nanoTime()) / 1e6);
+  }
+
   public long getNanos() {
     return nanoClock.getAsLong();
   }

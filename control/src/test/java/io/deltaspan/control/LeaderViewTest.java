@@ -149,19 +149,7 @@ class LeaderViewTest {
   void keepsTheWaitingTimeOfAJobUnderANewLeader() {
     Duration bound = Duration.ofHours(3);
     AtomicLong offsetNanos = new AtomicLong();
-    ControlTimings timings =
-        new ControlTimings(
-            TIMINGS.probeInterval(),
-            TIMINGS.probeTimeout(),
-            TIMINGS.replacementDelay(),
-            TIMINGS.callTimeout(),
-            bound,
-            TIMINGS.stallTimeout(),
-            TIMINGS.maxRetryDelay(),
-            TIMINGS.exclusionDuration(),
-            TIMINGS.inventoryInterval(),
-            () -> System.nanoTime() + offsetNanos.get());
-    cluster = TestCluster.start(directory, 2, 0, timings);
+    cluster = TestCluster.start(directory, 2, 0, createTimings(bound, offsetNanos));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     StepGate gate = new StepGate(_ -> true);
     cluster.setHook(gate);
@@ -185,6 +173,42 @@ class LeaderViewTest {
     offsetNanos.addAndGet(bound.toNanos() * 2 / 3);
     JobState state = cluster.getControlPlane().awaitJob(jobId, TestCluster.TIMEOUT).state();
     assertThat(state).as("state after the bound").isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void givesAnOverdueJobTheFirstTurnUnderANewLeader() {
+    AtomicLong offsetNanos = new AtomicLong();
+    cluster = TestCluster.start(directory, 1, 0, createTimings(Duration.ofHours(3), offsetNanos));
+    SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+    StepGate first = new StepGate(_ -> true);
+    cluster.setHook(first);
+    long memoryBytes = TestCluster.NODE_MEMORY_BYTES;
+    cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1, memoryBytes, 0));
+    first.waitUntilHeld(1);
+    cluster.getControlPlane().submitJob(createQuery("cy", snapshot, 1, memoryBytes, 0));
+    // Otherwise the leader sees the first attempt fail, and starts the queued job.
+    cluster.getNode(0).control().close();
+    cluster.killNode(0);
+    offsetNanos.addAndGet(Duration.ofMinutes(6).toNanos());
+    StepGate second = new StepGate(_ -> true);
+    cluster.setHook(second);
+    cluster.startNode(0);
+    second.waitUntilHeld(1);
+    assertThat(second.getAssignments().getFirst().job().request().user()).isEqualTo("cy");
+  }
+
+  private static ControlTimings createTimings(Duration bound, AtomicLong offsetNanos) {
+    return new ControlTimings(
+        TIMINGS.probeInterval(),
+        TIMINGS.probeTimeout(),
+        TIMINGS.replacementDelay(),
+        TIMINGS.callTimeout(),
+        bound,
+        TIMINGS.stallTimeout(),
+        TIMINGS.maxRetryDelay(),
+        TIMINGS.exclusionDuration(),
+        TIMINGS.inventoryInterval(),
+        () -> System.nanoTime() + offsetNanos.get());
   }
 
   private boolean isBlockedOrFinished(String jobId) {

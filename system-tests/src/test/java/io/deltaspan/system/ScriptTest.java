@@ -94,6 +94,7 @@ class ScriptTest {
     ProcessBuilder builder = createProcess(release.resolve("deploy/install-node").toString());
     Stream.of(arguments.split(" ")).filter(word -> !word.isEmpty()).forEach(builder.command()::add);
     builder.environment().put("DESTDIR", destination);
+    builder.environment().put("JAVA_HOME", builder.environment().remove("DELTASPAN_JAVA_HOME"));
     builder
         .environment()
         .merge("PATH", directory.resolve("mocks") + ":", (path, mocks) -> mocks + path);
@@ -197,10 +198,12 @@ class ScriptTest {
     String script =
         """
         echo Köln,Bonn,30 >höhe.csv && ./link load höhe.csv --name rhine --directed >&2 &&
-          ./link sssp rhine --source Köln >&2 &&
+          ./link sssp rhine --source Köln &&
           LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8 ./link sssp rhine --source Köln
         """;
-    assertThat(runProcess(shell, script).listLines().getLast()).matches("Köln +2 +30 +30");
+    assertThat(runProcess(shell, script).listLines())
+        .filteredOn(line -> line.matches("Köln +2 +30 +30"))
+        .hasSize(2);
   }
 
   @Test
@@ -243,6 +246,15 @@ class ScriptTest {
         .contains(
             join, "--listen=127.0.0.1:", "--machine a", "--memory=1g", "--tls --zone z", ownSetting)
         .doesNotContain("512m", "--no-tls", "0.0.0.0");
+
+    Path ownJdk =
+        Files.createSymbolicLink(
+            directory.resolve("jdk"), Path.of(System.getProperty("java.home")));
+    String jdkSetting = "DELTASPAN_JAVA_HOME=\"" + ownJdk + "\"";
+    Files.writeString(
+        settings, Files.readString(settings).replaceFirst("DELTASPAN_JAVA_HOME=.*", jdkSetting));
+    installNode("reinstalled", join + " " + join, "").requireSuccess();
+    assertThat(settings).content().contains(jdkSetting, join + "," + join.split(" ", -1)[1]);
   }
 
   @Test

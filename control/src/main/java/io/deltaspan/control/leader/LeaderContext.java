@@ -45,7 +45,7 @@ record LeaderContext(
   /** Commits {@code command} and returns its response. After {@code UNAVAILABLE} it is in doubt. */
   JsonNode commitCommand(Command command) {
     checkLeading();
-    byte[] entry = Catalog.encodeCommand(term, System.currentTimeMillis(), command);
+    byte[] entry = Catalog.encodeCommand(term, timings().getMillis(), command);
     CompletableFuture<Boolean> commitTimedOut = new CompletableFuture<>();
     // The log's writes are not timed, so a late commit has the leader's own disk checked.
     var _ =

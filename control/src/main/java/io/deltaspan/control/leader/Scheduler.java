@@ -9,6 +9,7 @@ import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -288,7 +289,13 @@ final class Scheduler {
     JobRecord job = entry.job();
     Task task =
         new Task(++lastTurn, job.request(), new RetryPolicy(context.timings(), getWaits(entry)));
-    task.servedAtNanos = context.getNanos();
+    // A job that has not started may have waited under earlier leaders.
+    long waitedMillis =
+        job.state() == JobState.QUEUED
+            ? context.timings().getMillis() - entry.status().submittedAtMillis()
+            : 0;
+    task.servedAtNanos =
+        context.getNanos() - Duration.ofMillis(Math.max(0, waitedMillis)).toNanos();
     task.remainingDiskBytes = estimateRemainingBytes(job);
     return task;
   }

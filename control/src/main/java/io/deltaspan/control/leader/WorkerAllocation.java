@@ -111,6 +111,7 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
             .max()
             .orElse(0);
     int minMachineCount = Math.min(replicaCount, Member.countMachines(candidates));
+    long minZoneCount = Math.min(replicaCount, countZones(candidates));
     return candidates.stream()
         .flatMapToLong(WorkerAllocation::streamWorkerBytes)
         .filter(bytes -> request.kind() != JobKind.LOAD || bytes <= maxThreadBytes)
@@ -118,6 +119,7 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
         .sorted()
         .mapToObj(bytes -> create(request, candidates, bytes))
         .filter(each -> Member.countMachines(each.participants) >= minMachineCount)
+        .filter(each -> countZones(each.participants) >= minZoneCount)
         .toList();
   }
 
@@ -136,6 +138,10 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
         usesAllMemory ? Member.sumMemoryBytes(participants) : workerBytes * workerCount;
     return new WorkerAllocation(
         participants, workerBytes, usedBytes - request.computeOverheadBytes(workerCount));
+  }
+
+  private static long countZones(List<Member> members) {
+    return members.stream().map(member -> member.entry().getZone()).distinct().count();
   }
 
   private static long sumWorkers(List<Member> members, long workerBytes) {

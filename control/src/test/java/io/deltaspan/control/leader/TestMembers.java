@@ -33,6 +33,10 @@ final class TestMembers {
   }
 
   static Member createInZone(int id, String zone) {
+    return createInZone(id, zone, 1000);
+  }
+
+  static Member createInZone(int id, String zone, long memoryBytes) {
     NodeEntry.Registration registration =
         new NodeEntry.Registration(
             "disk" + id,
@@ -43,7 +47,7 @@ final class TestMembers {
             "http",
             1,
             1,
-            1000,
+            memoryBytes,
             0,
             0,
             "/data");

@@ -76,6 +76,17 @@ class WorkerAllocationTest {
   }
 
   @Test
+  void keepsASmallNodeWhoseZoneTheCopiesNeed() {
+    List<Member> nodes =
+        List.of(
+            TestMembers.createInZone(1, "a", 2000),
+            TestMembers.createInZone(2, "a", 2000),
+            TestMembers.createInZone(3, "b", 2000),
+            TestMembers.createInZone(4, "c", 300));
+    assertThat(listWorkerCounts(1000, nodes, 3, FIRST)).hasSize(4);
+  }
+
+  @Test
   void keepsASmallNodeThatTheCopiesNeed() {
     assertThat(listWorkerCounts(2000, WITH_SMALL_NODE, 3, FIRST)).containsExactly(4, 4, 1);
     assertThat(WorkerAllocation.computeCapacity(createRequest(0), WITH_SMALL_NODE, 3))

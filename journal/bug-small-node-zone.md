@@ -1,0 +1,11 @@
+# Leaving out a small node could put two copies in one zone
+
+**Found by** the independent tester of the core, from the code; a unit test confirmed it.
+
+**Cause.** A stage writes its copies to its participants. The [fix for small nodes](bug-small-node.md) kept enough machines among them, but not enough zones.
+
+**Fix.** `WorkerAllocation` also keeps f + 1 zones, if the candidates have them.
+
+**Test.** `WorkerAllocationTest.keepsASmallNodeWhoseZoneTheCopiesNeed`.
+
+**Cost.** A zone that has only small nodes limits the memory of every worker.
