@@ -121,6 +121,44 @@ def test_mixed_scalars_ignore_the_decimal_separator(client, snapshot_name, weigh
     assert read_column(client, snapshot, "weight") == list(map(Decimal, expected))
 
 
+def test_mixed_scalars_keep_their_spelling_as_ids(client, snapshot_name):
+    sources = pd.Series([Decimal("1.125"), 2], dtype=object)
+    frame = pd.DataFrame({"u": sources, "v": ["2", "1.125"], "weight": 1})
+    snapshot = client.load_snapshot(snapshot_name, frame, directed=True, id_type="text")
+    assert read_column(client, snapshot, "source") == ["1.125", "2"]
+
+
+def test_graph_beside_a_table_keeps_its_endpoints(client, snapshot_name):
+    frame = pd.DataFrame({"from": [1], "to": [2], "weight": 3})
+    base = client.load_snapshot(snapshot_name, frame, directed=True)
+    name = snapshot_name + "-derived"
+    graph = nx.DiGraph([(4, 3, {"weight": 7, "from": 3, "to": 4})])
+    with pytest.raises(deltaspan.InvalidInputError, match="source"):
+        client.derive_snapshot(base, name, add_edges=[graph, frame])
+    with pytest.raises(deltaspan.InvalidInputError, match="would be read as an endpoint"):
+        client.derive_snapshot(
+            base, name, add_edges=[graph, frame], columns={"source": "from", "target": "to"}
+        )
+    derived = client.derive_snapshot(base, name, add_edges=[graph, create_frame([1])])
+    assert read_column(client, derived, "source") == [1, 4, 5]
+
+
+@pytest.mark.parametrize("create_column", [pd.Series, pd.Index])
+def test_refuses_removals_under_the_name_of_an_ignored_key(client, snapshot_name, create_column):
+    frame = create_frame([7, 3, 4]).assign(osmid=[1, 2, 3])
+    base = client.load_snapshot(snapshot_name, frame, directed=True)
+    name = snapshot_name + "-derived"
+    ids = create_column([1], name="osmid")
+    with pytest.raises(deltaspan.InvalidInputError, match="row indexes"):
+        client.derive_snapshot(base, name, remove_edges=ids)
+    for index, (values, expected) in enumerate([([1], [7, 4]), ([0, 2, 1], []), ([], [7, 3, 4])]):
+        ids = create_column(values, name="closed edges")
+        derived = client.derive_snapshot(
+            base, f"{name}-{index}", remove_edges=ids, add_edges=create_frame([9])
+        )
+        assert read_column(client, derived, "weight") == [*expected, 9]
+
+
 def test_graph_does_not_hide_the_direction_of_a_table(client, snapshot_name):
     frame = create_frame([5]).assign(oneway=False)
     graph = create_graph([3])

@@ -53,7 +53,10 @@ def list_removals(data: Any) -> list[Any]:
     items = list(data) if is_column else list_inputs(data)
     if not is_column and not all(isinstance(item, numbers.Number) for item in items):
         return items
-    lines = io.BytesIO("".join(f"{item}\n" for item in ["edge_id", *items]).encode())
+    name = getattr(data, "name", None)
+    # As a comment, a name counts only if it means an id or the base's load ignored it.
+    header = f"# {' '.join(name.split())}" if isinstance(name, str) and name else "edge_id"
+    lines = io.BytesIO("".join(f"{item}\n" for item in [header, *items]).encode())
     lines.name = "remove_edges"
     return [lines]
 
@@ -67,25 +70,41 @@ def add_graph_options(items: Sequence[Any], body: Mapping[str, Any]) -> dict[str
     if directed and False in directions:
         raise InvalidInputError("an undirected graph needs directed=False, or its to_directed()")
     columns = body["columns"] or []
-    if not all(map(is_graph, items)):
-        _refuse_direction_attributes(items, columns)
-    elif all("=" in entry for entry in columns):
-        defaults = {"source": "source", "target": "target", "direction": "-"}
+    defaults = {"source": "source", "target": "target"}
+    if all(map(is_graph, items)):
+        defaults["direction"] = "-"
+    else:
+        _refuse_structural_attributes(items, columns)
+    if all("=" in entry for entry in columns):
         columns = format_columns(defaults | dict(entry.split("=", 1) for entry in columns))
-    return {**body, "directed": directed, "columns": columns or None}
+    return {**body, "directed": directed, "columns": columns}
 
 
-def _refuse_direction_attributes(items: Sequence[Any], columns: Sequence[str]) -> None:
-    """``columns`` applies to all items, so it cannot hide an attribute such as oneway alone."""
-    if any(entry.startswith("direction=") for entry in columns):
-        return
+def _refuse_structural_attributes(items: Sequence[Any], columns: Sequence[str]) -> None:
+    """``columns`` applies to all items, so it cannot name a column of the tables alone."""
+    roles = ("source", "target")
+    names_by_role = dict(zip(roles, columns, strict=False))
+    if any("=" in entry for entry in columns):
+        names_by_role = dict(entry.split("=", 1) for entry in columns if "=" in entry)
+    endpoint_names = {_normalize_name(names_by_role.get(role, role)) for role in roles} - {*roles}
     for graph in filter(is_graph, items):
         for key in {str(key) for *_, attributes in graph.edges(data=True) for key in attributes}:
-            if re.search(r"(one|two|both)[\W_]*way|dir", key, re.IGNORECASE):
+            if _normalize_name(key) in endpoint_names:
+                raise InvalidInputError(
+                    f"beside a table, the graph's attribute '{key}' would be read as an endpoint;"
+                    " name the table's endpoint columns source and target"
+                )
+            if "direction" not in names_by_role and re.search(
+                r"(one|two|both)[\W_]*way|dir", key, re.IGNORECASE
+            ):
                 raise InvalidInputError(
                     f"beside a table, the graph's attribute '{key}' may be read as a direction;"
                     " remove it, or ignore all directions with columns={'direction': None}"
                 )
+
+
+def _normalize_name(name: str) -> str:
+    return re.sub(r"[\W_]", "", name.lower())
 
 
 def add_derivation_options(

@@ -11,8 +11,11 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 
-def convert_column(column: Any) -> pa.Array:
-    """Convert a list, Series or Index. Raise TypeError if its values are of different kinds."""
+def convert_column(column: Any) -> tuple[pa.Array, bool]:
+    """Convert a list, Series or Index. Raise TypeError if its values are of different kinds.
+
+    Also return whether the array holds numbers as strings, since no Arrow type fits them all.
+    """
     import numpy as np
     import pandas as pd
     import pyarrow as pa
@@ -21,7 +24,7 @@ def convert_column(column: Any) -> pa.Array:
     if isinstance(dtype, pd.CategoricalDtype):
         dtype = dtype.categories.dtype
     if not pd.api.types.is_object_dtype(dtype):
-        return pa.array(column, from_pandas=True)
+        return pa.array(column, from_pandas=True), False
     values = np.fromiter(column, object, len(column))
     is_null = pd.isna(values)
     values[is_null] = None
@@ -32,22 +35,11 @@ def convert_column(column: Any) -> pa.Array:
         raise TypeError(f"it mixes the types {', '.join(names)}")
     if kinds == {"duration"} and types != {timedelta}:
         nanoseconds = [None if value is None else pd.Timedelta(value).value for value in values]
-        return pa.array(nanoseconds, pa.duration("ns"))
+        return pa.array(nanoseconds, pa.duration("ns")), False
     if kinds == {"number"} and len(types) > 1 and not types <= {int, float, np.int64, np.float64}:
-        texts = [None if value is None else _format_number(value) for value in values]
-        return pa.array(texts, pa.string())
-    return pa.array(values.tolist(), from_pandas=True)
-
-
-def _format_number(value: object) -> str:
-    """Write 1.125 as 1125e-3, which means the same with either decimal separator."""
-    mantissa, _, exponent = str(value).lower().partition("e")
-    whole, point, fraction = mantissa.partition(".")
-    if not point:
-        return str(value)
-    fraction = fraction.rstrip("0")
-    digits = str(int(whole + fraction))
-    return f"{digits}e{int(exponent or 0) - len(fraction)}" if exponent or fraction else digits
+        texts = [None if value is None else str(value) for value in values]
+        return pa.array(texts, pa.string()), True
+    return pa.array(values.tolist(), from_pandas=True), False
 
 
 def _classify_type(value_type: type) -> str:

@@ -164,14 +164,17 @@ def _list_graph_columns(name: str, graph: Any) -> dict[str, Any]:
 def _create_table(columns: dict[str, Any], causes: dict[str, str]) -> pa.Table:
     import pyarrow as pa
 
-    arrays = {}
+    arrays, metadata = {}, {}
     for label, column in columns.items():
         try:
-            arrays[label] = convert_column(column)
+            arrays[label], has_printed_numbers = convert_column(column)
+            if has_printed_numbers:
+                # The nodes then read a weight's point as a decimal mark, and an id as it is.
+                metadata[f"deltaspan.numbers.{label}"] = "true"
         except _CONVERSION_ERRORS as error:
             causes[label] = str(error)
             arrays[label] = _create_placeholder(len(column))
-    return pa.table(arrays)
+    return pa.table(arrays, metadata=metadata or None)
 
 
 def _create_placeholder(row_count: int) -> pa.Array:

@@ -1,8 +1,10 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,5 +23,12 @@ public record BaseSnapshot(
   /** Returns the ascending indexes of the cells that {@code rank} reads and rewrites. */
   public int[] listCells(int rank) {
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();
+  }
+
+  boolean hasVertex(long vertexId) {
+    return DirectoryShard.openLookup(
+                parts, layout.getDirectoryPart(vertexId), layout.directoryOverlayPart())
+            .applyAsLong(vertexId)
+        != VertexAddress.ABSENT;
   }
 }

@@ -112,6 +112,9 @@ public record ChangeReader(
     if (input.getRowCount() == 0) {
       return Optional.empty();
     }
+    if (resolver instanceof AdditionColumnResolver additionResolver) {
+      input.getColumns().validateDirections(additionResolver);
+    }
     input.getColumns().validateAgreement(resolver);
     NotationValidator notations = new NotationValidator(exchange, input, options);
     notations.validateNotations(notes);
@@ -227,7 +230,8 @@ public record ChangeReader(
   private void addDeclaredVertices(ParsedInput input, ChangeTable table) {
     Exchange exchange = worker.getExchange();
     VertexRange range =
-        new DeclaredVertices(exchange, input).selectRange(base.textIds() != null, notes);
+        new DeclaredVertices(exchange, input)
+            .selectRange(base.textIds() != null, () -> base.hasVertex(0), notes);
     createUpgradeValidator(input).validateDeclaredVertices(range);
     requireCapacity(
         "vertices that a problem or size line declares",

@@ -6,6 +6,7 @@ import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds the vertices that DIMACS problem lines and Matrix Market size lines declare. Both formats
@@ -16,8 +17,10 @@ record DeclaredVertices(Exchange exchange, ParsedInput input) {
   /**
    * Returns the declared ids, or none with a note if the rows contradict the declaration. A
    * collective call, after the id type is selected.
+   *
+   * @param hasVertexZero whether the graph that the rows are added to has the vertex 0
    */
-  VertexRange selectRange(boolean hasTextIds, List<String> notes) {
+  VertexRange selectRange(boolean hasTextIds, BooleanSupplier hasVertexZero, List<String> notes) {
     long vertexCount = input.getDeclaredVertexCount();
     if (vertexCount == FileLayout.UNDECLARED) {
       return VertexRange.EMPTY;
@@ -27,7 +30,7 @@ record DeclaredVertices(Exchange exchange, ParsedInput input) {
       long[] bounds = exchange.allReduce(findOwnBounds(), Exchange.Reducer.MAX);
       long minId = -bounds[0];
       long maxId = bounds[1];
-      long firstId = Math.min(1, minId);
+      long firstId = Math.min(maxId < vertexCount && hasVertexZero.getAsBoolean() ? 0 : 1, minId);
       if (maxId - firstId < vertexCount) {
         return new VertexRange(firstId, vertexCount);
       }

@@ -2,6 +2,7 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.edges.AdditionColumnResolver;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
@@ -98,6 +99,17 @@ final class InputColumns {
     Map<ColumnRole, List<String>> listsByRole = new EnumMap<>(ColumnRole.class);
     namesByRole.forEach((role, names) -> listsByRole.put(role, List.copyOf(names)));
     return new BaseColumns(listsByRole, parts.getFirst().layout().roles(), option, true);
+  }
+
+  /** Throws if {@code resolver} refuses the direction columns of a part that has rows. */
+  void validateDirections(AdditionColumnResolver resolver) {
+    for (Part part : parts) {
+      try {
+        resolver.validateDirections(part.layout());
+      } catch (InvalidRowException e) {
+        throw createError("%s: %s".formatted(part.name(), e.getMessage()));
+      }
+    }
   }
 
   /** Throws unless the parts agree in their optional columns, their unit and their order. */

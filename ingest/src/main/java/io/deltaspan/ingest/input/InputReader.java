@@ -23,6 +23,7 @@ import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -101,7 +102,6 @@ public final class InputReader {
             exchange,
             input.getOwnChunks().keySet().stream()
                 .anyMatch(chunk -> input.getLayout(chunk).decimalComma()));
-    boolean marksOnlyVertices = marksOnlyVertices(exchange, input);
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
     // Version 1 rounded every addition of doubles.
@@ -117,7 +117,8 @@ public final class InputReader {
       upgrade.validateIntegerIds(IdType.parse(request.idType()));
     }
     VertexRange declaredVertices =
-        new DeclaredVertices(exchange, input).selectRange(names != null, notes);
+        new DeclaredVertices(exchange, input).selectRange(names != null, () -> false, notes);
+    boolean marksOnlyVertices = marksOnlyVertices(exchange, input);
     WeightSpan span = new WeightSpan();
     ArcCollector.Result rows =
         new ArcCollector(exchange, input, request, directed, null)
@@ -150,13 +151,15 @@ public final class InputReader {
   }
 
   /**
-   * Collective: returns whether the input is an export without any reverse arc. It has a
-   * reverse_weight column only for its isolated vertices, and else one weight per row.
+   * Collective: returns whether the input is an export that has an empty reverse_weight column only
+   * for its isolated vertices, and else one weight per row.
    */
   private static boolean marksOnlyVertices(Exchange exchange, ParsedInput input) {
+    Collection<ParsedChunk> chunks = input.getOwnChunks().values();
     return input.getColumns().areExports()
-        && !Reductions.matchAny(
-            exchange, input.getOwnChunks().values().stream().anyMatch(ParsedChunk::hasReverseArcs));
+        && input.getColumns().listNames().containsKey(ColumnRole.REVERSE_WEIGHT)
+        && !Reductions.matchAny(exchange, chunks.stream().anyMatch(ParsedChunk::hasReverseValues))
+        && Reductions.matchAny(exchange, chunks.stream().anyMatch(ParsedChunk::hasVertexRow));
   }
 
   static ParsedInput parseFiles(

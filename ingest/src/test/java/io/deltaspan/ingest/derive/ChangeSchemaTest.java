@@ -76,6 +76,19 @@ class ChangeSchemaTest {
   }
 
   @Test
+  void numbersDeclaredVerticesFromZeroLikeTheBase() {
+    StoredSnapshot base = new ChangeScript(directory).loadTable("0,1,5");
+    assertThat(
+            base.deriveText(Map.of(ADD_EDGES, "p sp 4 1\na 1 3 7\n"), Map.of(), 1 << 30)
+                .listVertices())
+        .containsExactlyInAnyOrder("0", "1", "2", "3");
+    assertThat(
+            base.deriveText(Map.of(ADD_EDGES, "p sp 4 1\na 1 4 7\n"), Map.of(), 1 << 30)
+                .listVertices())
+        .containsExactlyInAnyOrder("0", "1", "2", "3", "4");
+  }
+
+  @Test
   void refusesAReverseWeightWithoutAUnitAfterDurations() {
     ChangeScript script = new ChangeScript(directory);
     StoredSnapshot base = script.loadTable("u,v,time,reverse_time 1,2,5,6");

@@ -71,6 +71,9 @@ class AmbiguousInputTest extends LoadFixture {
         "u,v,km,toll,bridge,lanes/1,2,5,yes,0,1/2,3,7,no,1,2",
         "u,v,cost,fuel_cost,maxspeed/1,2,5,2,-1/2,3,7,3,50",
         "u,v,km,climb,toll/1,2,5,-3,5/2,3,7,-1,7",
+        "u,v,km,elevation/1,2,5,300/2,3,7,-1",
+        "u,v,length,Shape_Leng/1,2,5,5/2,3,7,7",
+        "Road network 2026/u v km/1 2 5/2 3 7",
         "id,u,v,km/e1,1,2,5/e2,2,3,7",
       })
   void loadsOrdinaryFiles(String text) {
@@ -140,8 +143,9 @@ class AmbiguousInputTest extends LoadFixture {
 
   @Test
   void refusesRowsAboveTheHeader() {
-    assertThat(loadText("A,B,5/u,v,km/B,C,7", null).error())
-        .contains("line 1: the line may be a title or a row");
+    assertThat(List.of("A,B,5/u,v,km/B,C,7", "A B 5/u v km/B C 7", "1 B 5/u v km/2 3 7"))
+        .map(text -> loadText(text, null).error())
+        .allMatch(error -> error.contains("line 1: the line may be a title or a row"));
   }
 
   @Test
@@ -164,6 +168,14 @@ class AmbiguousInputTest extends LoadFixture {
   @ExpectedFailure("error of the load")
   void refusesAReverseWeightWithAnUnrelatedNameAndOtherValues() {
     assertThat(loadText("u,v,km,retour/1,2,5,6/2,3,7,9", null).error())
+        .as("error of the load")
+        .contains("reverse_weight=NAME");
+  }
+
+  @Test
+  @ExpectedFailure("error of the load")
+  void refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight() {
+    assertThat(loadText("u,v,km,retour/1,2,5,5/2,3,7,7", null).error())
         .as("error of the load")
         .contains("reverse_weight=NAME");
   }

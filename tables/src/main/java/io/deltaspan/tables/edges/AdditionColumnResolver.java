@@ -7,13 +7,18 @@ import static io.deltaspan.tables.edges.ColumnRole.SOURCE;
 import static io.deltaspan.tables.edges.ColumnRole.TARGET;
 import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
 
+import io.deltaspan.tables.edges.FileLayout.Dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns the roles in a list of edges that a derivation adds, as the load of its base did. */
 public final class AdditionColumnResolver extends DerivationColumnResolver {
+  private static final Set<Dialect> FIXED_ROLE_DIALECTS =
+      Set.of(Dialect.DIMACS, Dialect.GENERAL_MATRIX, Dialect.SYMMETRIC_MATRIX);
+
   private final List<String> entries;
 
   public AdditionColumnResolver(
@@ -32,8 +37,15 @@ public final class AdditionColumnResolver extends DerivationColumnResolver {
 
   @Override
   List<ColumnRole> resolveRoles(Table table) {
-    List<ColumnRole> roles =
-        table.getHeader().isEmpty() ? assignListedRoles(table) : selectByNames(table);
+    return table.getHeader().isEmpty() ? assignListedRoles(table) : selectByNames(table);
+  }
+
+  /** Throws if a file with rows gives their directions in another way than the base's input. */
+  public void validateDirections(FileLayout layout) {
+    if (FIXED_ROLE_DIALECTS.contains(layout.dialect())) {
+      return;
+    }
+    List<ColumnRole> roles = layout.roles();
     // The base's load has fixed what an update means, and that must hold for the added rows too.
     if (directed && roles.contains(REVERSE_WEIGHT) && !base.hasColumn(REVERSE_WEIGHT)) {
       throw new InvalidRowException(
@@ -54,7 +66,6 @@ public final class AdditionColumnResolver extends DerivationColumnResolver {
       throw new InvalidRowException(
           "the input of the base snapshot had a direction column, but this file has none; add it, or make every row one-way with --columns direction=-");
     }
-    return roles;
   }
 
   private List<ColumnRole> selectByNames(Table table) {

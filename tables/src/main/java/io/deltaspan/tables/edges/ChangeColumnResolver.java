@@ -50,6 +50,11 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
   }
 
   @Override
+  boolean isIgnoredKey(String name) {
+    return !ColumnRole.normalizeName(name).isEmpty() && base.hasName(IGNORED, name);
+  }
+
+  @Override
   List<ColumnRole> resolveRoles(Table table) {
     List<ColumnRole> roles = assignListedRoles(table);
     roles.replaceAll(role -> usedRoles.contains(role) ? role : IGNORED);

@@ -102,6 +102,11 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
     return false;
   }
 
+  /** Returns whether {@code name} may be that of a key which does not hold the edge ids. */
+  boolean isIgnoredKey(String name) {
+    return false;
+  }
+
   static boolean recognizesEndpoints(List<String> fields) {
     return ColumnNames.findRoles(fields).containsAll(ENDPOINT_ROLES);
   }

@@ -310,6 +310,7 @@ final class FastRowScanner {
     end = isExponent(end) ? scanExponent(end + 1, result) : end;
     if (negative && result.mantissa > 0) {
       result.mantissa = EdgeBatch.NO_ARC;
+      result.reader.markNegative();
       return result.reader.allowsNegative() ? end : DECLINED;
     }
     return negative ? DECLINED : end;

@@ -48,6 +48,7 @@ final class ParquetColumnReader {
   private Kind kind = Kind.SCALED;
   private int scale;
   private boolean unsigned;
+  private boolean hasPrintedNumbers;
 
   /** The encoded id of each entry of the row group's dictionary that has been used; else 0. */
   private final LongArrayList idOfEntry = new LongArrayList();
@@ -179,6 +180,7 @@ final class ParquetColumnReader {
     kind = classifyType(schema);
     scale = schema.logicalType() instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
     unsigned = schema.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned();
+    hasPrintedNumbers = metadata.hasPrintedNumbers(getName(schema));
     if (isWeight && schema.type() == PhysicalType.INT64) {
       metadata
           .findDurationScale(schema.fieldPath().elements())
@@ -336,7 +338,7 @@ final class ParquetColumnReader {
 
   private void addText(String text) {
     switch (role) {
-      case WEIGHT, REVERSE_WEIGHT -> weightReader.addText(text);
+      case WEIGHT, REVERSE_WEIGHT -> weightReader.addText(text, hasPrintedNumbers);
       case DIRECTION -> output.addDirection(output.getDirectionReader().parseValue(text));
       case EDGE_ID -> ids.add(NumberParser.parseId(text, role));
       default -> ids.add(output.getEndpoints().encodeId(text, role, false));

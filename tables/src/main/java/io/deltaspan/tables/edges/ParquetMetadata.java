@@ -19,7 +19,8 @@ import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What Arrow, Spark and pandas state about a Parquet file's columns only in its key-value metadata.
+ * What writers such as Arrow, Spark and pandas state about a Parquet file's columns only in its
+ * key-value metadata.
  */
 record ParquetMetadata(Map<String, String> entries) {
   /** Arrow's units are seconds, milliseconds, microseconds and nanoseconds, in this order. */
@@ -75,6 +76,11 @@ record ParquetMetadata(Map<String, String> entries) {
     return index.path("name").isTextual() || (length == rowCount && (start != 0 || step != 1))
         ? Optional.of(new RangeIndex(index.path("name").asText(UNNAMED_INDEX), start, step, length))
         : Optional.empty();
+  }
+
+  /** The Python client marks the string columns that it printed from numbers of mixed types. */
+  boolean hasPrintedNumbers(String columnName) {
+    return entries.containsKey("deltaspan.numbers." + columnName);
   }
 
   /** Spark writes a day-time interval as a plain 64-bit count of microseconds. */

@@ -118,9 +118,20 @@ public final class ParsedChunk {
     return hasReverseWeights ? List.of(weights, reverseWeights) : List.of(weights);
   }
 
-  public boolean hasReverseArcs() {
-    return Arrays.stream(reverseWeights.getColumn().getMaxMantissas())
-        .anyMatch(mantissa -> mantissa != WeightColumn.ABSENT);
+  /** Returns whether the reverse_weight column has any number, even a negative one. */
+  public boolean hasReverseValues() {
+    return reverseWeights.hasNegatives()
+        || Arrays.stream(reverseWeights.getColumn().getMaxMantissas())
+            .anyMatch(mantissa -> mantissa != WeightColumn.ABSENT);
+  }
+
+  /** Returns whether a row is a self-loop without a weight. Requires converted ids. */
+  public boolean hasVertexRow() {
+    LongArrayList sourceIds = endpoints.getColumn(ColumnRole.SOURCE);
+    LongArrayList targetIds = endpoints.getColumn(ColumnRole.TARGET);
+    return getWeights()
+        .findRowsWithoutArc()
+        .anyMatch(row -> sourceIds.getLong(row) == targetIds.getLong(row));
   }
 
   WeightReader getWeightReader(ColumnRole role) {

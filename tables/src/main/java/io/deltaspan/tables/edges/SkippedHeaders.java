@@ -44,7 +44,7 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
    * with the id 0, as every sorted list with that id does.
    */
   static boolean mayHaveSeriesHeader(FileHead head, Supplier<List<String>> idReader) {
-    if (head.getLines().stream().limit(1).noneMatch(line -> line.text().equals("0"))) {
+    if (head.getLines().stream().limit(1).noneMatch(line -> line.text().matches("0|\"0\""))) {
       return false;
     }
     List<String> ids = idReader.get();

@@ -133,13 +133,28 @@ final class TableDetector {
               };
       if (fields.size() == roles.size()
           && fields.stream().anyMatch(NumberParser::isNumeric)
-          && IntStream.range(0, roles.size()).allMatch(fitsRole)) {
+          && IntStream.range(0, roles.size()).allMatch(fitsRole)
+          && !hasWordsAboveIds(header, roles, fields)) {
         throw head.createError(
             line,
             "the line may be a title or a row; move the header of line %d above it, or start it with '# '"
                 .formatted(header.line().index() + 1));
       }
     }
+  }
+
+  /** Returns whether {@code fields} has words for both endpoints, whose columns are numbers. */
+  private boolean hasWordsAboveIds(Row header, List<ColumnRole> roles, List<String> fields) {
+    TextTable table = createTable(new Start(header, true));
+    return header.separator() == Separator.WHITESPACE
+        && Stream.of(ColumnRole.SOURCE, ColumnRole.TARGET)
+            .map(roles::indexOf)
+            .allMatch(
+                index ->
+                    index >= 0
+                        && !NumberParser.isNumeric(fields.get(index))
+                        && !table.sampleColumn(index).isEmpty()
+                        && table.sampleColumn(index).stream().allMatch(NumberParser::isNumeric));
   }
 
   /** Only a list of roles in {@code --columns} settles that such a table has no header. */
@@ -317,6 +332,7 @@ final class TableDetector {
           List<String> fields = separator.splitLeniently(text);
           if (fields.size() == firstRow.fields().size()
               && (columns.recognizesHeader(fields)
+                  || columns.isIgnoredKey(fields.getFirst())
                   || (fields.size() == 2 && ColumnResolver.recognizesEndpoints(fields)))) {
             return Optional.of(new Row(line, firstRow.separator(), fields));
           }

@@ -18,6 +18,9 @@ record UnknownColumns(Table table) {
   /** The longest addition to a name that is no word, as in b_cost and cost_21. */
   private static final int MAX_AFFIX_LENGTH = 2;
 
+  /** The factor by which the two weights of most two-way rows differ at most. */
+  private static final int MAX_REVERSE_RATIO = 2;
+
   boolean mayHoldDirections(int index) {
     if (!isUnknown(index)) {
       return false;
@@ -32,8 +35,9 @@ record UnknownColumns(Table table) {
   }
 
   /**
-   * A reverse weight has the weight's name with an affix. Or it mostly equals the weight, or marks
-   * missing arcs; one of the two suffices unless its name says something else.
+   * A reverse weight has the weight's name with an affix. Or it mostly equals the weight without
+   * being a copy, or is mostly near it and marks missing arcs. Under a name that says something
+   * else, it must both equal the weight and mark missing arcs.
    */
   boolean mayHoldReverseWeights(int index, int weightIndex) {
     if (!isUnknown(index)) {
@@ -51,6 +55,9 @@ record UnknownColumns(Table table) {
       return true;
     }
     List<String> weights = readValues(weightIndex);
+    if (values.equals(weights)) {
+      return false;
+    }
     List<Integer> arcRows =
         IntStream.range(0, Math.min(values.size(), weights.size()))
             .filter(row -> !values.get(row).isEmpty() && !NO_ARC.matcher(values.get(row)).matches())
@@ -61,10 +68,24 @@ record UnknownColumns(Table table) {
             .filter(row -> values.get(row).equals(weights.get(row)) && !values.get(row).equals("0"))
             .count();
     boolean isMostlyEqual = 2 * equalCount > arcRows.size();
+    boolean isMostlyNear =
+        2 * arcRows.stream().filter(row -> areNear(values.get(row), weights.get(row))).count()
+            > arcRows.size();
     List<String> markers = values.stream().filter(NO_ARC.asMatchPredicate()).distinct().toList();
     return (!markers.isEmpty() && (hasWeightName || isMostlyEqual))
         || (!ColumnNames.matchesName(ColumnNames.OTHER_FLAG, name)
-            && (isMostlyEqual || (markers.equals(List.of("-1")) && !arcRows.isEmpty())));
+            && (isMostlyEqual || (markers.equals(List.of("-1")) && isMostlyNear)));
+  }
+
+  private static boolean areNear(String value, String weight) {
+    try {
+      double ratio =
+          Double.parseDouble(value.replace(',', '.'))
+              / Double.parseDouble(weight.replace(',', '.'));
+      return ratio >= 1.0 / MAX_REVERSE_RATIO && ratio <= MAX_REVERSE_RATIO;
+    } catch (NumberFormatException _) {
+      return false;
+    }
   }
 
   private boolean isUnknown(int index) {

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +141,11 @@ public final class WeightColumn {
     while (getCount() < rowCount) {
       append(mantissas.getLong(0), decimalCounts.getArray()[0]);
     }
+  }
+
+  IntStream findRowsWithoutArc() {
+    LongArrayList values = mantissaColumn.getValues();
+    return IntStream.range(0, values.size()).filter(row -> values.getLong(row) == NO_ARC);
   }
 
   int getCount() {

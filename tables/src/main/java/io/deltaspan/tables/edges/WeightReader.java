@@ -30,6 +30,7 @@ public final class WeightReader {
   private final boolean hasReverseWeights;
   private final WeightColumn column;
   private final EnumMap<Notation, Integer> firstRowOfNotation = new EnumMap<>(Notation.class);
+  private boolean hasNegatives;
 
   WeightReader(ColumnRole role, FileLayout layout, ValueOptions options, int capacity) {
     this.role = role;
@@ -57,6 +58,14 @@ public final class WeightReader {
     return hasReverseWeights;
   }
 
+  boolean hasNegatives() {
+    return hasNegatives;
+  }
+
+  void markNegative() {
+    hasNegatives = true;
+  }
+
   /** Returns whether a missing weight means that the arc does not exist. */
   boolean skipsMissing() {
     return (hasReverseWeights || options.skipsMissingWeights()) && options.defaultWeight() == null;
@@ -70,13 +79,22 @@ public final class WeightReader {
   }
 
   void addText(String field) {
+    addText(field, false);
+  }
+
+  /**
+   * @param isPrintedNumber whether a point in {@code field} is known to be a decimal mark
+   */
+  void addText(String field, boolean isPrintedNumber) {
     if (NullMarkers.isNull(field)) {
       addMissing(field.isEmpty() ? "is empty" : NumberParser.explainSyntax(field, false));
       return;
     }
     BigDecimal weight;
     try {
-      weight = NumberParser.parseNumber(field, decimalComma, options.decimalComma() != null);
+      weight =
+          NumberParser.parseNumber(
+              field, decimalComma && !isPrintedNumber, options.decimalComma() != null);
     } catch (InvalidRowException e) {
       throw new InvalidRowException(role.getName() + " " + e.getMessage());
     }
@@ -84,7 +102,7 @@ public final class WeightReader {
       addNegative(field);
       return;
     }
-    if (decimalComma || field.indexOf('.') < 0) {
+    if (decimalComma || isPrintedNumber || field.indexOf('.') < 0) {
       markNotation(Notation.INTEGER);
     } else if (NumberParser.isAmbiguous(field)) {
       markNotation(field.endsWith("0") ? Notation.AMBIGUOUS_WITH_ZERO : Notation.AMBIGUOUS);
@@ -100,6 +118,7 @@ public final class WeightReader {
           "weight '%s' is negative; if that means that the arc does not exist, as in pgRouting, name the cost of the other direction with --columns weight=NAME,reverse_weight=NAME"
               .formatted(value));
     }
+    markNegative();
     column.addNoArc();
   }
 
