@@ -149,6 +149,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A job's plots disagreed with its metrics](bug-dashboard-plots.md)
 - [The dashboard showed an outage as healthy](bug-dashboard-stale-data.md)
 - [Changes to a base with decimal commas were off by 1000](bug-decimal-comma-changes.md)
+- [An added DIMACS file gave a zero-based graph a further vertex](bug-declared-phantom-vertex.md)
 - [A delayed deletion removed a later snapshot or token](bug-delayed-deletion.md)
 - [A node whose `blobs/` was deleted reported a full disk for good](bug-deleted-blob-directory.md)
 - [A node served a deleted result without the leader](bug-deleted-result-served.md)
@@ -171,6 +172,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [fastparquet's boolean columns were refused as damaged](bug-fastparquet-boolean.md)
 - [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
+- [A NetworkX graph beside a table took its endpoints from attributes](bug-graph-beside-table-endpoints.md)
 - [A hung disk on one holder blocked reads](bug-hung-holder.md)
 - [A hung disk on the leader stopped the cluster](bug-hung-leader-disk.md)
 - [The fixes for hung disks added five threads to every node](bug-idle-threads.md)
@@ -208,6 +210,8 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A null element in a request got status 500](bug-null-request-element.md)
 - [Changes to snapshots of earlier releases were misread](bug-old-snapshot-changes.md)
 - [One job's exception stopped the scheduling of all](bug-one-job-stops-scheduler.md)
+- [A base whose reverse weights were all -1 forgot that it had them](bug-one-way-base-loses-reverse-role.md)
+- [Ordinary files were refused as ambiguous](bug-ordinary-files-refused.md)
 - [A partial partition failed every collective job](bug-partial-partition-stalls-jobs.md)
 - [The load of a skewed graph never finished](bug-partitioner-recursion.md)
 - [`path` did not return in a zero-weight region with hubs](bug-path-cache-thrashing.md)
@@ -215,6 +219,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Prune deleted a snapshot that took a planned name](bug-prune-by-name.md)
 - [Prune measured age by the client's clock](bug-prune-client-clock.md)
 - [A fork deadlocked the Python client](bug-python-fork-deadlock.md)
+- [Python rewrote the id 1.5 as `15e-1`](bug-python-mixed-ids-respelled.md)
 - [Python's output names differed from the command line's](bug-python-output-names.md)
 - [A set of text ids gave another request in every process](bug-python-set-order.md)
 - [Python changed weights of mixed types](bug-python-weights.md)
@@ -231,6 +236,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The released Python client got a false edge from a new node](bug-released-client-false-edge.md)
 - [The released clients could not repeat a derivation, and the error did not say why](bug-released-client-repeats-derivation.md)
 - [A removal list's header was skipped as a title](bug-removal-header-skipped.md)
+- [Changes under an ignored key's name hit other edges](bug-removal-key-name-dropped.md)
 - [A request that was applied while the leader stepped down got no reply](bug-reply-lost-at-step-down.md)
 - [A request id without an idempotency key did not make a success final](bug-request-id-without-key.md)
 - [Another spelling of a base's id became a second vertex](bug-respelled-vertex-id.md)

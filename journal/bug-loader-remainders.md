@@ -17,7 +17,7 @@
 
 **Tests.** `AmbiguousInputTest`, `AmbiguousListLineTest`, `ChangeSchemaTest` and `test_incomplete_input.py`.
 
-**Cost.** An unsorted list of removals that does start with the id 0 needs a header. A directed load with a copy of its weight column needs `reverse_weight=-`.
+**Cost.** An unsorted list of removals that does start with the id 0 needs a header. The rule for reverse costs was [narrowed](bug-ordinary-files-refused.md) later.
 
 **Left,** each with an expected failure. In all four, an ordinary file has the same form, so the only sound rule would refuse that too.
 
