@@ -10,6 +10,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +81,17 @@ class UnreliableNodesTest {
     JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
     assertThat(job.state()).isEqualTo(JobState.COMPLETE);
     assertThat(gate.getAssignments().getLast().participants()).hasSize(NODE_COUNT - 1);
+  }
+
+  @Test
+  @ExpectedFailure("attempts of the second job")
+  void leavesANodeWithAStuckWorkerOutOfTheNextJob() {
+    var _ = blockWorker(new AtomicInteger());
+    assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).state())
+        .isEqualTo(JobState.COMPLETE);
+    assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).attemptCount())
+        .as("attempts of the second job")
+        .isEqualTo(1);
   }
 
   @Test

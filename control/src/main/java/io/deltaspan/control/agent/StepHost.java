@@ -16,8 +16,10 @@ import io.deltaspan.control.tasks.TaskHost;
 import io.deltaspan.transport.PeerUnreachableException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the steps that the leader assigns to this node, and aborts those that it has fenced off. */
 public final class StepHost {
   /** How long a new step waits for aborted ones to release their memory and threads. */
-  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration ABORT_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Logger LOG = LoggerFactory.getLogger(StepHost.class);
 
@@ -37,6 +39,9 @@ public final class StepHost {
 
   /** The steps that wait for their next stage, by the id of the previous one. */
   private final Map<Long, StepDriver.RunningStep> continuingSteps = new HashMap<>();
+
+  /** The running steps that have outlasted {@link #ABORT_TIMEOUT}, as one with a stuck worker. */
+  private final Set<Long> overdueIds = new HashSet<>();
 
   private final Signal stepEnds = new Signal();
   private volatile Fence fence = new Fence(Epoch.ZERO, List.of());
@@ -54,7 +59,7 @@ public final class StepHost {
   StepOutcome runStep(NodeProtocol.StepRequest request) {
     long artifactId = request.assignment().artifactId();
     updateFence(request.fence());
-    stepEnds.waitUntil(() -> fence.artifactIds().containsAll(runningSteps.keySet()), ABORT_TIMEOUT);
+    awaitAbortedSteps();
     boolean continues = false;
     try {
       StepDriver.RunningStep step = startStep(decoder.apply(request), request.continuedId());
@@ -76,7 +81,26 @@ public final class StepHost {
     }
   }
 
+  private void awaitAbortedSteps() {
+    List<Long> awaitedIds = listAwaitedIds();
+    if (!stepEnds.waitUntil(() -> listAwaitedIds().isEmpty(), ABORT_TIMEOUT)) {
+      markOverdue(awaitedIds);
+    }
+  }
+
+  private synchronized List<Long> listAwaitedIds() {
+    return runningSteps.keySet().stream()
+        .filter(id -> !fence.artifactIds().contains(id) && !overdueIds.contains(id))
+        .toList();
+  }
+
+  private synchronized void markOverdue(List<Long> artifactIds) {
+    artifactIds.stream().filter(runningSteps::containsKey).forEach(overdueIds::add);
+    stepEnds.notifyChange();
+  }
+
   private synchronized void endStep(long artifactId, boolean continues) {
+    overdueIds.remove(artifactId);
     StepDriver.RunningStep step = runningSteps.remove(artifactId);
     if (continues && step != null) {
       continuingSteps.put(artifactId, step);

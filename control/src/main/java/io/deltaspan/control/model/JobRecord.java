@@ -55,19 +55,25 @@ public record JobRecord(JobStatus status, JobDetails details) {
    * How much the running step has done of what the committed steps left, from 0 to 1.
    *
    * @param restartCause why the job's latest attempt under this leader failed
+   * @param workCount grows while a node's workers advance, also if {@code fraction} does not
    */
-  public record Progress(String phase, double fraction, @Nullable String restartCause) {
+  public record Progress(
+      String phase, double fraction, @Nullable String restartCause, long workCount) {
     public static final Progress STARTING = new Progress("starting", 0);
 
     /** Starts the phase of a job whose next stage cannot start. */
     public static final String WAITING_PREFIX = "waiting: ";
 
     public Progress(String phase, double fraction) {
-      this(phase, fraction, null);
+      this(phase, fraction, null, 0);
     }
 
     public Progress withRestartCause(@Nullable String cause) {
-      return new Progress(phase, fraction, cause);
+      return new Progress(phase, fraction, cause, workCount);
+    }
+
+    public Progress withWorkCount(long count) {
+      return new Progress(phase, fraction, restartCause, count);
     }
   }
 }

@@ -166,6 +166,7 @@ public final class NodeStepDriver implements StepDriver {
     threads.execute(
         () -> {
           Runnable endPriority = gate.registerStage(priority);
+          execution.addFailureListener(endPriority);
           try (MemoryPool.Withdrawal share =
               executor.getMemory().withdrawBytes(budgetBytes, MEMORY_TIMEOUT)) {
             execution.setBudget(

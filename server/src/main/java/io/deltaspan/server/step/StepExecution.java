@@ -18,15 +18,13 @@ import io.deltaspan.server.trace.TracingExchange;
 import io.deltaspan.transport.exchange.ExchangeGroup;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +39,12 @@ final class StepExecution implements StepDriver.RunningStep {
   private final int threadCount;
   private final Consumer<Runnable> pause;
   private final CompletableFuture<StepResult> result = new CompletableFuture<>();
-  private final AtomicReference<@Nullable DeltaspanException> rootCause = new AtomicReference<>();
   private final BlockedWorkerMonitor monitor = new BlockedWorkerMonitor(System::nanoTime);
+  private final CompletableFuture<DeltaspanException> firstFailure = new CompletableFuture<>();
+
+  /** The supersteps and abort checks of all workers. Each marks a unit of work, such as a cell. */
+  private final LongAdder workCount = new LongAdder();
+
   private volatile long workerBudgetBytes;
   private volatile boolean hasReducedBudget;
   private volatile int lastStageIndex;
@@ -55,7 +57,7 @@ final class StepExecution implements StepDriver.RunningStep {
       int stepIndex,
       int threadCount,
       Consumer<Runnable> pause) {
-    this.pause = pause;
+    this.pause = pause.andThen(_ -> workCount.increment());
     this.group = group;
     this.stages = stages;
     this.metrics = metrics;
@@ -69,6 +71,11 @@ final class StepExecution implements StepDriver.RunningStep {
   void setBudget(long budgetBytes, boolean isReduced) {
     workerBudgetBytes = budgetBytes / threadCount;
     hasReducedBudget = isReduced;
+  }
+
+  /** Runs {@code action} once the step has failed or was aborted, even if a worker is stuck. */
+  void addFailureListener(Runnable action) {
+    var _ = firstFailure.thenRun(action);
   }
 
   /** Runs the program to its end. The result completes after all workers have stopped. */
@@ -145,12 +152,12 @@ final class StepExecution implements StepDriver.RunningStep {
               "exports hold a part of a node's memory, and " + coded.getMessage(),
               coded);
     }
-    if (rootCause.compareAndSet(null, coded)) {
+    if (firstFailure.complete(coded)) {
       LOG.warn("step failed: {}", coded.getMessage(), coded.getCause());
       group.abort(coded);
       stages.abort(coded);
     }
-    return Objects.requireNonNull(rootCause.get());
+    return firstFailure.join();
   }
 
   /** The last stage ends only after it was opened, so no earlier one returns its result. */
@@ -166,7 +173,7 @@ final class StepExecution implements StepDriver.RunningStep {
 
   @Override
   public JobRecord.Progress getProgress() {
-    return progress;
+    return progress.withWorkCount(workCount.sum());
   }
 
   @Override
