@@ -14,4 +14,4 @@ so a file system that hangs for all nodes keeps the old bound.
 
 **Cost.** A heartbeat has one more field. Each step finds the stuck machine anew, and the stuck thread keeps its memory until it returns.
 
-**Not covered.** A worker that loops uses processor time, and is found only by the 10 minutes without progress.
+**Not covered.** A worker that loops uses processor time, and is found only by the 10 minutes [without progress](bug-false-stall.md).

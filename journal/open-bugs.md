@@ -32,6 +32,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A call takes effect after `UNAVAILABLE`](bug-busy-after-unanswered-attempt.md) | `DelayedRequestTest.deletionHasNoEffectAfterItsCallHasEndedAsUnavailable` | |
 | [A stalled connection costs 10 minutes](bug-stalled-connection.md) | `DelayedRequestTest.exportOvertakesStalledRequestForItsPlan` | A plan that stalls for 5 s is not requested again |
 | [A stage that is longer than the time between faults](bug-stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
+| [Each step finds a stuck worker anew](bug-stuck-step-delays-later-steps.md) | `UnreliableNodesTest.leavesANodeWithAStuckWorkerOutOfTheNextJob` | The repeated attempt, not the memory |
 | [A derivation makes no old vertex a hub](../docs/derived-snapshots.md#cost) | `UnusualGraphsTest.delegatesAnOldVertexThatADerivationMakesAHub` | |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 | [Healthy nodes are marked down](bug-late-probes.md) | `LeaderViewTest.keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued` | Late probes. The overload itself was not reproduced on one host |
