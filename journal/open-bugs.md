@@ -24,6 +24,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | Bug | Test | Note |
 |---|---|---|
 | [Memory estimates that are too low](bug-accepted-job-exhausts-heap.md) | `AcceptedJobsTest.refusesOrCompletesASearchOnLargeIntegerWeights` | Only the search, not the index of a raster |
+| [A new leader forgets a job's halvings](bug-replicated-top-exhausts-heap.md) | `LeaderViewTest.keepsTheMemoryBackoffOfAJobUnderANewLeader` | A planted `OutOfMemoryError` |
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [Full disks without a reserve](bug-full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |

@@ -16,6 +16,9 @@ public class DeltaspanException extends RuntimeException {
 
   private static final int JOB_TOO_LARGE_EXIT_CODE = 5;
 
+  /** Ends the search of a cyclic chain of causes without allocating. */
+  private static final int MAX_CAUSE_DEPTH = 32;
+
   private final ErrorCode code;
 
   public DeltaspanException(ErrorCode code, String message) {
@@ -35,10 +38,28 @@ public class DeltaspanException extends RuntimeException {
       case CompletionException _, ExecutionException _ when cause != null -> from(cause);
       case InterruptedException _, CancellationException _, TimeoutException _ ->
           new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString(), failure);
-      case OutOfMemoryError _ ->
+      case Throwable _ when isOutOfMemory(failure) ->
           new DeltaspanException(ErrorCode.INSUFFICIENT_CAPACITY, OUT_OF_MEMORY_MESSAGE, failure);
       default -> new DeltaspanException(ErrorCode.INTERNAL, failure.toString(), failure);
     };
+  }
+
+  /**
+   * Returns whether {@code failure} is an {@link OutOfMemoryError}, or wraps one at any depth. A
+   * {@link DeltaspanException} is already classified, so its causes do not count.
+   */
+  public static boolean isOutOfMemory(@Nullable Throwable failure) {
+    Throwable cause = failure;
+    for (int depth = 0; depth < MAX_CAUSE_DEPTH; depth++) {
+      if (cause == null || cause instanceof DeltaspanException) {
+        return false;
+      }
+      if (cause instanceof OutOfMemoryError) {
+        return true;
+      }
+      cause = cause.getCause();
+    }
+    return false;
   }
 
   public ErrorCode getCode() {

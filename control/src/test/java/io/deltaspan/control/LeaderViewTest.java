@@ -197,6 +197,32 @@ class LeaderViewTest {
     assertThat(second.getAssignments().getFirst().job().request().user()).isEqualTo("cy");
   }
 
+  @Test
+  @ExpectedFailure("halving count under the new leader")
+  void keepsTheMemoryBackoffOfAJobUnderANewLeader() {
+    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+    StepGate first = new StepGate(_ -> true);
+    cluster.setHook(
+        (assignment, rank, isAborted) -> {
+          if (assignment.plan().decodeHalvingCount() == 0) {
+            throw DeltaspanException.from(new OutOfMemoryError());
+          }
+          first.interceptStep(assignment, rank, isAborted);
+        });
+    cluster.getControlPlane().submitJob(createQuery(FakeStepDriver.HALVING_USER, snapshot, 1));
+    first.waitUntilHeld(1);
+    cluster.getNode(0).control().close();
+    cluster.killNode(0);
+    StepGate second = new StepGate(_ -> true);
+    cluster.setHook(second);
+    cluster.startNode(0);
+    second.waitUntilHeld(1);
+    assertThat(second.getAssignments().getFirst().plan().decodeHalvingCount())
+        .as("halving count under the new leader")
+        .isPositive();
+  }
+
   private static ControlTimings createTimings(Duration bound, AtomicLong offsetNanos) {
     return new ControlTimings(
         TIMINGS.probeInterval(),

@@ -105,7 +105,7 @@ public final class ApiServer {
       LOG.debug("the connection of {} failed", route.getName(), failure);
     } catch (RuntimeException | OutOfMemoryError failure) {
       DeltaspanException error =
-          failure instanceof OutOfMemoryError
+          DeltaspanException.isOutOfMemory(failure)
               ? new DeltaspanException(ErrorCode.BUSY, "this node is short of memory; retry later")
               : DeltaspanException.from(failure);
       if (error.getCode() == ErrorCode.INTERNAL && !(failure instanceof UncheckedIOException)) {

@@ -114,7 +114,7 @@ public record ReadResources(
 
   /** A read that exhausts the heap beside a stage can succeed after it. */
   private DeltaspanException describeFailure(DeltaspanException failure) {
-    return failure.getCause() instanceof OutOfMemoryError && memory.hasWithdrawals()
+    return DeltaspanException.isOutOfMemory(failure.getCause()) && memory.hasWithdrawals()
         ? new DeltaspanException(
             ErrorCode.BUSY, "a running job holds this node's memory; retry later", failure)
         : failure;

@@ -58,12 +58,12 @@ final class IndexedWaveProgram implements TaskStageProgram {
             .min()
             .orElseThrow();
     long nodeBytes = nodes.stream().mapToLong(NodeRecord::memoryBytes).min().orElseThrow();
-    if (!WavePlan.canReplicateTop(
-        layout, summary, remaining.length, workerCount, workerBytes, nodeBytes)) {
-      return draft.plan();
-    }
     MemoryBackoff backoff =
         SsspProgram.createBackoff(draft.job(), draft.plan().decodeHalvingCount());
+    if (!WavePlan.canReplicateTop(
+        layout, summary, remaining.length, workerCount, workerBytes, nodeBytes, backoff)) {
+      return draft.plan();
+    }
     WavePlan wave = WavePlan.create(layout, summary, remaining, workerCount, workerBytes, backoff);
     return new StagePlan(
         StagePlan.Execution.TASKS,

@@ -53,6 +53,15 @@ public record WavePlan(
   /** Merging the top graph briefly takes this many times its size, once per node. */
   private static final int MERGE_MEMORY_FACTOR = 3;
 
+  /**
+   * The merge reserves nothing and runs beside the upward searches and the loading of the groups,
+   * so it may take only this share of a node's memory.
+   */
+  private static final double MAX_MERGE_SHARE = 1.0 / 3;
+
+  /** Retries keep replicating a top graph whose merge takes at most this share. */
+  private static final double MIN_MERGE_SHARE = MAX_MERGE_SHARE / 4;
+
   /** The decoded program and the rows of a sweep, per word. */
   private static final int SWEEP_BYTES_PER_VERTEX = 150;
 
@@ -67,7 +76,7 @@ public record WavePlan(
 
   /**
    * Returns whether nodes should search copies of the top graph. If not, a wave needs the {@link
-   * CoreWaveRunner}.
+   * CoreWaveRunner}. Each halving of {@code backoff} halves the top graph's share of the memory.
    */
   public static boolean canReplicateTop(
       SnapshotLayout layout,
@@ -75,7 +84,8 @@ public record WavePlan(
       int sourceCount,
       int workerCount,
       long workerMemoryBytes,
-      long nodeMemoryBytes) {
+      long nodeMemoryBytes,
+      MemoryBackoff backoff) {
     IndexLevel top = summary.levels.getLast();
     int searcherCount = Math.min(sourceCount, MAX_SEARCHER_COUNT);
     long maxBytes =
@@ -84,12 +94,15 @@ public record WavePlan(
         top.remainingVertexCount()
             * layout.weightFormat().toDistanceLayout().getWordCount()
             * LevelDataflow.SEARCH_BYTES_PER_WORD;
+    double mergeShare =
+        (double) (MERGE_MEMORY_FACTOR * top.remainingBytes()) / (double) nodeMemoryBytes;
+    double maxMergeShare =
+        Math.max(MIN_MERGE_SHARE, Math.scalb(MAX_MERGE_SHARE, -backoff.halvingCount()));
     return !CoreWaveRunner.isFasterThanReplication(layout, summary)
         && estimateSourceBytes(layout, summary, 1) <= workerCount * workerMemoryBytes
         && top.remainingBytes() <= maxBytes
-        && (double) (MERGE_MEMORY_FACTOR * top.remainingBytes()) / (double) nodeMemoryBytes
-                + (double) searchBytes / (double) workerMemoryBytes
-            <= 1;
+        && mergeShare <= maxMergeShare
+        && mergeShare + (double) searchBytes / (double) workerMemoryBytes <= 1;
   }
 
   /**
