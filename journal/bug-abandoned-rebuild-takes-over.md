@@ -11,3 +11,4 @@
 **Test.** `LogRebuilderTest.abandonedRebuildDoesNotLeadAlone`.
 
 **Cost.** It still leads alone if it and nodes that also missed the later rebuild are a majority of its seeds, and no other responds.
+This is open: `LogRebuilderTest.abandonedRebuildDoesNotLeadBesideASeedThatMissedTheLaterOne`.

@@ -11,3 +11,4 @@
 **Test.** `VoterDiskFaultTest.copiedLogsRecoverBesideAVoterThatCannotBeSealed`.
 
 **Cost.** One more survey after a failed seal. With a voter that is absent, copies still need `cluster rebuild`, since nothing tells them from old backups.
+This is open: `VoterDiskFaultTest.exactCopiesRecoverWhileOneVoterIsAbsent`.

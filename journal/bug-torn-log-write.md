@@ -14,6 +14,7 @@ record, and `RecoveryRules` refuses until some log reaches it. After a pure powe
 **Test.** `TornWriteTest`.
 
 **Cost.** A zeroed sector beyond the mark is indistinguishable from a torn write if no log records a commit at or after it, as an invalid end already was.
+This is open: `TornWriteTest.zeroedCommitThatNoLogRecordsIsNotForgotten`.
 
 **Rejected.** Calling a gap damage whenever its commit follows: a lagging follower receives an entry and its commit in one write, so with two empty disks the
 cluster would not recover. A mark that is synced before each acknowledgement would be exact, and would add a second sync to each commit.

@@ -27,6 +27,9 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A new leader forgets a job's halvings](bug-replicated-top-exhausts-heap.md) | `LeaderViewTest.keepsTheMemoryBackoffOfAJobUnderANewLeader` | A planted `OutOfMemoryError` |
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
+| [A zeroed sector passes as a torn write](bug-torn-log-write.md) | `TornWriteTest.zeroedCommitThatNoLogRecordsIsNotForgotten` | The same sector on all five voters |
+| [An abandoned rebuild leads alone](bug-abandoned-rebuild-takes-over.md) | `LogRebuilderTest.abandonedRebuildDoesNotLeadBesideASeedThatMissedTheLaterOne` | |
+| [Exact copies and an absent voter](bug-copied-logs-block-recovery.md) | `VoterDiskFaultTest.exactCopiesRecoverWhileOneVoterIsAbsent` | Breaks the promise that three intact logs recover without an operator |
 | [Full disks without a reserve](bug-full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
 | [The upgrade guard misses an old node](bug-upgrade-guard.md) | `UpgradeGuardTest.refusesWhileAnOldNodeRunsBehindARejectingFirewall` | The guard sees exactly what it sees after a full stop |

@@ -124,6 +124,19 @@ def test_load_survives_killed_holder_of_chunk(client, injector, snapshot_name):
     assert sorted(list_rows(forest)) == compute_forest(EDGES)
 
 
+def test_uploads_again_after_input_is_lost(cluster, client, injector, snapshot_name, caplog):
+    def delete_chunks(_pid):
+        for path in list(cluster.data_directory.glob("*/uploads/*")):
+            path.unlink(missing_ok=True)
+
+    edges = create_grid_edges(10, 3)
+    injector.inject_fault("/uploads", delete_chunks)
+    snapshot = client.load_snapshot(snapshot_name, io.BytesIO(format_csv(edges)), directed=False)
+    assert "uploading the input again" in caplog.text
+    forest = client.run_mst(snapshot).select_rows().to_arrow()
+    assert sorted(list_rows(forest)) == compute_forest(edges)
+
+
 def test_refuses_other_certificate(cluster, tmp_path):
     config = deltaspan.ClientConfig.read_file(cluster.config_path)
     cluster.run_command("cluster", "init", "--data-dir", tmp_path)

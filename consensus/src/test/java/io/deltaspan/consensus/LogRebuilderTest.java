@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog.Rebuild;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -87,6 +88,29 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.startNodes(5);
     awaitRefusal("host5:7000 belongs to a cluster");
     assertThat(cluster.findLeader()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the command at index")
+  void abandonedRebuildDoesNotLeadBesideASeedThatMissedTheLaterOne() {
+    cluster.awaitEqualStates(0, 1);
+    cluster.close();
+    cluster.startNodes(0);
+    awaitRebuild(0, false);
+    cluster.awaitLeader();
+    cluster.killNodes(0);
+
+    cluster.startNodes(1);
+    awaitRebuild(1, false);
+    cluster.commitCommands(1);
+    cluster.killNodes(1);
+
+    cluster.knownVoters.put(5, getAddresses(VOTERS));
+    cluster.setSeeds(0, 1, 5);
+    cluster.startNodes(0, 5);
+    if (cluster.electsLeader()) {
+      cluster.assertNoCommandLost();
+    }
   }
 
   private void awaitRefusal(String expected) {

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -292,6 +293,19 @@ final class TestCluster implements AutoCloseable {
     AtomicReference<Optional<Node>> leader = new AtomicReference<>();
     waitUntil("a leader exists", () -> leader.updateAndGet(_ -> findLeader()).isPresent());
     return leader.get().orElseThrow();
+  }
+
+  /** Returns whether a node leads within 60 s. */
+  boolean electsLeader() {
+    AtomicBoolean hasLeader = new AtomicBoolean();
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    waitUntil(
+        "the nodes elect a leader",
+        () -> {
+          hasLeader.set(findLeader().isPresent());
+          return hasLeader.get() || System.nanoTime() - deadlineNanos > 0;
+        });
+    return hasLeader.get();
   }
 
   void changeVoters(int... indexes) {

@@ -4,6 +4,7 @@ import static io.deltaspan.consensus.TestCluster.getAddresses;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -107,6 +108,27 @@ final class TornWriteTest {
     waitUntil(expected, () -> cluster.getNode(0).log().getRefusalReason().contains(expected));
     assertThat(cluster.findLeader()).isEmpty();
     assertThat(cluster.getNode(0).log().rebuildLog(true).complete()).isFalse();
+  }
+
+  /** The power fails before the marks, or any log, have recorded the last commit. */
+  @Test
+  @ExpectedFailure("the command at index")
+  void zeroedCommitThatNoLogRecordsIsNotForgotten() throws IOException {
+    for (int index : VOTERS) {
+      StoppedLog log = new StoppedLog(index);
+      new CommitMark(log.directory).createFile();
+      while (!log.entries.getLast().hasStateMachineLogEntry()) {
+        log.entries.removeLast();
+      }
+      int commandSector = (log.encodeEntries().length - Integer.BYTES) / SECTOR_BYTES;
+      log.appendCommands(8);
+      log.syncedBytes = 0;
+      log.writeSegment(commandSector);
+    }
+    cluster.startNodes(VOTERS);
+    if (cluster.electsLeader()) {
+      cluster.assertNoCommandLost();
+    }
   }
 
   /** Also resets the marks, whose writes a power loss can undo. */

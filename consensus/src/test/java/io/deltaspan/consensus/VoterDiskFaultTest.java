@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -192,6 +191,25 @@ final class VoterDiskFaultTest {
   }
 
   @Test
+  @ExpectedFailure("a leader of four exact copies")
+  void exactCopiesRecoverWhileOneVoterIsAbsent() throws IOException {
+    formCluster();
+    cluster.killNodes(VOTERS);
+    for (int index : VOTERS) {
+      cluster.restoreDisk(index, cluster.backUpDisk(index));
+    }
+    cluster.startNodes(0, 1, 2, 3);
+    String refusal = "the logs of " + getAddresses(0, 1, 2, 3) + " are copies";
+    waitUntil(
+        "the voters recover or refuse",
+        () ->
+            cluster.findLeader().isPresent()
+                || cluster.getNode(0).log().getRefusalReason().contains(refusal));
+    assertThat(cluster.findLeader()).as("a leader of four exact copies").isPresent();
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
   void refusedSoleVoterCanBeRebuilt() {
     RatisLog.formatCluster(cluster.getDirectory(0));
     cluster.startNodes(0);
@@ -222,15 +240,7 @@ final class VoterDiskFaultTest {
   void threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster() throws IOException {
     cluster.rollBackVolume(2, replaceFirstTwoVoters());
     cluster.startNodes(0, 1, 2);
-    AtomicBoolean hasLeader = new AtomicBoolean();
-    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
-    waitUntil(
-        "the nodes elect a leader",
-        () -> {
-          hasLeader.set(cluster.findLeader().isPresent());
-          return hasLeader.get() || System.nanoTime() - deadlineNanos > 0;
-        });
-    assertThat(hasLeader.get()).as("a second leader").isFalse();
+    assertThat(cluster.electsLeader()).as("a second leader").isFalse();
   }
 
   /** Stops all nodes after the change, and returns a backup of disk 2 from before it. */

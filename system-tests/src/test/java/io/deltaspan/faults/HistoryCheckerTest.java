@@ -80,6 +80,22 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void allowsBusyAfterAnUnansweredAttemptOnlyForASubmission() {
+    ErrorResponse error =
+        new ErrorResponse(ErrorCode.UNAVAILABLE, "an earlier attempt got no answer");
+    addEvent(Operation.SUBMIT, "key", QUERY, error);
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+    addEvent(Operation.CANCEL_JOB, "1", "", error);
+    assertViolation(Promise.P2, "unexpected error");
+  }
+
+  @Test
+  void detectsUnavailableSubmissionWithoutAFault() {
+    addEvent(Operation.SUBMIT, "key", QUERY, ErrorCode.UNAVAILABLE);
+    assertViolation(Promise.P5, "permitted outage");
+  }
+
+  @Test
   void detectsUnavailabilityWithoutAFault() {
     addEvent(Operation.GET_JOB, "1", "", ErrorCode.UNAVAILABLE);
     assertViolation(Promise.P2, "unexpected error");
@@ -267,10 +283,15 @@ class HistoryCheckerTest {
         .anyMatch(violation -> violation.description().contains(description));
   }
 
-  /** Appends an event after all others; {@code outcome} is its reply or its error code. */
+  /** Appends an event after all others; {@code outcome} is its reply, error or error code. */
   private void addEvent(Operation operation, String subject, Object request, Object outcome) {
     long startNanos = 2L * events.size();
-    ErrorResponse error = outcome instanceof ErrorCode code ? new ErrorResponse(code, "") : null;
+    ErrorResponse error =
+        switch (outcome) {
+          case ErrorCode code -> new ErrorResponse(code, "");
+          case ErrorResponse response -> response;
+          default -> null;
+        };
     events.add(
         new Event(
             startNanos,

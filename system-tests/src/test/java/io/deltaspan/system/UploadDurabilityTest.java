@@ -87,6 +87,7 @@ class UploadDurabilityTest {
   @Test
   void expiresOnlyTheChunksThatNoJobNames() throws Exception {
     UploadedChunk abandoned = uploadOneCopy();
+    UploadedChunk recent = uploadOneCopy();
     UploadedChunk chunk = uploadOneCopy();
     Job load = submitQueuedLoad(chunk);
     cluster.getLauncher().kill();
@@ -98,6 +99,24 @@ class UploadDurabilityTest {
     cluster.startNodes();
     TestCluster.waitUntil("the other chunk is deleted", () -> listHolders(abandoned).isEmpty());
     assertCompletes(load);
+    assertThat(listHolders(recent)).hasSize(1);
+  }
+
+  @Test
+  void waitsAndThenFailsIfNoNodeHasAChunk() throws Exception {
+    UploadedChunk chunk = uploadOneCopy();
+    Job load = submitQueuedLoad(chunk);
+    cluster.getLauncher().kill();
+    for (LocalNode node : listHolders(chunk)) {
+      Files.delete(getFile(node, chunk).toPath());
+    }
+    cluster.startNodes();
+    unblockQueue();
+    assertThatThrownBy(() -> client.awaitCompletion(load, ProgressListener.NONE))
+        .hasMessageContainingAll("no live node has the uploaded chunk", "waited 10 s")
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INPUT_LOST));
   }
 
   @Test
