@@ -124,6 +124,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 
 One file per bug, by file name. See also [the open bugs and their tests](open-bugs.md), and [what the fixes cost](cost-of-the-fixes.md).
 
+- [The source of an abandoned rebuild returned and hid the real catalog](bug-abandoned-rebuild-takes-over.md)
 - [An accepted job exhausted the heap](bug-accepted-job-exhausts-heap.md)
 - [A job was accepted and then failed for disk](bug-accepted-then-no-disk.md)
 - [The uploads of an accepted load expired](bug-accepted-uploads-expire.md)
@@ -142,6 +143,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A change file was read from another reverse weight](bug-change-reverse-weight-column.md)
 - [A change file was read from another weight column](bug-change-weight-column.md)
 - [A change in metres was applied to a base in kilometres](bug-change-weight-unit.md)
+- [Copied logs and one unwritable voter left the cluster without a leader](bug-copied-logs-block-recovery.md)
 - [A copied data directory displaced its original after an election](bug-copy-displaces-original.md)
 - [Input that is cut at a boundary loads as complete](bug-cut-input.md)
 - [Python took a response cut within its headers for an empty one](bug-cut-response-headers.md)
@@ -216,6 +218,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The load of a skewed graph never finished](bug-partitioner-recursion.md)
 - [`path` did not return in a zero-weight region with hubs](bug-path-cache-thrashing.md)
 - [`path` was refused in a large zero-weight region](bug-path-refused-in-zero-weight-region.md)
+- [Leader changes let jobs of low priority starve](bug-priority-delay-under-new-leader.md)
 - [Prune deleted a snapshot that took a planned name](bug-prune-by-name.md)
 - [Prune measured age by the client's clock](bug-prune-client-clock.md)
 - [A fork deadlocked the Python client](bug-python-fork-deadlock.md)
@@ -228,15 +231,18 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Damage under a Raft log went unnoticed, and a restart dropped later commits](bug-raft-damage.md)
 - [Three failures that were each seen once](bug-rare-consensus-failures.md)
 - [The README compared with a slow build of the peer](bug-ratios-against-stock-peer.md)
+- [The documented steps after a rebuild gave a user the data of an earlier one](bug-rebuild-inherits-revoked-data.md)
 - [A refused load kept its uploads for six hours](bug-refused-load-keeps-uploads.md)
 - [A reindex with a priority could not be repeated after the upgrade](bug-reindex-key-after-upgrade.md)
 - [A repeated reindex key returned another job](bug-reindex-key.md)
 - [A stage used one index and pinned another](bug-reindex-race.md)
+- [A reinstallation replaced the node's JDK, and dropped seeds](bug-reinstall-drops-jdk.md)
 - [`install-node` dropped the options that it was not given](bug-reinstall-drops-options.md)
 - [The released Python client got a false edge from a new node](bug-released-client-false-edge.md)
 - [The released clients could not repeat a derivation, and the error did not say why](bug-released-client-repeats-derivation.md)
 - [A removal list's header was skipped as a title](bug-removal-header-skipped.md)
 - [Changes under an ignored key's name hit other edges](bug-removal-key-name-dropped.md)
+- [A repaired link still counts as broken, so a job stalls](bug-repaired-link-stalls-jobs.md)
 - [A request that was applied while the leader stepped down got no reply](bug-reply-lost-at-step-down.md)
 - [A request id without an idempotency key did not make a success final](bug-request-id-without-key.md)
 - [Another spelling of a base's id became a second vertex](bug-respelled-vertex-id.md)
@@ -244,9 +250,6 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Reverse costs were misread on an undirected base](bug-reverse-cost-undirected-base.md)
 - [An update removed an edge of a base with one weight per row](bug-reverse-weight-role-persists.md)
 - [A rebuild brought back revoked tokens, and a second one repeated job ids](bug-revoked-token-after-rebuild.md)
-- [The documented steps after a rebuild gave a user the data of an earlier one](bug-rebuild-inherits-revoked-data.md)
-- [Copied logs and one unwritable voter left the cluster without a leader](bug-copied-logs-block-recovery.md)
-- [The source of an abandoned rebuild returned and hid the real catalog](bug-abandoned-rebuild-takes-over.md)
 - [A voter's scrubber logged errors of Ratis](bug-scrubber-errors.md)
 - [Sentinel weights put all distances into one bucket](bug-sentinel-weights.md)
 - [A cancelled server-side export started again](bug-server-export-cancellation.md)
@@ -254,6 +257,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [`redundancy full` held after a loss](bug-silent-node-counts-as-up.md)
 - [A damaged copy counted for hours](bug-slow-scrubber.md)
 - [A user's small jobs starved the same user's large job](bug-small-jobs-starve-large-job.md)
+- [Leaving out a small node could put two copies in one zone](bug-small-node-zone.md)
 - [One small node failed jobs that the others could run](bug-small-node.md)
 - [A stage that was longer than the time between faults never ended](bug-stage-longer-than-faults.md)
 - [A poll of a healthy export got the error of a cancelled run](bug-stale-export-failure.md)
@@ -274,6 +278,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The upgrade guard missed a running cluster with another TLS setting](bug-upgrade-guard-tls.md)
 - [The upgrade guard took paused or cut-off nodes for stopped ones](bug-upgrade-guard.md)
 - [An accepted load lost its input within the fault tolerance](bug-upload-lost-within-tolerance.md)
+- [Verifications of a job with a long source list exhausted the leader's heap](bug-verify-long-source-list.md)
 - [`verify` rejected a correct forest that has the vertex -1](bug-verify-vertex-minus-one.md)
 - [A job that waited before its first stage showed no reason](bug-wait-reason.md)
 - [A wave's width ignored the memory of its upward searches](bug-wave-width-ignores-memory.md)
