@@ -171,6 +171,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [An export's rows were added back reversed](bug-export-rows-reversed.md)
 - [Python's Parquet export joined two snapshots](bug-export-splices-snapshots.md)
 - [Exports took the memory of a running job](bug-export-takes-job-memory.md)
+- [A healthy `verify` of a large tree was restarted as stalled](bug-false-stall.md)
 - [fastparquet's boolean columns were refused as damaged](bug-fastparquet-boolean.md)
 - [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
@@ -243,6 +244,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A removal list's header was skipped as a title](bug-removal-header-skipped.md)
 - [Changes under an ignored key's name hit other edges](bug-removal-key-name-dropped.md)
 - [A repaired link still counts as broken, so a job stalls](bug-repaired-link-stalls-jobs.md)
+- [A depot run with the index exhausted the heap](bug-replicated-top-exhausts-heap.md)
 - [A request that was applied while the leader stepped down got no reply](bug-reply-lost-at-step-down.md)
 - [A request id without an idempotency key did not make a success final](bug-request-id-without-key.md)
 - [Another spelling of a base's id became a second vertex](bug-respelled-vertex-id.md)
@@ -266,6 +268,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A Python `Snapshot` acted on a later snapshot of its name](bug-stale-snapshot-object.md)
 - [Stale voters formed a second cluster](bug-stale-voters.md)
 - [One stalled connection held up a table export and Python's timeouts](bug-stalled-connection.md)
+- [A stuck step delayed every later collective stage by 3 s](bug-stuck-step-delays-later-steps.md)
 - [A stuck worker cost 30 minutes and then its job](bug-stuck-worker.md)
 - [A cancelled task ended a thread of the task executor](bug-task-thread-ends-on-cancellation.md)
 - [An error about `client.json` printed the token](bug-token-in-config-error.md)
