@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,15 +34,7 @@ class PartialPartitionTest {
     try (TestCluster cluster = TestCluster.start(directory, 5, 2, TestCluster.TIMINGS)) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
       int leader = cluster.getLeaderIndex();
-      Set<List<String>> cutLinks = new HashSet<>();
-      for (String link : brokenLinks.split(" ", -1)) {
-        String first = getAddress(findIndex(link.charAt(0), leader));
-        String second = getAddress(findIndex(link.charAt(1), leader));
-        cluster.network.cutLink(first, second);
-        cluster.network.cutLink(second, first);
-        cutLinks.add(List.of(first, second));
-      }
-      cluster.setHook((assignment, rank, _) -> reportCutLink(assignment, rank, cutLinks));
+      setBrokenLinks(cluster, leader, brokenLinks);
       ControlPlane control = cluster.getNode(findIndex('C', leader)).control().getControlPlane();
 
       String jobId = control.submitJob(createQuery("ana", snapshot, 3)).jobId();
@@ -49,6 +42,43 @@ class PartialPartitionTest {
       JobStatus job = control.awaitJobStatus(jobId, TestCluster.TIMEOUT);
       assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMPLETE);
     }
+  }
+
+  @Test
+  void usesARepairedLinkOfAMachineThatStaysExcluded() {
+    try (TestCluster cluster = TestCluster.start(directory, 5, 2, TestCluster.TIMINGS)) {
+      SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+      int leader = cluster.getLeaderIndex();
+      ControlPlane control = cluster.getNode(leader).control().getControlPlane();
+      for (String brokenLinks : List.of("DA DB DC", "DA DB DC BC")) {
+        setBrokenLinks(cluster, leader, brokenLinks);
+        String jobId = control.submitJob(createQuery("ana", snapshot, 1)).jobId();
+        assertThat(control.awaitJobStatus(jobId, TestCluster.TIMEOUT).state())
+            .isEqualTo(JobState.COMPLETE);
+      }
+      cluster.killNode(findIndex('A', leader));
+      String jobId = control.submitJob(createQuery("ana", snapshot, 1)).jobId();
+      TestCluster.waitUntil(
+          "every link has failed", () -> control.getJobStatus(jobId).attemptCount() > 20);
+
+      setBrokenLinks(cluster, leader, "DB DC");
+
+      JobStatus job = control.awaitJobStatus(jobId, TestCluster.TIMEOUT);
+      assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMPLETE);
+    }
+  }
+
+  private static void setBrokenLinks(TestCluster cluster, int leader, String brokenLinks) {
+    cluster.network.healLinks();
+    Set<List<String>> cutLinks = new HashSet<>();
+    for (String link : brokenLinks.split(" ", -1)) {
+      String first = getAddress(findIndex(link.charAt(0), leader));
+      String second = getAddress(findIndex(link.charAt(1), leader));
+      cluster.network.cutLink(first, second);
+      cluster.network.cutLink(second, first);
+      cutLinks.add(List.of(first, second));
+    }
+    cluster.setHook((assignment, rank, _) -> reportCutLink(assignment, rank, cutLinks));
   }
 
   /** A real step's exchange fails in this way after its timeout. */

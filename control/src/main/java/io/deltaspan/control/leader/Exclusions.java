@@ -89,6 +89,19 @@ final class Exclusions {
         describeFault(fault));
   }
 
+  /** Records that a link of an excluded machine works again. */
+  synchronized void removePeer(String machine, String peerAddress) {
+    currentByMachine.computeIfPresent(
+        machine,
+        (_, current) ->
+            new Exclusion(
+                current.fault(),
+                current.timeNanos(),
+                current.peerAddresses().stream()
+                    .filter(address -> !address.equals(peerAddress))
+                    .collect(Collectors.toSet())));
+  }
+
   /** Ends the exclusion of {@code machine}, if its minimum duration has passed. */
   synchronized void recordPassedCheck(String machine, long nowNanos) {
     Exclusion current = currentByMachine.get(machine);

@@ -220,16 +220,13 @@ final class HealthMonitor {
     if (node == null || !node.live()) {
       return;
     }
+    recheckEarlierLinks(machine, node, exclusion);
     Optional<Member> peer =
         Optional.ofNullable(fault.peerAddress())
             .flatMap(membership::findMember)
             .filter(Member::live);
     Optional<NodeFault> latest =
-        peer.flatMap(
-                other ->
-                    checker
-                        .checkConnection(node, other)
-                        .or(() -> checker.checkConnection(other, node)))
+        peer.flatMap(other -> checkBothDirections(node, other))
             .map(_ -> fault)
             .or(() -> checkDisk(node))
             .or(() -> checkLink(node));
@@ -240,6 +237,26 @@ final class HealthMonitor {
     } else {
       exclusions.recordPassedCheck(machine, System.nanoTime());
     }
+  }
+
+  /** A repaired link must not keep its ends apart while another link keeps one excluded. */
+  private void recheckEarlierLinks(String machine, Member node, Exclusions.Exclusion exclusion) {
+    for (String address : exclusion.peerAddresses()) {
+      Member peer = membership.findMember(address).filter(Member::live).orElse(null);
+      try {
+        if (peer != null
+            && !address.equals(exclusion.fault().peerAddress())
+            && checkBothDirections(node, peer).isEmpty()) {
+          exclusions.removePeer(machine, address);
+        }
+      } catch (DeltaspanException failure) {
+        LOG.debug("the check of {} failed: {}", address, failure.getMessage());
+      }
+    }
+  }
+
+  private Optional<NodeFault> checkBothDirections(Member node, Member peer) {
+    return checker.checkConnection(node, peer).or(() -> checker.checkConnection(peer, node));
   }
 
   private Optional<Member> findHealthy(String address) {
