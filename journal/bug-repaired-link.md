@@ -8,6 +8,8 @@
 
 **Fix.** The leader also checks the earlier links, and forgets those that pass in both directions.
 
-**Test.** `PartialPartitionTest.usesARepairedLinkOfAMachineThatStaysExcluded`.
+**What failed.** Forgetting only earlier links: the latest one then counted as broken until the exclusion's minimum duration had passed.
+
+**Test.** `PartialPartitionTest.usesARepairedLinkOfAMachineThatStaysExcluded`. Without the fix it failed in one of two runs, since it depends on the order of the exclusions.
 
 **Cost.** Two more probes per earlier link every 3 s.

@@ -220,13 +220,18 @@ final class HealthMonitor {
     if (node == null || !node.live()) {
       return;
     }
-    recheckEarlierLinks(machine, node, exclusion);
-    Optional<Member> peer =
-        Optional.ofNullable(fault.peerAddress())
-            .flatMap(membership::findMember)
-            .filter(Member::live);
+    for (String address : exclusion.peerAddresses()) {
+      try {
+        if (!address.equals(fault.peerAddress())) {
+          var _ = recheckLink(machine, node, address);
+        }
+      } catch (DeltaspanException failure) {
+        LOG.debug("the check of {} failed: {}", address, failure.getMessage());
+      }
+    }
     Optional<NodeFault> latest =
-        peer.flatMap(other -> checkBothDirections(node, other))
+        Optional.ofNullable(fault.peerAddress())
+            .flatMap(address -> recheckLink(machine, node, address))
             .map(_ -> fault)
             .or(() -> checkDisk(node))
             .or(() -> checkLink(node));
@@ -239,24 +244,18 @@ final class HealthMonitor {
     }
   }
 
-  /** A repaired link must not keep its ends apart while another link keeps one excluded. */
-  private void recheckEarlierLinks(String machine, Member node, Exclusions.Exclusion exclusion) {
-    for (String address : exclusion.peerAddresses()) {
-      Member peer = membership.findMember(address).filter(Member::live).orElse(null);
-      try {
-        if (peer != null
-            && !address.equals(exclusion.fault().peerAddress())
-            && checkBothDirections(node, peer).isEmpty()) {
-          exclusions.removePeer(machine, address);
-        }
-      } catch (DeltaspanException failure) {
-        LOG.debug("the check of {} failed: {}", address, failure.getMessage());
-      }
+  /** Forgets a link that works, so that it does not keep its ends apart during the exclusion. */
+  private Optional<NodeFault> recheckLink(String machine, Member node, String peerAddress) {
+    Member peer = membership.findMember(peerAddress).filter(Member::live).orElse(null);
+    if (peer == null) {
+      return Optional.empty();
     }
-  }
-
-  private Optional<NodeFault> checkBothDirections(Member node, Member peer) {
-    return checker.checkConnection(node, peer).or(() -> checker.checkConnection(peer, node));
+    Optional<NodeFault> fault =
+        checker.checkConnection(node, peer).or(() -> checker.checkConnection(peer, node));
+    if (fault.isEmpty()) {
+      exclusions.removePeer(machine, peerAddress);
+    }
+    return fault;
   }
 
   private Optional<Member> findHealthy(String address) {
