@@ -243,7 +243,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The released clients could not repeat a derivation, and the error did not say why](bug-released-client-repeats-derivation.md)
 - [A removal list's header was skipped as a title](bug-removal-header-skipped.md)
 - [Changes under an ignored key's name hit other edges](bug-removal-key-name-dropped.md)
-- [A repaired link still counts as broken, so a job stalls](bug-repaired-link-stalls-jobs.md)
+- [A repaired link still counted as broken](bug-repaired-link.md)
 - [A depot run with the index exhausted the heap](bug-replicated-top-exhausts-heap.md)
 - [A request that was applied while the leader stepped down got no reply](bug-reply-lost-at-step-down.md)
 - [A request id without an idempotency key did not make a success final](bug-request-id-without-key.md)

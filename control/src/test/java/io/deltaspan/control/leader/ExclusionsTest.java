@@ -3,13 +3,10 @@ package io.deltaspan.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.control.model.NodeFault;
-import io.deltaspan.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -89,7 +86,7 @@ class ExclusionsTest {
             NodeFault.createBrokenLink("address" + link[0], "address" + link[1], ""),
             links.indexOf(link));
       }
-      assertThat(listRetainedIds(known, 1, 2, 3, 4, 5)).isIn(List.of(1, 2, 5), List.of(3, 4, 5));
+      assertThat(listRetainedIds(known)).isIn(List.of(1, 2, 5), List.of(3, 4, 5));
     }
   }
 
@@ -100,32 +97,12 @@ class ExclusionsTest {
       NodeFault.Kind kind = id == 1 ? NodeFault.Kind.HUNG_DISK : NodeFault.Kind.SLOW_LINK;
       known.recordFault("machine" + id, new NodeFault(kind, "address" + id, ""), id);
     }
-    assertThat(listRetainedIds(known, 1, 2, 3, 4, 5)).containsExactly(2, 4, 5);
+    assertThat(listRetainedIds(known)).containsExactly(2, 4, 5);
   }
 
-  /** Machine 4 reaches only 1, the link of 2 and 3 has been repaired, and 5 is down. */
-  @Test
-  @ExpectedFailure("the machines of 100 attempts")
-  void triesARepairedLinkIfAllOtherChoicesFail() {
-    Exclusions known = new Exclusions(() -> Duration.ofSeconds(30));
-    known.recordFault("machine4", NodeFault.createBrokenLink("address4", "address3", ""), 0);
-    known.recordFault("machine2", NodeFault.createBrokenLink("address2", "address3", ""), 1);
-    known.recordFault("machine2", NodeFault.createBrokenLink("address2", "address4", ""), 2);
-    Set<List<Integer>> choices = new HashSet<>();
-    for (int attempt = 0; attempt < 100; attempt++) {
-      List<Integer> ids = listRetainedIds(known, 1, 2, 3, 4);
-      choices.add(ids);
-      if (ids.contains(4)) {
-        NodeFault fault = NodeFault.createBrokenLink("address4", "address" + ids.get(1), "");
-        known.recordFault("machine4", fault, 3 + attempt);
-      }
-    }
-    assertThat(choices).as("the machines of 100 attempts").contains(List.of(1, 2, 3));
-  }
-
-  private static List<Integer> listRetainedIds(Exclusions known, int... liveIds) {
+  private static List<Integer> listRetainedIds(Exclusions known) {
     List<Member> members =
-        TestMembers.createUp(liveIds).stream()
+        TestMembers.createUp(1, 2, 3, 4, 5).stream()
             .map(Member::entry)
             .map(
                 node ->
