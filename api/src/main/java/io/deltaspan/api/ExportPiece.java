@@ -25,6 +25,10 @@ public record ExportPiece(
     this(export, cell, index, vertexIndexes, null);
   }
 
+  public ExportPiece withExport(ExportRequest newExport) {
+    return new ExportPiece(newExport, cell, index, vertexIndexes, batch);
+  }
+
   /** {@code batch} is not empty. */
   public static ExportPiece forBatch(ExportRequest export, List<CellTargets> batch) {
     return new ExportPiece(export, batch.getFirst().cell(), 0, null, batch);

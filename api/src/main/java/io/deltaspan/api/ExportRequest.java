@@ -56,6 +56,20 @@ public record ExportRequest(
         marksFixedPoint ? true : null);
   }
 
+  public ExportRequest withSnapshotId(@Nullable Long id) {
+    return new ExportRequest(
+        sources,
+        targets,
+        maxDistance,
+        nearest,
+        format,
+        verbatimIds,
+        id,
+        edgesOnly,
+        firstVertexRowId,
+        fixedPoint);
+  }
+
   /** Returns the request with {@code value} as {@code edgesOnly}, unless it has that field. */
   public ExportRequest withDefaultEdgesOnly(boolean value) {
     return new ExportRequest(

@@ -17,4 +17,8 @@ public record MstRequest(String snapshot, @Nullable Priority priority, @Nullable
   public MstRequest(String snapshot) {
     this(snapshot, null);
   }
+
+  public MstRequest withSnapshotId(@Nullable Long id) {
+    return new MstRequest(snapshot, priority, id);
+  }
 }

@@ -30,4 +30,8 @@ public record SsspRequest(
       String snapshot, List<String> sources, @Nullable String delta, boolean noIndex) {
     this(snapshot, sources, delta, noIndex, null);
   }
+
+  public SsspRequest withSnapshotId(@Nullable Long id) {
+    return new SsspRequest(snapshot, sources, delta, noIndex, priority, id);
+  }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.ClientConfig;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The API as curl sees it. */
@@ -83,6 +85,46 @@ class HttpApiTest {
           400,
           "INVALID_INPUT");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          jobs/mst                    | {"snapshot": "NAME"}
+          jobs/sssp                   | {"snapshot": "NAME", "sources": ["0"]}
+          snapshots/NAME/export       | {}
+          snapshots/NAME/export-plan  | {}
+          snapshots/NAME/export-piece | {"export": {}, "cell": 0, "index": 0}
+          snapshots/NAME/compare      | {"load": {"name": "NAME", "files": []}}
+          """)
+  void checksSnapshotIdOfQuery(String pathTemplate, String bodyTemplate) throws Exception {
+    String name = cluster.loadText("0,1,2\n", "--directed");
+    long id =
+        cluster.run("snapshot", "show", name, "--json").decodeJson(Snapshot.class).snapshotId();
+    String path = "/v1/" + pathTemplate.replace("NAME", name);
+    String body = bodyTemplate.replace("NAME", name);
+    assertError(postRequest(path + "?snapshot_id=" + (id + 1), body), 404, "NOT_FOUND");
+    assertThat(postRequest(path + "?snapshot_id=" + id, body).statusCode())
+        .isEqualTo(postRequest(path, body).statusCode());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          jobs/derive?snapshot_id=1            | {}                 | unknown query parameter 'snapshot_id'
+          jobs/job-1/export?nearest=true       | {}                 | unknown query parameter 'nearest'
+          jobs/mst?snapshot_id=1&snapshot_id=2 | {}                 | is repeated
+          jobs/mst?snapshot_id=1               | {"snapshot_id": 2} | 1 in the query, but 2 in the body
+          """)
+  void refusesQueryParameterWithoutEffect(String path, String body, String expectedMessage)
+      throws Exception {
+    HttpResponse<String> response = postRequest("/v1/" + path, body);
+    assertError(response, 400, "INVALID_INPUT");
+    assertThat(response.body()).contains(expectedMessage);
   }
 
   @Test

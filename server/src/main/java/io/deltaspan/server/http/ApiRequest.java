@@ -61,6 +61,24 @@ final class ApiRequest implements AutoCloseable {
     return path.group(1);
   }
 
+  /** Refuses a parameter that the handler would ignore, since it may be a filter or an id. */
+  void checkQuery(List<String> allowedNames) {
+    query.forEach(
+        (name, values) -> {
+          if (!allowedNames.contains(name)) {
+            throw new DeltaspanException(
+                ErrorCode.INVALID_INPUT,
+                "unknown query parameter '%s'; this request takes %s"
+                    .formatted(
+                        name, allowedNames.isEmpty() ? "none" : String.join(", ", allowedNames)));
+          }
+          if (values.size() > 1) {
+            throw new DeltaspanException(
+                ErrorCode.INVALID_INPUT, "the query parameter '" + name + "' is repeated");
+          }
+        });
+  }
+
   Optional<String> findQueryParameter(String name) {
     return query.getOrDefault(name, List.of()).stream().findFirst();
   }
@@ -162,6 +180,17 @@ final class ApiRequest implements AutoCloseable {
           name + " must be an integer of 1 to 18 digits, not '" + text + "'");
     }
     return text == null ? null : Long.valueOf(text);
+  }
+
+  /** Returns the {@code snapshot_id} of the query or of the body, which must not differ. */
+  @Nullable Long resolveSnapshotId(@Nullable Long bodyId) {
+    Long queryId = findId("snapshot_id");
+    if (queryId != null && bodyId != null && !queryId.equals(bodyId)) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "snapshot_id is %d in the query, but %d in the body".formatted(queryId, bodyId));
+    }
+    return queryId == null ? bodyId : queryId;
   }
 
   private String getHeader(String name, String defaultValue) {

@@ -34,6 +34,7 @@ import io.deltaspan.server.job.LoadComparator;
 import io.deltaspan.server.job.PrunePlanner;
 import io.deltaspan.server.job.ReindexRequest;
 import io.deltaspan.server.upload.UploadService;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -100,11 +101,11 @@ public record ApiRoutes(
                     GenerateRequest.class,
                     BodyLimit.SMALL,
                     createHandler(submitter::submitGenerate)),
-            declareSubmission("Sssp", "Computes all distances from 1 to 20000 sources.")
-                .serveJson(
-                    SsspRequest.class, BodyLimit.SOURCES, createHandler(submitter::submitSssp)),
-            declareSubmission("Mst", "Computes the minimum spanning forest.")
-                .serveJson(MstRequest.class, BodyLimit.SMALL, createHandler(submitter::submitMst)),
+            declareSubmission(
+                    "Sssp", "[snapshot_id]", "Computes all distances from 1 to 20000 sources.")
+                .serveJson(SsspRequest.class, BodyLimit.SOURCES, this::submitSssp),
+            declareSubmission("Mst", "[snapshot_id]", "Computes the minimum spanning forest.")
+                .serveJson(MstRequest.class, BodyLimit.SMALL, this::submitMst),
             declareSubmission("Verify", "Checks a result by certificate.")
                 .serveJson(
                     VerifyRequest.class, BodyLimit.SOURCES, createHandler(submitter::submitVerify)),
@@ -170,7 +171,7 @@ public record ApiRoutes(
                 .serve(request -> describeSnapshot(getSnapshot(request))),
             declare(
                     ANALYST,
-                    "POST /v1/snapshots/{name}/compare",
+                    "POST /v1/snapshots/{name}/compare?[snapshot_id]",
                     "compareLoad",
                     "The snapshot, or CONFLICT unless the caller loaded it from the same content and options.")
                 .withResponse(Snapshot.class)
@@ -220,7 +221,7 @@ public record ApiRoutes(
   }
 
   private Snapshot compareLoad(ApiRequest request, LoadComparison comparison) {
-    SnapshotRecord snapshot = node.getControlPlane().getSnapshot(request.getPathParameter());
+    SnapshotRecord snapshot = getSnapshot(request);
     new LoadComparator(node.getControlPlane(), submitter.imports(), snapshot)
         .requireSameLoad(request.getIdentity().user(), comparison);
     return describeSnapshot(snapshot);
@@ -229,6 +230,16 @@ public record ApiRoutes(
   private SnapshotRecord getSnapshot(ApiRequest request) {
     Long snapshotId = request.findId("snapshot_id");
     return node.getControlPlane().getSnapshot(request.getPathParameter()).requireId(snapshotId);
+  }
+
+  private Object submitSssp(ApiRequest request, SsspRequest body) throws IOException {
+    return createHandler(submitter::submitSssp)
+        .handleRequest(request, body.withSnapshotId(request.resolveSnapshotId(body.snapshotId())));
+  }
+
+  private Object submitMst(ApiRequest request, MstRequest body) throws IOException {
+    return createHandler(submitter::submitMst)
+        .handleRequest(request, body.withSnapshotId(request.resolveSnapshotId(body.snapshotId())));
   }
 
   private Job reindexSnapshot(ApiRequest request) {
@@ -252,8 +263,15 @@ public record ApiRoutes(
   }
 
   private static Route.Builder declareSubmission(String kind, String summary) {
+    return declareSubmission(kind, "", summary);
+  }
+
+  private static Route.Builder declareSubmission(String kind, String query, String summary) {
     return declare(
-            ANALYST, "POST /v1/jobs/" + kind.toLowerCase(Locale.ROOT), "submit" + kind, summary)
+            ANALYST,
+            "POST /v1/jobs/" + kind.toLowerCase(Locale.ROOT) + "?" + query,
+            "submit" + kind,
+            summary)
         .withResponse(Job.class)
         .withIdempotencyKey();
   }

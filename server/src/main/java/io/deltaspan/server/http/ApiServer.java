@@ -100,6 +100,10 @@ public final class ApiServer {
     long startNanos = System.nanoTime();
     try (request) {
       request.checkRole(route.role());
+      // Browsers and health checkers add parameters of their own to the public routes.
+      if (route.role() != null) {
+        request.checkQuery(route.listQueryNames());
+      }
       sendResponse(exchange, runHandler(route, request));
     } catch (IOException failure) {
       LOG.debug("the connection of {} failed", route.getName(), failure);

@@ -101,21 +101,21 @@ public record ResultRoutes(
                         request.getWaitTimeout())),
         declare(
                 READER,
-                "POST /v1/snapshots/{name}/export",
+                "POST /v1/snapshots/{name}/export?[snapshot_id]",
                 "exportSnapshot",
                 "Streams the edges of a snapshot, as a table that a load reads.")
             .withContent(TABLE_TYPES)
             .serveJson(ExportRequest.class, BodyLimit.SMALL, this::exportSnapshot),
         declare(
                 READER,
-                "POST /v1/snapshots/{name}/export-plan",
+                "POST /v1/snapshots/{name}/export-plan?[snapshot_id]",
                 "planSnapshotExport",
                 "The pieces of a snapshot's export, for a parallel download.")
             .withResponse(ExportPlan.class)
             .serveJson(ExportRequest.class, BodyLimit.SMALL, this::planSnapshotExport),
         declare(
                 READER,
-                "POST /v1/snapshots/{name}/export-piece",
+                "POST /v1/snapshots/{name}/export-piece?[snapshot_id]",
                 "exportSnapshotPiece",
                 "One piece of the plan of a snapshot's export, as a whole file.")
             .withContent(TABLE_TYPES)
@@ -158,7 +158,8 @@ public record ResultRoutes(
         getContentType(piece.export()), planner.pieces().fetchPiece(jobId, piece));
   }
 
-  private Route.StreamedContent exportSnapshot(ApiRequest request, ExportRequest export) {
+  private Route.StreamedContent exportSnapshot(ApiRequest request, ExportRequest body) {
+    ExportRequest export = applySnapshotId(request, body);
     String name = request.getPathParameter();
     ExportPlan plan = edges.planExport(name, export);
     return new Route.StreamedContent(
@@ -169,7 +170,8 @@ public record ResultRoutes(
    * Programs read Parquet pieces as a table of edges, where the row of an isolated vertex would be
    * a false edge. So such a plan has these rows only if {@code edges_only} is false.
    */
-  private ExportPlan planSnapshotExport(ApiRequest request, ExportRequest export) {
+  private ExportPlan planSnapshotExport(ApiRequest request, ExportRequest body) {
+    ExportRequest export = applySnapshotId(request, body);
     String name = request.getPathParameter();
     ExportPlan whole = edges.planExport(name, export);
     if (export.edgesOnly() != null || TableFormat.parse(export.format()) != TableFormat.PARQUET) {
@@ -182,10 +184,16 @@ public record ResultRoutes(
             plan.export(), plan.cells(), plan.pieceSizeBytes(), List.of(ISOLATED_VERTEX_NOTE));
   }
 
-  private Route.Content exportSnapshotPiece(ApiRequest request, ExportPiece piece) {
+  private Route.Content exportSnapshotPiece(ApiRequest request, ExportPiece body) {
+    ExportPiece piece =
+        body.export() == null ? body : body.withExport(applySnapshotId(request, body.export()));
     request.holdReservation(edges.reservePiece());
     byte[] table = edges.fetchPiece(request.getPathParameter(), piece);
     return new Route.Content(getContentType(piece.export()), table);
+  }
+
+  private static ExportRequest applySnapshotId(ApiRequest request, ExportRequest export) {
+    return export.withSnapshotId(request.resolveSnapshotId(export.snapshotId()));
   }
 
   private static String getContentType(ExportRequest export) {

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,10 @@ public record Route(
   /** The response of a request that returns nothing. */
   static final Object NO_CONTENT = new Object();
 
+  private static final Pattern QUERY_NAME = Pattern.compile("\\w+");
+
   /**
-   * What only the OpenAPI document needs.
+   * What the OpenAPI document states.
    *
    * @param query such as {@code required&[optional]}
    * @param responseType a record or an array of records, or null if the response is not JSON
@@ -78,6 +81,10 @@ public record Route(
   /** Declares a route that needs no token. */
   static Builder declarePublic(String request, String operationId, String summary) {
     return new Builder(null, request, operationId, summary);
+  }
+
+  List<String> listQueryNames() {
+    return QUERY_NAME.matcher(description.query()).results().map(MatchResult::group).toList();
   }
 
   /** Returns the route's label in metrics. */
