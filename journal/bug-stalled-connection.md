@@ -13,6 +13,24 @@ deadline only between polls.
 
 **Cost.** A table of one batch that takes more than a second is computed twice.
 
-**Open.** The request for an export's plan, a `path`, and Python's pieces still wait out the timeout of 10 minutes. The plan of a snapshot's export decodes every cell, so a client cannot tell
-a stalled request from a long one: a shorter timeout would fail large exports, and a hedge after 1 s would double the work of each. Both were rejected on paper; the node would have to
-send signs of life. `DelayedRequestTest.exportOvertakesStalledRequestForItsPlan` is expected to fail.
+## Plans, paths and Python's pieces
+
+**Symptom.** These still waited out the timeout of 10 minutes, behind a proxy that dropped one request or its response.
+
+**Cause.** A client could not tell a stalled request from a long one. A shorter timeout would fail large exports, and a hedge after 1 s would double the work of each.
+
+**Fix.** The health probe carries the request's id, and the node says whether it is receiving or executing that request. After 2 s without that and without response bytes,
+both clients send the request on another connection too, and take the first outcome. An upload gets 30 s, as does a stream of Python that has begun, which is resumed instead.
+Each stall multiplies the time by 8. A change is never duplicated, since the duplicate's `BUSY` would hide the unanswered attempt.
+
+**Test.** `DelayedRequestTest.exportOvertakesStalledRequestForItsPlan`, `ApiServerTest.reportsRequestAsActiveUnlessItWaitsForTheClient` and `test_blocked_calls.py`.
+
+**Cost.** Behind a load balancer a probe may reach another node, so a long read can be duplicated up to three times, and a silent stream resumed. The duplicate of an upload stays until it expires.
+
+## Python's wait on a paused node
+
+**Symptom.** A tester saw a wait return 8.6 s after its timeout. With a paused node and a timeout of 21 s, a developer measured 14.6 s.
+
+**Cause.** The deadline bounded the request, but not its probe of up to 10 s.
+
+**Fix.** It bounds both. The test is `test_wait_ends_at_its_timeout_during_unanswered_probe`.

@@ -34,7 +34,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
 | [The upgrade guard misses an old node](bug-upgrade-guard.md) | `UpgradeGuardTest.refusesWhileAnOldNodeRunsBehindARejectingFirewall` | The guard sees exactly what it sees after a full stop |
 | [A call takes effect after `UNAVAILABLE`](bug-busy-after-unanswered-attempt.md) | `DelayedRequestTest.deletionHasNoEffectAfterItsCallHasEndedAsUnavailable` | |
-| [A stalled connection costs 10 minutes](bug-stalled-connection.md) | `DelayedRequestTest.exportOvertakesStalledRequestForItsPlan` | A plan that stalls for 5 s is not requested again |
 | [A stage that is longer than the time between faults](bug-stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
 | [Each step finds a stuck worker anew](bug-stuck-step-delays-later-steps.md) | `UnreliableNodesTest.leavesANodeWithAStuckWorkerOutOfTheNextJob` | The repeated attempt, not the memory |
 | [A derivation makes no old vertex a hub](../docs/derived-snapshots.md#cost) | `UnusualGraphsTest.delegatesAnOldVertexThatADerivationMakesAHub` | |

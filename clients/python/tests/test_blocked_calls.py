@@ -6,19 +6,35 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from http.server import ThreadingHTTPServer
 
 import pytest
-from test_transport import JOB, ScriptedHandler, create_client, format_error, format_response
+from test_transport import (
+    JOB,
+    ScriptedHandler,
+    create_client,
+    format_error,
+    format_response,
+    format_stream,
+)
 from tqdm.auto import tqdm
 
 import deltaspan
-from deltaspan import connector, session
+from deltaspan import connector, session, transport
+
+
+class Stalled(bytes):
+    """The start of a response whose connection stays open."""
 
 
 class StallingHandler(ScriptedHandler):
-    """Sends nothing for a response that is None, while health probes succeed."""
+    """Stalls after a response that is None or ``Stalled``. Probes get the server's ``health``."""
 
     def do_GET(self):  # noqa: N802
-        if self.path != "/v1/health" and self.server.responses[0] is None:
-            self.server.responses.pop(0)
+        if self.path.startswith("/v1/health"):
+            if self.server.health is None:
+                self.server.closing.wait()
+            else:
+                self.wfile.write(format_response(200, self.server.health))
+        elif isinstance(self.server.responses[0], Stalled | None):
+            self.wfile.write(self.server.responses.pop(0) or b"")
             self.server.closing.wait()
         else:
             super().do_GET()
@@ -29,6 +45,7 @@ def server():
     with ThreadingHTTPServer(("127.0.0.1", 0), StallingHandler) as server:
         server.idempotency_keys = []
         server.request_ids = []
+        server.health = {"request_active": False}
         server.closing = threading.Event()
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server
@@ -49,6 +66,41 @@ def test_wait_ends_at_its_timeout_during_stalled_poll(server, monkeypatch):
     client = create_client(server, None, format_response(200, JOB))
     with pytest.raises(deltaspan.WaitTimeoutError, match="j1 is unknown"):
         call_with_timeout(lambda: client.wait_for_job("j1", timeout=0.5))
+
+
+def test_wait_ends_at_its_timeout_during_unanswered_probe(server, monkeypatch):
+    monkeypatch.setattr(session, "_POLL_GRACE_SECONDS", 1)
+    monkeypatch.setattr(transport._Attempts, "probe_timeout", 60)
+    server.health = None
+    client = create_client(server, None)
+    with pytest.raises(deltaspan.WaitTimeoutError, match="j1 is unknown"):
+        call_with_timeout(lambda: client.wait_for_job("j1", timeout=0.5))
+
+
+@pytest.mark.parametrize("stalled", [None, Stalled(format_response(200, "rows")[:-2])])
+def test_duplicates_stalled_data_request(server, monkeypatch, stalled):
+    monkeypatch.setattr(connector, "_STALL_TIMEOUT_SECONDS", 0.5, raising=False)
+    client = create_client(server, stalled, format_response(200, "rows"))
+    request = transport.create_post("/v1/jobs/j1/export-piece", {})
+    assert call_with_timeout(lambda: client._transport.send_request(request)) == b'"rows"'
+
+
+def test_does_not_duplicate_active_request(server, monkeypatch):
+    monkeypatch.setattr(connector, "_STALL_TIMEOUT_SECONDS", 0.1, raising=False)
+    monkeypatch.setattr(connector, "_PROBE_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr(session, "_POLL_GRACE_SECONDS", 0)
+    server.health = {"request_active": True}
+    client = create_client(server, None, format_response(200, JOB))
+    with pytest.raises(deltaspan.WaitTimeoutError):
+        client.wait_for_job("j1", timeout=1)
+
+
+def test_resumes_stalled_stream(server, monkeypatch):
+    monkeypatch.setattr(connector, "_TRANSFER_STALL_TIMEOUT_SECONDS", 0.5, raising=False)
+    responses = Stalled(format_stream(b"ro", False)), format_stream(b"rows", True)
+    request = transport.create_post("/v1/jobs/j1/export", {}, streamed=True)
+    blocks = create_client(server, *responses)._transport.stream_response(request)
+    assert call_with_timeout(lambda: b"".join(blocks)) == b"rows"
 
 
 def test_repeats_stalled_control_request(server, monkeypatch):

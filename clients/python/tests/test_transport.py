@@ -50,7 +50,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     """Sends the server's ``responses`` in order, and repeats the last."""
 
     def do_GET(self):
-        if self.path == "/v1/health":
+        if self.path.startswith("/v1/health"):
             self.wfile.write(format_response(200, {}))
             return
         self.rfile.read(int(self.headers.get("Content-Length", 0)))

@@ -2,10 +2,13 @@
 
 A paused process still accepts connections, and no fixed timeout separates it from a node that is
 decoding a large cell. So a blocking call runs on its own thread while the caller probes the node's
-health endpoint, and the call is abandoned when a probe fails.
+health endpoint, and the call is abandoned when a probe fails. The probe also tells whether the node
+is working on the request. If it is not and no response bytes arrive, the connection has stalled:
+the request is sent on another one too, and the first outcome counts.
 """
 
 import getpass
+import io
 import math
 import os
 import re
@@ -13,23 +16,33 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Mapping
-from concurrent.futures import Future, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any, TypeVar
 
 import urllib3
+from pydantic import ValidationError
 from urllib3.exceptions import HTTPError, ProtocolError
 
 from deltaspan.config import ClientConfig
 from deltaspan.errors import InvalidInputError
+from deltaspan.models import Model
 
 MAX_CONNECTION_COUNT = 32
+REQUEST_ID_HEADER = "Deltaspan-Request-Id"
 _MAX_NODE_COUNT = 128
 _PROBE_INTERVAL_SECONDS = 1
 _CONTROL_TIMEOUT_SECONDS = 30
 _DATA_TIMEOUT_SECONDS = 600
 _MIN_TIMEOUT_SECONDS = 0.001
+_STALL_TIMEOUT_SECONDS = 2
+# For an upload or a stream that has begun, whose repetition moves all bytes again.
+_TRANSFER_STALL_TIMEOUT_SECONDS = 30
+# Bounds the duplicates behind a load balancer, where a probe may reach another node.
+_STALL_BACKOFF_FACTOR = 8
+_READ_SIZE_BYTES = 64 << 10
+_BLOCK_SIZE_BYTES = 4 << 20
 _DATA_READ_PATH = re.compile(r"/v1/jobs/[^/]+/(distance|path)\?")
 _ACTION_PATH = re.compile(r"/v1/jobs/[^/]+/(cancel|server-export)\b")
 
@@ -59,8 +72,46 @@ class Request:
     def socket_timeout(self) -> float:
         """The longest silence of a live node, which is long only if it may read graph data."""
         is_control = self.changes_catalog or not (self.body or _DATA_READ_PATH.match(self.path))
-        timeout = _CONTROL_TIMEOUT_SECONDS if is_control else _DATA_TIMEOUT_SECONDS
+        return self.limit_timeout(_CONTROL_TIMEOUT_SECONDS if is_control else _DATA_TIMEOUT_SECONDS)
+
+    @property
+    def stall_timeout(self) -> float:
+        """The inactivity after which the request is duplicated."""
+        if self.has_side_effect:
+            # The BUSY of a duplicate would hide the unanswered attempt.
+            return math.inf
+        is_upload = self.path.startswith("/v1/uploads")
+        return _TRANSFER_STALL_TIMEOUT_SECONDS if is_upload else _STALL_TIMEOUT_SECONDS
+
+    def limit_timeout(self, timeout: float) -> float:
         return max(_MIN_TIMEOUT_SECONDS, min(timeout, self.deadline - time.monotonic()))
+
+
+class StalledStreamError(Exception):
+    """The connection of a streamed response has stalled, while its node answers probes."""
+
+
+class StallDetector:
+    """Measures how long a request has had neither response bytes nor activity on its node."""
+
+    def __init__(self, timeout: float | None = None) -> None:
+        self._timeout = timeout or _TRANSFER_STALL_TIMEOUT_SECONDS
+        self.record_activity()
+
+    def record_activity(self) -> None:
+        self._activity_time = time.monotonic()
+
+    def poll_stall(self) -> bool:
+        """Return whether the timeout has expired, and then start a longer one."""
+        if time.monotonic() - self._activity_time < self._timeout:
+            return False
+        self._timeout *= _STALL_BACKOFF_FACTOR
+        self.record_activity()
+        return True
+
+
+class _Health(Model):
+    request_active: bool = True
 
 
 class NodeConnector:
@@ -94,28 +145,73 @@ class NodeConnector:
         self, address: str, request: Request, probe_timeout: float
     ) -> urllib3.BaseHTTPResponse:
         """Return the response of any status. A network failure raises ``HTTPError``."""
-        return self.run_with_probes(
-            address, lambda: self._send(address, request, request.socket_timeout), probe_timeout
-        )
+        detector = StallDetector(request.stall_timeout)
 
-    def run_with_probes(self, address: str, function: Callable[[], T], probe_timeout: float) -> T:
-        """Return ``function()``, unless the node at ``address`` stops responding first."""
-        future: Future[T] = Future()
+        def send_request() -> urllib3.BaseHTTPResponse:
+            response = self._send(address, request, request.socket_timeout)
+            if request.streamed and response.status < HTTPStatus.MULTIPLE_CHOICES:
+                return response
+            body = io.BytesIO(_read_body(response, math.inf, detector))
+            return urllib3.HTTPResponse(
+                body, response.headers, response.status, decode_content=False
+            )
 
-        def run_function() -> None:
-            try:
-                future.set_result(function())
-            except BaseException as error:
-                future.set_exception(error)
+        futures = [_start_thread(send_request)]
+        while not (first := self._await_first(futures, address, request, probe_timeout, detector)):
+            futures.append(_start_thread(send_request))
+        for future in futures:
+            if future is not first:
+                future.add_done_callback(_close_response)
+        return first.result()
 
-        threading.Thread(target=run_function, name="deltaspan-request", daemon=True).start()
-        while not wait([future], _PROBE_INTERVAL_SECONDS).done:
-            try:
-                self._send(address, Request("GET", "/v1/health"), probe_timeout)
-            except HTTPError:
-                if not future.done():
-                    raise
+    def read_block(
+        self,
+        address: str,
+        request: Request,
+        response: urllib3.BaseHTTPResponse,
+        detector: StallDetector,
+        probe_timeout: float,
+    ) -> bytes:
+        """Return the next block of a streamed ``response``, or raise ``StalledStreamError``."""
+        future = _start_thread(lambda: _read_body(response, _BLOCK_SIZE_BYTES, detector))
+        if not self._await_first([future], address, request, probe_timeout, detector):
+            future.add_done_callback(lambda _: response.close())
+            raise StalledStreamError
         return future.result()
+
+    def _await_first(
+        self,
+        futures: list[Future[T]],
+        address: str,
+        request: Request,
+        probe_timeout: float,
+        detector: StallDetector,
+    ) -> Future[T] | None:
+        """Return a finished future, or None after a stall. A failed probe raises ``HTTPError``."""
+        detector.record_activity()
+        while True:
+            timeout = request.limit_timeout(_PROBE_INTERVAL_SECONDS)
+            if finished := wait(futures, timeout, FIRST_COMPLETED).done:
+                return finished.pop()
+            if time.monotonic() >= request.deadline:
+                raise HTTPError("no response before the deadline")
+            try:
+                if self._probe_request(address, request, request.limit_timeout(probe_timeout)):
+                    detector.record_activity()
+            except HTTPError:
+                if not any(future.done() for future in futures):
+                    raise
+            if not any(future.done() for future in futures) and detector.poll_stall():
+                return None
+
+    def _probe_request(self, address: str, request: Request, timeout: float) -> bool:
+        """Return whether ``request`` is active, which it is unless the node denies it."""
+        path = f"/v1/health?request_id={request.headers[REQUEST_ID_HEADER]}"
+        body = self._send(address, Request("GET", path), timeout).data
+        try:
+            return _Health.model_validate_json(body).request_active
+        except ValidationError:  # A proxy may answer the probe itself.
+            return True
 
     def _send(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:
         response = self._get_pools().urlopen(
@@ -126,12 +222,40 @@ class NodeConnector:
             timeout=timeout,
             retries=False,
             redirect=False,
-            preload_content=not request.streamed,
+            preload_content=False,
         )
         if not _has_framing(response):
             response.close()
             raise ProtocolError("the response has no Content-Length, so it may have been cut off")
         return response
+
+
+def _start_thread(function: Callable[[], T]) -> Future[T]:
+    future: Future[T] = Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, name="deltaspan-request", daemon=True).start()
+    return future
+
+
+def _read_body(
+    response: urllib3.BaseHTTPResponse, size_bytes: float, detector: StallDetector
+) -> bytes:
+    body = io.BytesIO()
+    while body.tell() < size_bytes and (content := response.read(_READ_SIZE_BYTES)):
+        body.write(content)
+        detector.record_activity()
+    return body.getvalue()
+
+
+def _close_response(future: Future[urllib3.BaseHTTPResponse]) -> None:
+    if future.exception() is None:
+        future.result().close()
 
 
 def _has_framing(response: urllib3.BaseHTTPResponse) -> bool:

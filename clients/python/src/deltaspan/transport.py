@@ -19,7 +19,13 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError, NewConnectionError
 
 from deltaspan.config import ClientConfig
-from deltaspan.connector import NodeConnector, Request
+from deltaspan.connector import (
+    REQUEST_ID_HEADER,
+    NodeConnector,
+    Request,
+    StallDetector,
+    StalledStreamError,
+)
 from deltaspan.errors import BusyError, ConflictError, UnavailableError, create_error
 from deltaspan.models import ErrorResponse
 
@@ -29,7 +35,6 @@ _SUSPICION_SECONDS = 20
 _MIN_PROBE_SECONDS = 2
 _MAX_PROBE_SECONDS = 10
 _MAX_BACKOFF_SECONDS = 0.5
-_BLOCK_SIZE_BYTES = 4 << 20
 _TLS_ALERT_PREFIX = "\x15\x03"
 _CHANGED_STREAM_MESSAGE = (
     "a repeated export differs from the bytes received before, as after an upgrade; export again"
@@ -69,6 +74,9 @@ class _Attempts:
     may_have_executed: bool = False
     node_error: str | None = None
 
+    def add_request_id(self, request: Request) -> Request:
+        return replace(request, headers={**request.headers, REQUEST_ID_HEADER: self.request_id})
+
     @property
     def probe_timeout(self) -> float:
         return min(_MAX_PROBE_SECONDS, _MIN_PROBE_SECONDS * (self.round_count + 1))
@@ -101,14 +109,19 @@ class Transport:
         """Yield a body. After a failure, fetch it again, and compare and skip what was yielded."""
         yielded_size = yielded_checksum = 0
         attempts = _Attempts()
+        detector = StallDetector()
         while True:
             address, response = self._open_response(request, attempts, (), 0)
-            read_block = partial(response.read, _BLOCK_SIZE_BYTES)
+            read_block = partial(
+                self._connector.read_block,
+                address,
+                attempts.add_request_id(request),
+                response,
+                detector,
+            )
             position = checksum = 0
             try:
-                while block := self._connector.run_with_probes(
-                    address, read_block, attempts.probe_timeout
-                ):
+                while block := read_block(attempts.probe_timeout):
                     skipped_size = min(len(block), yielded_size - position)
                     checksum = zlib.crc32(block[:skipped_size], checksum)
                     position += len(block)
@@ -123,6 +136,8 @@ class Transport:
                 if (position, checksum) != (yielded_size, yielded_checksum):
                     raise ConflictError(_CHANGED_STREAM_MESSAGE)
                 return
+            except StalledStreamError:
+                logger.debug("the response of %s has stalled", address)
             except HTTPError as error:
                 self._record_network_failure(attempts, address, error)
             except GeneratorExit:
@@ -135,8 +150,7 @@ class Transport:
     def _open_response(
         self, request: Request, attempts: _Attempts, preferred: Sequence[str], rotation: int
     ) -> tuple[str, BaseHTTPResponse]:
-        headers = {**request.headers, "Deltaspan-Request-Id": attempts.request_id}
-        request = replace(request, headers=headers)
+        request = attempts.add_request_id(request)
         while True:
             if time.monotonic() >= request.deadline:
                 raise DeadlineExceededError(attempts.node_error or "no node answered in time")

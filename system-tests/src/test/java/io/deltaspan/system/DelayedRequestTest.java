@@ -73,7 +73,6 @@ class DelayedRequestTest {
 
   /** Only the connection stalls, so the node answers the client's probes. */
   @Test
-  @ExpectedFailure("the export beside its stalled request")
   void exportOvertakesStalledRequestForItsPlan() {
     loadSnapshot(5);
     CompletableFuture<Boolean> hasOvertaken = new CompletableFuture<>();

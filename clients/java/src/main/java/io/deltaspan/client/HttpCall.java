@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request that may be sent repeatedly, to any node.
  *
- * @param responseReader runs once per attempt that gets a successful status
+ * @param responseReader runs once per successful status, possibly on several threads at once
  */
 record HttpCall<T>(
     String method,
@@ -27,6 +27,8 @@ record HttpCall<T>(
   /** The longest silence of a live node in a call that moves or decodes graph data. */
   static final Duration DATA_TIMEOUT = Duration.ofMinutes(10);
 
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+
   /** The changes that have no idempotency key, other than deletions. */
   private static final Pattern ACTION_PATH =
       Pattern.compile("[^?]*/(cancel|drain|rebuild|resume|server-export)(\\?.*)?");
@@ -39,6 +41,11 @@ record HttpCall<T>(
     return idempotencyKey != null || (body != null && body.streamed())
         ? Duration.ZERO
         : readTimeout;
+  }
+
+  /** Returns the inactivity after which a call that changes no catalog entry is duplicated. */
+  Duration getStallTimeout() {
+    return body != null && body.streamed() ? CONTROL_TIMEOUT : STALL_TIMEOUT;
   }
 
   boolean changesCatalog() {

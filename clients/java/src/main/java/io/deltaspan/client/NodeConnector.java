@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -21,11 +22,15 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.HostnameVerifier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -39,7 +44,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused process still accepts connections, and no fixed timeout separates it from a node that
  * is decoding a large cell. So while an attempt is pending, the node's health endpoint is probed,
- * and the attempt is abandoned when a probe times out.
+ * and the attempt is abandoned when a probe times out. The probe also tells whether the node is
+ * working on the request. If it is not and no response bytes arrive, the connection has stalled:
+ * the request is sent on another one too, and the first outcome counts.
  */
 final class NodeConnector {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
@@ -69,19 +76,27 @@ final class NodeConnector {
   /** Returns the response, or throws the node's error as a {@link DeltaspanException}. */
   <T> T sendAttempt(String address, HttpCall<T> call, String requestId, Duration probeTimeout)
       throws IOException, InterruptedException {
-    FutureTask<T> attempt =
-        new FutureTask<>(() -> exchange(address, call, requestId, probeTimeout));
-    selectThreadBuilder(call).start(attempt);
+    StallDetector detector = new StallDetector(call.getStallTimeout());
+    Callable<T> sender = () -> exchange(address, call, requestId, probeTimeout, detector);
+    CompletionService<T> completions =
+        new ExecutorCompletionService<>(selectThreadBuilder(call)::start);
+    List<Future<T>> exchanges = new ArrayList<>();
     try {
-      while (true) {
-        try {
-          return attempt.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (TimeoutException pending) {
-          if (isUnresponsive(address, probeTimeout) && !attempt.isDone()) {
-            throw new SocketTimeoutException("no response in " + probeTimeout.toSeconds() + " s");
-          }
+      exchanges.add(completions.submit(sender));
+      Future<T> first;
+      while ((first = completions.poll(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) == null) {
+        boolean isResponsive = probeNode(address, requestId, probeTimeout, detector);
+        if (exchanges.stream().anyMatch(Future::isDone)) {
+          continue;
+        }
+        if (!isResponsive) {
+          throw new SocketTimeoutException("no response in " + probeTimeout.toSeconds() + " s");
+        }
+        if (!call.changesCatalog() && detector.pollStall()) {
+          exchanges.add(completions.submit(sender));
         }
       }
+      return first.get();
     } catch (ExecutionException failure) {
       switch (failure.getCause()) {
         case IOException networkFailure -> throw networkFailure;
@@ -89,7 +104,7 @@ final class NodeConnector {
         case null, default -> throw DeltaspanException.from(failure);
       }
     } finally {
-      attempt.cancel(true);
+      exchanges.forEach(exchange -> exchange.cancel(true));
     }
   }
 
@@ -103,14 +118,27 @@ final class NodeConnector {
     return body == null || !body.streamed() ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
   }
 
-  private boolean isUnresponsive(String address, Duration timeout) {
+  /** Returns whether the node responds. The request counts as active unless the node denies it. */
+  private boolean probeNode(
+      String address, String requestId, Duration timeout, StallDetector detector) {
     try {
-      HttpURLConnection connection = openConnection(address, "/v1/health", timeout, timeout);
-      if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
-        connection.getInputStream().close();
+      HttpURLConnection connection =
+          openConnection(address, "/v1/health?request_id=" + requestId, timeout, timeout);
+      if (connection.getResponseCode() != HttpURLConnection.HTTP_OK
+          || readRequestActive(connection)) {
+        detector.recordActivity();
       }
-      return false;
+      return true;
     } catch (IOException failure) {
+      return false;
+    }
+  }
+
+  private static boolean readRequestActive(HttpURLConnection probe) throws IOException {
+    try (InputStream input = probe.getInputStream()) {
+      return Json.MAPPER.readTree(input.readAllBytes()).path("request_active").asBoolean(true);
+    } catch (JsonProcessingException _) {
+      // A proxy may answer the probe itself.
       return true;
     }
   }
@@ -138,7 +166,11 @@ final class NodeConnector {
   }
 
   private <T> T exchange(
-      String address, HttpCall<T> call, String requestId, Duration connectTimeout)
+      String address,
+      HttpCall<T> call,
+      String requestId,
+      Duration connectTimeout,
+      StallDetector detector)
       throws IOException {
     HttpURLConnection connection =
         openConnection(address, call.path(), connectTimeout, call.readTimeout());
@@ -167,12 +199,12 @@ final class NodeConnector {
     int status = readStatus(connection);
     if (isStreamingMode && status == HttpURLConnection.HTTP_UNAUTHORIZED) {
       // Streaming mode discards the body of this status, so a read fetches the node's message.
-      exchange(address, IDENTITY_CALL, requestId, connectTimeout);
+      exchange(address, IDENTITY_CALL, requestId, connectTimeout, detector);
     }
     if (status / 100 != 2) {
       throw readError(connection, status);
     }
-    try (InputStream input = connection.getInputStream()) {
+    try (InputStream input = detector.monitorStream(connection.getInputStream())) {
       long sizeBytes = connection.getContentLengthLong();
       return sizeBytes < 0
           ? call.responseReader().readResponse(input)

@@ -36,17 +36,24 @@ final class ApiRequest implements AutoCloseable {
   private final MatchResult path;
   private final Map<String, List<String>> query;
   private final Authenticator authenticator;
+  private final OpenExchanges openExchanges;
   private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
 
   ApiRequest(
       HttpExchange exchange,
       MatchResult path,
       Map<String, List<String>> query,
-      Authenticator authenticator) {
+      Authenticator authenticator,
+      OpenExchanges openExchanges) {
     this.exchange = exchange;
     this.path = path;
     this.query = query;
     this.authenticator = authenticator;
+    this.openExchanges = openExchanges;
+  }
+
+  OpenExchanges getOpenExchanges() {
+    return openExchanges;
   }
 
   HttpExchange getExchange() {

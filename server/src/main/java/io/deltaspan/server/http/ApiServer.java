@@ -34,6 +34,7 @@ public final class ApiServer {
   private final Authenticator authenticator;
   private final NodeMetrics metrics;
   private final RequestMemory memory;
+  private final OpenExchanges openExchanges = new OpenExchanges();
 
   /** {@code memoryBytes} is the node's budget, of which requests get a part. */
   public ApiServer(
@@ -46,9 +47,12 @@ public final class ApiServer {
 
   void serveExchange(HttpExchange exchange) {
     try {
+      openExchanges.addExchange(exchange);
       dispatchRequest(exchange, parseTarget(exchange.getHead()));
     } catch (DeltaspanException refusal) {
       exchange.sendError(refusal, 1);
+    } finally {
+      openExchanges.removeExchange(exchange);
     }
   }
 
@@ -83,7 +87,9 @@ public final class ApiServer {
     for (Route route : routes) {
       Matcher match = route.path().matcher(target.path());
       if (match.matches() && route.method().equals(method)) {
-        serveRequest(route, new ApiRequest(exchange, match, target.parameters(), authenticator));
+        serveRequest(
+            route,
+            new ApiRequest(exchange, match, target.parameters(), authenticator, openExchanges));
         return;
       } else if (match.matches()) {
         otherMethods.add(route.method());

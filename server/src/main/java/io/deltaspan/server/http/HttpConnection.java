@@ -37,6 +37,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_PIPELINED_COUNT = 64;
 
   private static final Duration MAX_BODY_DURATION = Duration.ofMinutes(10);
+  private static final Duration ACTIVITY_PERIOD = Duration.ofSeconds(1);
 
   private enum State {
     IDLE,
@@ -58,6 +59,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private volatile long bodyDeadlineNanos;
   private volatile long deadlineNanos;
+  private volatile long lastReadNanos;
   private volatile boolean isAwaitingBody;
 
   HttpConnection(
@@ -74,6 +76,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   boolean isAwaitingBody() {
     return isAwaitingBody;
+  }
+
+  /** Returns false while the node waits for a client that has sent nothing recently. */
+  boolean isActive() {
+    return deadlineNanos == NO_DEADLINE
+        || System.nanoTime() - lastReadNanos < ACTIVITY_PERIOD.toNanos();
   }
 
   Channel getChannel() {
@@ -94,6 +102,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    lastReadNanos = System.nanoTime();
     synchronized (this) {
       queue.add((HttpObject) message);
       updateQueuedBytes(measureMessage((HttpObject) message));

@@ -61,6 +61,11 @@ final class HttpExchange implements AutoCloseable {
     return body;
   }
 
+  /** Any thread may call this; see {@link HttpConnection#isActive}. */
+  boolean isActive() {
+    return connection.isActive();
+  }
+
   int getStatus() {
     return response.status().code();
   }

@@ -53,9 +53,12 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
     ControlPlane control = node.getControlPlane();
     MutationRunner mutations = new MutationRunner(control);
     return List.of(
-        declarePublic("GET /v1/health", "getHealth", "Succeeds while the process serves.")
+        declarePublic(
+                "GET /v1/health?[request_id]",
+                "getHealth",
+                "Succeeds while the process serves. request_active tells whether the node is receiving or executing the request with that Deltaspan-Request-Id.")
             .withResponse(Health.class)
-            .serve(_ -> Health.OK),
+            .serve(OperationRoutes::describeHealth),
         declarePublic(
                 "GET /v1/ready", "getReadiness", "Succeeds while the node hears from a leader.")
             .withResponse(Health.class)
@@ -182,6 +185,15 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
               .formatted(generation));
     }
     return rebuildCatalog(false);
+  }
+
+  private static Health describeHealth(ApiRequest request) {
+    return new Health(
+        Health.OK.status(),
+        request
+            .findQueryParameter("request_id")
+            .map(request.getOpenExchanges()::isRequestActive)
+            .orElse(null));
   }
 
   private Health checkReady() {

@@ -71,6 +71,12 @@ class ApiServerTest {
     List<Route> routes =
         List.of(
             declareRoute("GET /query").serve(request -> request.getQueryParameter("id")),
+            declareRoute("GET /active")
+                .serve(
+                    request ->
+                        request
+                            .getOpenExchanges()
+                            .isRequestActive(request.getQueryParameter("id"))),
             declareRoute("POST /export")
                 .serveJson(ExportRequest.class, BodyLimit.TARGETS, (_, body) -> body),
             declareRoute("POST /load")
@@ -293,6 +299,21 @@ class ApiServerTest {
     server.close();
     startServer(Duration.ofSeconds(1));
     assertThat(readAll(sendText(prefix))).isEmpty();
+  }
+
+  @Test
+  void reportsRequestAsActiveUnlessItWaitsForTheClient() throws Exception {
+    sendText("POST /held HTTP/1.1\r\nDeltaspan-Request-Id: held\r\n\r\n");
+    heldRequests.acquire();
+    Socket stalled =
+        sendText(
+            "POST /count HTTP/1.1\r\nDeltaspan-Request-Id: stalled\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n");
+    assertThat(stalled.getInputStream().read()).isEqualTo('H');
+    while (!fetchResponse("GET /active?id=stalled HTTP/1.1", "").endsWith("false")) {
+      Thread.sleep(100);
+    }
+    assertThat(fetchResponse("GET /active?id=held HTTP/1.1", "")).endsWith("true");
+    assertThat(fetchResponse("GET /active?id=unknown HTTP/1.1", "")).endsWith("false");
   }
 
   @Test

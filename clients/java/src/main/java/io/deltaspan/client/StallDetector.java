@@ -1,0 +1,46 @@
+package io.deltaspan.client;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+
+/** Measures how long a request has had neither response bytes nor activity on its node. */
+final class StallDetector {
+  /** Bounds the duplicates behind a load balancer, where a probe may reach another node. */
+  private static final int BACKOFF_FACTOR = 8;
+
+  private Duration timeout;
+  private volatile long activityNanos = System.nanoTime();
+
+  StallDetector(Duration timeout) {
+    this.timeout = timeout;
+  }
+
+  /** Any thread may call this. */
+  void recordActivity() {
+    activityNanos = System.nanoTime();
+  }
+
+  /** Returns whether the timeout has expired, and then starts a longer one. */
+  boolean pollStall() {
+    if (System.nanoTime() - activityNanos < timeout.toNanos()) {
+      return false;
+    }
+    timeout = timeout.multipliedBy(BACKOFF_FACTOR);
+    recordActivity();
+    return true;
+  }
+
+  /** Returns a view of {@code input} whose block reads count as activity. */
+  InputStream monitorStream(InputStream input) {
+    return new FilterInputStream(input) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        int count = in.read(bytes, offset, length);
+        recordActivity();
+        return count;
+      }
+    };
+  }
+}
