@@ -13,9 +13,10 @@
 | `edges_DATE1.csv` beside `edges_DATE2.csv.gz` loaded as their union | The extension was part of the compared name | It no longer is |
 | Plain numbers updated a reverse weight of durations | The check read only the weight's name | It reads either |
 | An added DIMACS file's declared vertices were dropped | Only loads read the declaration | Derivations do too, within the memory of added edges |
+| In Python, a sorted Arrow table gave the ids of its `RangeIndex` to other rows | Arrow keeps the metadata of pandas | The client adds a placeholder column, which is refused if it gets a role, also in an unsorted table |
 | Rows above a header were skipped as titles | A known header ended the search | Refused |
 
-**Tests.** `AmbiguousInputTest`, `AmbiguousListLineTest`, `ChangeSchemaTest` and `test_incomplete_input.py`.
+**Tests.** `AmbiguousInputTest`, `AmbiguousListLineTest`, `ChangeSchemaTest`, `test_refuses_range_index_of_arrow_table` and `test_incomplete_input.py`.
 
 **Cost.** An unsorted list of removals that does start with the id 0 needs a header. The rule for reverse costs was [narrowed](bug-ordinary-files-refused.md) later.
 
@@ -23,6 +24,6 @@
 
 - An id column of mostly text is ignored. Refusing one that has any number would refuse SUMO's tables, which have `18` beside `17#1`.
 - A reverse cost with an unrelated name, other values and no missing arc looks like a speed or a price.
-- A table that Arrow has sorted equals, with its metadata, that of a sorted frame with a fresh `RangeIndex`, whose ids must load.
+- The Parquet file of a table that Arrow has sorted equals, with its metadata, that of a sorted frame with a fresh `RangeIndex`, whose ids must load.
 - `0` above ascending ids is also the output of `seq 0 99`. Refusing unsorted lists of depots was tried and undone: it stopped every plain list that starts at
   the vertex 0, and an extra depot shows in the result without changing another row, except in `--nearest`.

@@ -13,7 +13,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [An id column of mostly text](bug-loader-remainders.md) | `AmbiguousInputTest.givesNoEdgeTheIdOfAnotherRowOfATextColumn` |
 | [A reverse weight with an unrelated name](bug-loader-remainders.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameAndOtherValues` |
 | [A reverse weight with an unrelated name that equals the weight](bug-ordinary-files-refused.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight` |
-| [The `RangeIndex` of a sorted Arrow table](bug-loader-remainders.md) | `test_keeps_the_edge_ids_of_a_sorted_arrow_table` |
+| [The `RangeIndex` in the Parquet file of a sorted Arrow table](bug-loader-remainders.md) | `test_keeps_the_edge_ids_of_a_sorted_arrow_table` |
 | [pandas' header `0` in a list](bug-loader-remainders.md) | `AmbiguousInputTest.refusesTheHeaderOfPandasAboveDepots` |
 | [osm2po's mark under an export's header](bug-export-reload-semantics.md) | `AmbiguousInputTest.refusesTheMarkOfOsm2poUnderTheHeaderOfAnExport` |
 | [An export of short doubles loads as decimals](bug-export-reload-semantics.md) | `test_export_of_short_doubles_keeps_their_arithmetic` |

@@ -10,6 +10,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.dataset as ds
+import pyarrow.parquet as pq
 import pytest
 
 import deltaspan
@@ -171,13 +172,36 @@ def test_graph_does_not_hide_the_direction_of_a_table(client, snapshot_name):
     assert read_column(client, snapshot, "weight") == [3, 5]
 
 
+@pytest.mark.parametrize("label", ["edge_id", "id", "source"])
+def test_refuses_range_index_of_arrow_table(client, snapshot_name, label):
+    frame = create_frame([7, 3]).drop(columns=label, errors="ignore")
+    table = pa.table(frame.set_axis(pd.RangeIndex(10, 12, name=label))).sort_by("weight")
+    with pytest.raises(deltaspan.InvalidInputError, match=f"'{label}'.*preserve_index=True"):
+        client.load_snapshot(snapshot_name, table, directed=True)
+
+
+def test_loads_arrow_table_with_unambiguous_index(client, snapshot_name):
+    frame = create_frame([7, 3]).set_axis(pd.RangeIndex(10, 12, name="edge_id"))
+    cases = [
+        (pa.Table.from_pandas(frame, preserve_index=True), None, [7, 3]),
+        (pa.table(frame), {"edge_id": None}, [3, 7]),
+        (pa.table(frame.rename_axis("note")), None, [3, 7]),
+    ]
+    for index, (table, columns, expected) in enumerate(cases):
+        snapshot = client.load_snapshot(
+            f"{snapshot_name}-{index}", table.sort_by("weight"), directed=True, columns=columns
+        )
+        assert read_column(client, snapshot, "weight") == expected
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Arrow keeps a RangeIndex when it sorts a table"
 )
-def test_keeps_the_edge_ids_of_a_sorted_arrow_table(client, snapshot_name):
+def test_keeps_the_edge_ids_of_a_sorted_arrow_table(client, snapshot_name, tmp_path):
     frame = create_frame([7, 3]).set_axis(pd.RangeIndex(10, 12, name="edge_id"))
-    table = pa.Table.from_pandas(frame).sort_by("weight")
-    snapshot = client.load_snapshot(snapshot_name, table, directed=True)
+    path = tmp_path / "edges.parquet"
+    pq.write_table(pa.Table.from_pandas(frame).sort_by("weight"), path)
+    snapshot = client.load_snapshot(snapshot_name, path, directed=True)
     assert read_column(client, snapshot, "weight") == [7, 3]
 
 

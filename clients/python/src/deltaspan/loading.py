@@ -23,7 +23,7 @@ from deltaspan.inputs import (
 from deltaspan.models import Job, Snapshot
 from deltaspan.parts import PartFiles
 from deltaspan.session import Session
-from deltaspan.tables import is_graph
+from deltaspan.tables import RANGE_INDEX_CAUSE, is_graph
 from deltaspan.transport import create_post, format_path, logger
 from deltaspan.upload import upload_files
 
@@ -228,7 +228,6 @@ def _explain_unusable_column(error: InvalidInputError, files: Sequence[InputFile
     for file in files:
         for label, cause in file.causes_by_unusable_column.items():
             if f"{file.name}: " in str(error) and f"column '{label}' has the type" in str(error):
-                error.args = (
-                    f"{file.name}: the load uses the column '{label}', which must hold only"
-                    f" numbers, only durations or only strings: {cause}",
-                )
+                rule = "must hold only numbers, only durations or only strings"
+                reason = cause if cause == RANGE_INDEX_CAUSE else f"{rule}: {cause}"
+                error.args = (f"{file.name}: the load uses the column '{label}', which {reason}",)

@@ -15,6 +15,12 @@ from deltaspan.transport import logger
 if TYPE_CHECKING:
     import pyarrow as pa
 
+RANGE_INDEX_CAUSE = (
+    "is a RangeIndex of pandas that only the table's metadata holds, so it belongs to other rows if"
+    " Arrow has sorted or filtered them; create the table with preserve_index=True, pass"
+    " to_pandas() if the rows are unchanged, or number the edges by row with"
+    " columns={'edge_id': None}"
+)
 _ROW_GROUP_SIZE = 1 << 18
 _CONVERSION_ERRORS = (ValueError, TypeError, OverflowError, NotImplementedError)
 _ENDPOINT_NAMES = ("source", "target")
@@ -110,7 +116,21 @@ def _open_batches(
     elif _is_dataset(table):
         scanner = table.scanner() if hasattr(table, "scanner") else table
         return _create_reader(scanner.projected_schema, _scan_files(table, scanner, parts))
-    return pa.RecordBatchReader.from_stream(table)
+    return _mask_range_index(pa.RecordBatchReader.from_stream(table), causes)
+
+
+def _mask_range_index(reader: pa.RecordBatchReader, causes: dict[str, str]) -> pa.RecordBatchReader:
+    """Add a placeholder for a named ``RangeIndex``, whose metadata Arrow keeps when it sorts."""
+    import pyarrow as pa
+
+    index = next(iter((reader.schema.pandas_metadata or {}).get("index_columns", [])), None)
+    label = index.get("name") if isinstance(index, dict) else None
+    if not isinstance(label, str) or label in reader.schema.names:
+        return reader
+    causes[label] = RANGE_INDEX_CAUSE
+    schema = reader.schema.append(pa.field(label, _create_placeholder(0).type))
+    batches = (batch.append_column(label, _create_placeholder(len(batch))) for batch in reader)
+    return _create_reader(schema, batches)
 
 
 def _scan_files(dataset: Any, scanner: Any, parts: PartFiles) -> Iterator[pa.RecordBatch]:
