@@ -66,6 +66,9 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   /** An export that has written nothing for this long is listed as interrupted. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(1);
 
+  /** The modification time of {@code _origin.json} after a failure, which needs no free space. */
+  private static final FileTime FAILURE_TIME = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
+
   /**
    * The content of {@code _origin.json}, which only the staging directory has, and of the marker of
    * a cancelled export.
@@ -293,11 +296,14 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     }
     try {
       Instant updatedAt = Files.getLastModifiedTime(getStagingPath()).toInstant();
+      boolean isRunning =
+          updatedAt.plus(MAX_IDLE_TIME).isAfter(Instant.now())
+              && !Files.getLastModifiedTime(getStagingPath().resolve(ORIGIN_NAME)).equals(FAILURE_TIME);
       LongSummaryStatistics sizes = measureStagedParts();
       return Optional.of(
           new UnfinishedExport(
               name,
-              updatedAt.plus(MAX_IDLE_TIME).isAfter(Instant.now()) ? "running" : "interrupted",
+              isRunning ? "running" : "interrupted",
               origin.jobId(),
               origin.user(),
               origin.formatStartTime(),
@@ -318,12 +324,18 @@ record ExportDirectory(Path root, String name, String fingerprint) {
             .summaryStatistics();
   }
 
-  /** Has the listing show a failed export as interrupted at once. */
+  /** Has the listing show a failed export as interrupted, although its last parts still arrive. */
   void markInterrupted() {
-    var _ =
-        getStagingPath()
-            .toFile()
-            .setLastModified(Instant.now().minus(MAX_IDLE_TIME).toEpochMilli());
+    setOriginTime(FAILURE_TIME.toMillis());
+  }
+
+  /** Undoes {@link #markInterrupted}. */
+  void markRunning() {
+    setOriginTime(System.currentTimeMillis());
+  }
+
+  private void setOriginTime(long millis) {
+    var _ = getStagingPath().resolve(ORIGIN_NAME).toFile().setLastModified(millis);
   }
 
   /** Deletes the staged parts. The writers on all nodes then fail. */

@@ -172,6 +172,8 @@ final class ExportRun {
         call ->
             writer.apply(List.of(new Request<>(result.getBlobId(call.firstPiece().cell()), call))),
         written -> {
+          // The run of another node may have failed meanwhile.
+          directory.markRunning();
           parts.addAll(written);
           long writtenBytes = sizeBytes.addAndGet(written.getFirst().sizeBytes());
           checkSize("takes at least", writtenBytes, writtenBytes + getAvailableBytes());

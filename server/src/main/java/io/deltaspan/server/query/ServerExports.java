@@ -331,6 +331,7 @@ public final class ServerExports {
         createStaging(directory, result.job().jobId(), run.countParts(), requester);
       }
       run.recordOrigin();
+      directory.markRunning();
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
     }

@@ -57,6 +57,17 @@ class ExportDirectoryTest {
   }
 
   @Test
+  void listsFailedExportAsInterruptedAfterLatePart() throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "monday", "a");
+    writePart(directory, "part-0");
+    directory.markInterrupted();
+    writePart(directory, "part-1");
+    assertThat(directory.describeStaging().orElseThrow().state()).isEqualTo("interrupted");
+    directory.markRunning();
+    assertThat(directory.describeStaging().orElseThrow().state()).isEqualTo("running");
+  }
+
+  @Test
   void listsProgressUntilExportIsCancelled() throws IOException {
     ExportDirectory directory = new ExportDirectory(root, "v1.2", new UUID(1, 2).toString());
     writePart(directory, "part-0");
