@@ -21,7 +21,8 @@ deadline only between polls.
 
 **Fix.** The health probe carries the request's id, and the node says whether it is receiving or executing that request. After 2 s without that and without response bytes,
 both clients send the request on another connection too, and take the first outcome. An upload gets 30 s, as does a stream of Python that has begun, which is resumed instead.
-Each stall multiplies the time by 8. A change is never duplicated, since the duplicate's `BUSY` would hide the unanswered attempt.
+Each stall multiplies the time by 8. The only change that is duplicated is the poll of a server-side export, where a duplicate's `BUSY` counts as an unanswered attempt.
+`cluster rebuild` keeps its 10 minutes, since it must not run twice at once.
 
 **Test.** `DelayedRequestTest.exportOvertakesStalledRequestForItsPlan`, `ApiServerTest.reportsRequestAsActiveUnlessItWaitsForTheClient` and `test_blocked_calls.py`.
 

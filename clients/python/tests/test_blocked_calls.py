@@ -85,6 +85,14 @@ def test_duplicates_stalled_data_request(server, monkeypatch, stalled):
     assert call_with_timeout(lambda: client._transport.send_request(request)) == b'"rows"'
 
 
+def test_reports_unknown_outcome_if_duplicate_of_server_export_is_busy(server, monkeypatch):
+    monkeypatch.setattr(connector, "_STALL_TIMEOUT_SECONDS", 0.5, raising=False)
+    client = create_client(server, None, format_error(429, "BUSY"), busy_timeout=0)
+    request = transport.create_post("/v1/jobs/j1/server-export?wait_millis=0", {})
+    with pytest.raises(deltaspan.UnavailableError, match="may still take effect"):
+        call_with_timeout(lambda: client._transport.send_request(request))
+
+
 def test_does_not_duplicate_active_request(server, monkeypatch):
     monkeypatch.setattr(connector, "_STALL_TIMEOUT_SECONDS", 0.1, raising=False)
     monkeypatch.setattr(connector, "_PROBE_INTERVAL_SECONDS", 0.1)

@@ -77,9 +77,8 @@ class Request:
     @property
     def stall_timeout(self) -> float:
         """The inactivity after which the request is duplicated."""
-        if self.has_side_effect:
-            # The BUSY of a duplicate would hide the unanswered attempt.
-            return math.inf
+        if self.has_side_effect and "/server-export?" not in self.path:
+            return math.inf  # Its socket timeout is short.
         is_upload = self.path.startswith("/v1/uploads")
         return _TRANSFER_STALL_TIMEOUT_SECONDS if is_upload else _STALL_TIMEOUT_SECONDS
 
@@ -162,6 +161,8 @@ class NodeConnector:
         for future in futures:
             if future is not first:
                 future.add_done_callback(_close_response)
+        if len(futures) > 1 and request.has_side_effect and _is_inconclusive(first):
+            raise HTTPError("the connection stalled, and a duplicate failed")
         return first.result()
 
     def read_block(
@@ -251,6 +252,11 @@ def _read_body(
         body.write(content)
         detector.record_activity()
     return body.getvalue()
+
+
+def _is_inconclusive(future: Future[urllib3.BaseHTTPResponse]) -> bool:
+    """Such an outcome does not show that the request on the other connection had no effect."""
+    return bool(future.exception()) or future.result().status == HTTPStatus.TOO_MANY_REQUESTS
 
 
 def _close_response(future: Future[urllib3.BaseHTTPResponse]) -> None:

@@ -43,7 +43,12 @@ record HttpCall<T>(
         : readTimeout;
   }
 
-  /** Returns the inactivity after which a call that changes no catalog entry is duplicated. */
+  /** Other changes have a short read timeout or, like a rebuild, must not run twice at once. */
+  boolean allowsDuplicate() {
+    return !changesCatalog() || path.contains("/server-export?");
+  }
+
+  /** Returns the inactivity after which the call is duplicated. */
   Duration getStallTimeout() {
     return body != null && body.streamed() ? CONTROL_TIMEOUT : STALL_TIMEOUT;
   }

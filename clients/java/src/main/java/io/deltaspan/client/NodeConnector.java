@@ -92,12 +92,15 @@ final class NodeConnector {
         if (!isResponsive) {
           throw new SocketTimeoutException("no response in " + probeTimeout.toSeconds() + " s");
         }
-        if (!call.changesCatalog() && detector.pollStall()) {
+        if (call.allowsDuplicate() && detector.pollStall()) {
           exchanges.add(completions.submit(sender));
         }
       }
       return first.get();
     } catch (ExecutionException failure) {
+      if (exchanges.size() > 1 && call.changesCatalog() && isRejection(failure)) {
+        throw new SocketTimeoutException("the connection stalled, and a duplicate was refused");
+      }
       switch (failure.getCause()) {
         case IOException networkFailure -> throw networkFailure;
         case UncheckedIOException fileFailure -> throw fileFailure;
@@ -106,6 +109,13 @@ final class NodeConnector {
     } finally {
       exchanges.forEach(exchange -> exchange.cancel(true));
     }
+  }
+
+  /** Returns whether the failure would tell the caller that the attempt had no effect. */
+  private static boolean isRejection(ExecutionException failure) {
+    return failure.getCause() instanceof ConnectException
+        || (failure.getCause() instanceof DeltaspanException error
+            && error.getCode() == ErrorCode.BUSY);
   }
 
   /**

@@ -298,7 +298,8 @@ record ExportDirectory(Path root, String name, String fingerprint) {
       Instant updatedAt = Files.getLastModifiedTime(getStagingPath()).toInstant();
       boolean isRunning =
           updatedAt.plus(MAX_IDLE_TIME).isAfter(Instant.now())
-              && !Files.getLastModifiedTime(getStagingPath().resolve(ORIGIN_NAME)).equals(FAILURE_TIME);
+              && !Files.getLastModifiedTime(getStagingPath().resolve(ORIGIN_NAME))
+                  .equals(FAILURE_TIME);
       LongSummaryStatistics sizes = measureStagedParts();
       return Optional.of(
           new UnfinishedExport(
