@@ -14,6 +14,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +32,14 @@ final class StartupTraining {
        "nodes": [{"state": "down"}], "pieces": [{"http_addresses": []}]}"""
           .getBytes(StandardCharsets.UTF_8);
 
+  /** The user's command waits for this run, whose commands would retry for many minutes. */
+  private static final int TIMEOUT_SECONDS = 15;
+
   private StartupTraining() {}
 
   public static void main(String[] arguments) throws IOException {
+    CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .execute(() -> System.exit(0));
     InetSocketAddress address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
     runCommands(HttpServer.create(address, 0), null);
     ClusterCredentials credentials = ClusterCredentials.generate();
@@ -46,6 +53,7 @@ final class StartupTraining {
     server.createContext("/", StartupTraining::sendResponse);
     server.start();
     Path file = Files.createTempFile("deltaspan-training-", ".json");
+    file.toFile().deleteOnExit();
     try {
       new ClientConfig(List.of("127.0.0.1:" + server.getAddress().getPort()), "token", certificate)
           .write(file);
@@ -68,7 +76,6 @@ final class StartupTraining {
       }
     } finally {
       server.stop(0);
-      Files.delete(file);
     }
   }
 

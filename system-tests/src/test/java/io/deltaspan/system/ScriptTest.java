@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -147,6 +148,46 @@ class ScriptTest {
     assertThat(help.error()).isEmpty();
   }
 
+  /** The JVM validates the jar of only some caches; not that of this one, or of release 0.1.0. */
+  @Test
+  void runsNoCachedClassesOfAReplacedJar() {
+    String script =
+        """
+        install_jar() {
+          echo "package io.deltaspan.cli; class Main { static void main() { IO.print($1); } }
+            class StartupTraining { void main() { Main.main(); } }" >Main.java &&
+            "$DELTASPAN_JAVA_HOME/bin/javac" -d classes Main.java &&
+            "$DELTASPAN_JAVA_HOME/bin/jar" cf replaced/lib/deltaspan.jar -C classes .
+        }
+        mkdir -p replaced/lib && cp -R "$0/bin" replaced && install_jar 1 &&
+          replaced/bin/deltaspan && [ -s replaced/lib/*.aot ] && install_jar 22
+        """;
+    runProcess(createProcess("sh", "-c", script, release.toString()), "").requireSuccess();
+    for (String command : List.of("node", "load")) {
+      assertThat(runProcess(createProcess("replaced/bin/deltaspan", command, "--help"), ""))
+          .isEqualTo(new CommandResult(0, "22", ""));
+    }
+  }
+
+  /** With this limit on headers, the stub closes every connection, so each command retries. */
+  @Test
+  void endsTheTrainingRunIfItsStubDoesNotRespond() throws IOException {
+    Process training =
+        createProcess(
+                System.getProperty("java.home") + "/bin/java",
+                "-Dsun.net.httpserver.maxReqHeaders=1",
+                "-cp",
+                JAR.toAbsolutePath().toString(),
+                "io.deltaspan.cli.StartupTraining")
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertThat(training.onExit()).succeedsWithin(Duration.ofSeconds(90));
+    } finally {
+      training.destroyForcibly();
+    }
+  }
+
   @Test
   void installsAndRunsTwoNodes() throws Exception {
     int port = LoopbackPorts.findFreeRange(4);
@@ -255,6 +296,11 @@ class ScriptTest {
         settings, Files.readString(settings).replaceFirst("DELTASPAN_JAVA_HOME=.*", jdkSetting));
     installNode("reinstalled", join + " " + join, "").requireSuccess();
     assertThat(settings).content().contains(jdkSetting, join + "," + join.split(" ", -1)[1]);
+
+    ProcessBuilder upgrade = createProcess(release.resolve("deploy/install-node").toString());
+    upgrade.environment().put("DESTDIR", "reinstalled");
+    runProcess(upgrade, "").requireSuccess();
+    assertThat(settings).content().contains(System.getProperty("java.home"), join, ownSetting);
   }
 
   @Test

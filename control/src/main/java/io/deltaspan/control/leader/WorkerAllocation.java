@@ -3,6 +3,7 @@ package io.deltaspan.control.leader;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.storage.ReplicaSelector;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -111,7 +112,7 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
             .max()
             .orElse(0);
     int minMachineCount = Math.min(replicaCount, Member.countMachines(candidates));
-    long minZoneCount = Math.min(replicaCount, countZones(candidates));
+    boolean separatesZones = hasEnoughZones(candidates, replicaCount);
     return candidates.stream()
         .flatMapToLong(WorkerAllocation::streamWorkerBytes)
         .filter(bytes -> request.kind() != JobKind.LOAD || bytes <= maxThreadBytes)
@@ -119,7 +120,7 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
         .sorted()
         .mapToObj(bytes -> create(request, candidates, bytes))
         .filter(each -> Member.countMachines(each.participants) >= minMachineCount)
-        .filter(each -> countZones(each.participants) >= minZoneCount)
+        .filter(each -> !separatesZones || hasEnoughZones(each.participants, replicaCount))
         .toList();
   }
 
@@ -140,8 +141,9 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
         participants, workerBytes, usedBytes - request.computeOverheadBytes(workerCount));
   }
 
-  private static long countZones(List<Member> members) {
-    return members.stream().map(member -> member.entry().getZone()).distinct().count();
+  private static boolean hasEnoughZones(List<Member> members, int replicaCount) {
+    return ReplicaSelector.hasEnoughZones(
+        members.stream().map(member -> member.entry().toStorageNode()), replicaCount);
   }
 
   private static long sumWorkers(List<Member> members, long workerBytes) {

@@ -87,6 +87,17 @@ class WorkerAllocationTest {
   }
 
   @Test
+  void leavesOutASmallNodeIfZonesAreTooFewToSeparateCopies() {
+    List<Member> nodes =
+        List.of(
+            TestMembers.createInZone(1, "a", 2000),
+            TestMembers.createInZone(2, "a", 2000),
+            TestMembers.createInZone(3, "a", 2000),
+            TestMembers.createInZone(4, "b", 300));
+    assertThat(listWorkerCounts(3000, nodes, 3, FIRST)).hasSize(3);
+  }
+
+  @Test
   void keepsASmallNodeThatTheCopiesNeed() {
     assertThat(listWorkerCounts(2000, WITH_SMALL_NODE, 3, FIRST)).containsExactly(4, 4, 1);
     assertThat(WorkerAllocation.computeCapacity(createRequest(0), WITH_SMALL_NODE, 3))
