@@ -140,8 +140,24 @@ def test_graph_beside_a_table_keeps_its_endpoints(client, snapshot_name):
         client.derive_snapshot(
             base, name, add_edges=[graph, frame], columns={"source": "from", "target": "to"}
         )
-    derived = client.derive_snapshot(base, name, add_edges=[graph, create_frame([1])])
+    items = [graph, create_frame([1])]
+    columns = {"source": "source", "target": "target"}
+    derived = client.derive_snapshot(base, name, add_edges=items, columns=columns)
     assert read_column(client, derived, "source") == [1, 4, 5]
+
+
+def test_table_beside_a_graph_keeps_the_endpoints_of_its_base(client, snapshot_name):
+    frame = pd.DataFrame({"u": [1], "v": [2], "weight": 3})
+    options = {"directed": True, "columns": {"source": "v", "target": "u"}}
+    graph = create_graph([7])
+    name = snapshot_name + "-derived"
+    wide_frame = frame.assign(source=70, target=80)
+    base = client.load_snapshot(snapshot_name + "-wide", wide_frame, **options)
+    with pytest.raises(deltaspan.InvalidInputError, match="did not use 'source'"):
+        client.derive_snapshot(base, name, add_edges=[graph, wide_frame])
+    base = client.load_snapshot(snapshot_name, frame, **options)
+    derived = client.derive_snapshot(base, name, add_edges=[graph, frame])
+    assert read_column(client, derived, "source") == [2, 5, 2]
 
 
 @pytest.mark.parametrize("create_column", [pd.Series, pd.Index])

@@ -122,6 +122,9 @@ def add_derivation_options(
             f" pass its to_{kind}()"
         )
     options = add_graph_options(additions, {**body, "directed": directed})
+    if not all(map(is_graph, additions)):
+        # The graph's columns would override those that a table inherits from the base's load.
+        return dict(body)
     return {**body, "columns": options["columns"]}
 
 

@@ -5,6 +5,12 @@ import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.format.snapshot.VertexRange;
+import io.deltaspan.runtime.Exchange;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +29,31 @@ public record BaseSnapshot(
   /** Returns the ascending indexes of the cells that {@code rank} reads and rewrites. */
   public int[] listCells(int rank) {
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();
+  }
+
+  /**
+   * Returns the ids of {@code range} that belong to this worker's directory shards and are absent.
+   */
+  LongArrayList listAbsentVertices(Exchange exchange, VertexRange range) {
+    Int2ObjectMap<LongArrayList> idsByPart = new Int2ObjectOpenHashMap<>();
+    for (long index = 0; index < range.vertexCount(); index++) {
+      long vertexId = range.firstId() + index;
+      int part = layout.getDirectoryPart(vertexId);
+      if (part % exchange.getWorkerCount() == exchange.getRank()) {
+        idsByPart.computeIfAbsent(part, _ -> new LongArrayList()).add(vertexId);
+      }
+    }
+    LongArrayList absentIds = new LongArrayList();
+    idsByPart.forEach(
+        (part, ids) -> {
+          exchange.checkAborted();
+          LongUnaryOperator lookup =
+              DirectoryShard.openLookup(parts, part, layout.directoryOverlayPart());
+          ids.longStream()
+              .filter(id -> lookup.applyAsLong(id) == VertexAddress.ABSENT)
+              .forEach(absentIds::add);
+        });
+    return absentIds;
   }
 
   boolean hasVertex(long vertexId) {

@@ -15,8 +15,8 @@ import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.AdditionColumnResolver;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ChangeColumnResolver;
-import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.DerivationColumnResolver;
 import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.IdType;
@@ -44,6 +44,9 @@ public record ChangeReader(
   /** An added edge is an object with its endpoints, while it is routed and while it is stored. */
   public static final int BYTES_PER_ADDED_EDGE = 400;
 
+  /** While it is looked up, a declared id is in up to two lists, which have spare capacity. */
+  private static final int BYTES_PER_DECLARED_VERTEX = 64;
+
   /** Returns a table for each change that has rows in the validated {@code request}. Collective. */
   public List<ChangeTable> readTables(LoadRequest request) {
     InputScanner.requireFinalNewlines(worker.getExchange(), request, context);
@@ -68,7 +71,8 @@ public record ChangeReader(
         : completed;
   }
 
-  private ColumnResolver createResolver(Change change, LoadRequest request, BaseColumns columns) {
+  private DerivationColumnResolver createResolver(
+      Change change, LoadRequest request, BaseColumns columns) {
     boolean directed = base.layout().directed();
     if (change != Change.ADD_EDGES) {
       return new ChangeColumnResolver(
@@ -84,7 +88,7 @@ public record ChangeReader(
   private Optional<ChangeTable> readTable(
       Change change, LoadRequest ownRequest, BaseColumns baseColumns) {
     LoadRequest request = completeRequest(ownRequest, change);
-    ColumnResolver resolver = createResolver(change, ownRequest, baseColumns);
+    DerivationColumnResolver resolver = createResolver(change, ownRequest, baseColumns);
     Exchange exchange = worker.getExchange();
     ValueOptions options = parseOptions(change, request);
 
@@ -112,9 +116,7 @@ public record ChangeReader(
     if (input.getRowCount() == 0) {
       return Optional.empty();
     }
-    if (resolver instanceof AdditionColumnResolver additionResolver) {
-      input.getColumns().validateDirections(additionResolver);
-    }
+    input.getColumns().validateDirections(resolver, ignoresReverseWeight(change, input));
     input.getColumns().validateAgreement(resolver);
     NotationValidator notations = new NotationValidator(exchange, input, options);
     notations.validateNotations(notes);
@@ -130,6 +132,21 @@ public record ChangeReader(
     }
     input.getColumns().describeColumns().ifPresent(columns -> notes.add(change + " " + columns));
     return Optional.of(table);
+  }
+
+  /**
+   * Collective: returns whether the files are exports whose reverse_weight is empty, as an isolated
+   * vertex causes it. In an update, no empty value may close a direction of the base.
+   */
+  private boolean ignoresReverseWeight(Change change, ParsedInput input) {
+    Exchange exchange = worker.getExchange();
+    return InputReader.isOneWayExport(exchange, input)
+        && (change == Change.ADD_EDGES
+            || (!base.schema().columns().hasColumn(ColumnRole.DIRECTION)
+                && !Reductions.matchAny(
+                    exchange,
+                    input.getOwnChunks().values().stream()
+                        .anyMatch(ParsedChunk::hasRowWithoutWeight))));
   }
 
   private UpgradeValidator createUpgradeValidator(ParsedInput input) {
@@ -233,14 +250,19 @@ public record ChangeReader(
         new DeclaredVertices(exchange, input)
             .selectRange(base.textIds() != null, () -> base.hasVertex(0), notes);
     createUpgradeValidator(input).validateDeclaredVertices(range);
-    requireCapacity(
-        "vertices that a problem or size line declares",
-        range.vertexCount(),
-        memory.budgetBytes() * exchange.getWorkerCount());
-    for (long index = exchange.getRank();
-        index < range.vertexCount();
-        index += exchange.getWorkerCount()) {
-      table.skippedEndpoints.add(range.firstId() + index);
+    String subject = "or more new vertices that a problem or size line declares";
+    long budgetBytes = memory.budgetBytes() * exchange.getWorkerCount();
+    requireCapacity(subject, range.vertexCount() - base.layout().vertexCount(), budgetBytes);
+    long batchLength = Math.max(1, memory.budgetBytes() / BYTES_PER_DECLARED_VERTEX);
+    long newCount = 0;
+    for (long offset = 0; offset < range.vertexCount(); offset += batchLength) {
+      VertexRange batch =
+          new VertexRange(
+              range.firstId() + offset, Math.min(batchLength, range.vertexCount() - offset));
+      LongArrayList newIds = base.listAbsentVertices(exchange, batch);
+      newCount += Reductions.sumValue(exchange, newIds.size());
+      requireCapacity(subject, newCount, budgetBytes);
+      table.skippedEndpoints.addAll(newIds);
     }
   }
 

@@ -2,10 +2,10 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.tables.edges.AdditionColumnResolver;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.DerivationColumnResolver;
 import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.FileLayout.Dialect;
@@ -13,6 +13,7 @@ import io.deltaspan.tables.edges.InvalidRowException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -102,10 +103,10 @@ final class InputColumns {
   }
 
   /** Throws if {@code resolver} refuses the direction columns of a part that has rows. */
-  void validateDirections(AdditionColumnResolver resolver) {
+  void validateDirections(DerivationColumnResolver resolver, boolean ignoresReverseWeight) {
     for (Part part : parts) {
       try {
-        resolver.validateDirections(part.layout());
+        resolver.validateDirections(part.layout(), ignoresReverseWeight);
       } catch (InvalidRowException e) {
         throw createError("%s: %s".formatted(part.name(), e.getMessage()));
       }
@@ -123,8 +124,14 @@ final class InputColumns {
                 .formatted(with.get().name(), role.getName(), without.get().name()));
       }
     }
-    findPart(part -> !getWeightName(part).isEmpty())
-        .ifPresent(first -> parts.forEach(part -> validateWeightName(first, part, resolver)));
+    // All pairs are compared, since a name without a currency agrees with two that differ.
+    Map<String, Part> partsByWeightName = new LinkedHashMap<>();
+    for (Part part : parts) {
+      String name = getWeightName(part);
+      if (!name.isEmpty() && partsByWeightName.putIfAbsent(name, part) == null) {
+        partsByWeightName.values().forEach(first -> validateWeightName(first, part, resolver));
+      }
+    }
     parts.stream()
         .filter(part -> part.layout().dialect() == Dialect.EDGE_LIST && !part.hasOwnHeader())
         .forEach(this::validateOrder);
@@ -132,7 +139,7 @@ final class InputColumns {
 
   private static void validateWeightName(Part first, Part part, ColumnResolver resolver) {
     String name = getWeightName(part);
-    if (!name.isEmpty() && !resolver.isSameWeight(getWeightName(first), name)) {
+    if (!resolver.isSameWeight(getWeightName(first), name)) {
       throw createError(
           "the weight of %s is the column '%s', but that of %s is '%s'; convert the files to one unit and one name or, if the unit is the same, pass --columns 'weight=%2$s|%4$s'"
               .formatted(first.name(), getWeightName(first), part.name(), name));

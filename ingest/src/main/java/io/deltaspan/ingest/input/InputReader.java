@@ -155,11 +155,17 @@ public final class InputReader {
    * for its isolated vertices, and else one weight per row.
    */
   private static boolean marksOnlyVertices(Exchange exchange, ParsedInput input) {
+    return isOneWayExport(exchange, input)
+        && Reductions.matchAny(
+            exchange, input.getOwnChunks().values().stream().anyMatch(ParsedChunk::hasVertexRow));
+  }
+
+  /** Collective: returns whether the input is an export with an empty reverse_weight column. */
+  static boolean isOneWayExport(Exchange exchange, ParsedInput input) {
     Collection<ParsedChunk> chunks = input.getOwnChunks().values();
     return input.getColumns().areExports()
         && input.getColumns().listNames().containsKey(ColumnRole.REVERSE_WEIGHT)
-        && !Reductions.matchAny(exchange, chunks.stream().anyMatch(ParsedChunk::hasReverseValues))
-        && Reductions.matchAny(exchange, chunks.stream().anyMatch(ParsedChunk::hasVertexRow));
+        && !Reductions.matchAny(exchange, chunks.stream().anyMatch(ParsedChunk::hasReverseValues));
   }
 
   static ParsedInput parseFiles(

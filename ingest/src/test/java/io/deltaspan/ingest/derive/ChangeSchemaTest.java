@@ -2,11 +2,13 @@ package io.deltaspan.ingest.derive;
 
 import static io.deltaspan.api.Change.ADD_EDGES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest.InputFile;
 import io.deltaspan.ingest.input.InputSchema;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +75,65 @@ class ChangeSchemaTest {
             base.deriveText(Map.of(ADD_EDGES, "p sp 5 1\na 2 3 7\n"), Map.of(), 1 << 30)
                 .listVertices())
         .containsExactlyInAnyOrder("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void needsMemoryOnlyForDeclaredVerticesThatAreNew() {
+    long budgetBytes = 400_000;
+    StoredSnapshot base =
+        StoredSnapshot.loadText(directory, "p sp 30000 1\na 1 2 5\n", 5000, 100, Map.of());
+    StoredSnapshot derived =
+        base.deriveText(Map.of(ADD_EDGES, "p sp 30002 1\na 2 3 7\n"), Map.of(), budgetBytes);
+    assertThat(derived.listVertices()).hasSize(30_002).contains("30001", "30002");
+    for (int vertexCount : new int[] {50_000, 2_000_000_000}) {
+      Map<Change, String> texts = Map.of(ADD_EDGES, "p sp " + vertexCount + " 1\na 2 3 7\n");
+      assertThatThrownBy(() -> base.deriveText(texts, Map.of(), budgetBytes))
+          .hasMessageContaining("new vertices that a problem or size line declares");
+    }
+  }
+
+  private StoredSnapshot deriveBesideIgnoredColumns(Change change, String text) {
+    return new ChangeScript(directory)
+        .loadTable("osmid,u,v,km,bridge,name 901,1,2,5,no,a 902,2,3,6,yes,b")
+        .deriveText(Map.of(change, text.replace('/', '\n')), Map.of(), 1 << 30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Bridge repairs/1,9",
+        "# name: monday/1 9",
+        "# Bridge 12/1,9",
+        "# Weight changes/1 9",
+        "# link,km/1,9"
+      })
+  void skipsACommentAboveAnUpdate(String text) {
+    assertThat(deriveBesideIgnoredColumns(Change.UPDATE_WEIGHTS, text).readRows().values())
+        .map(StoredSnapshot.Row::weight)
+        .containsExactly("5", "9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# km,osmid/1,901",
+        "# km osmid/1,901",
+        "# km,link/1,901",
+        "# new,osmid/1 901",
+        "# new osmid/1 901",
+        "# osmid new/1 9"
+      })
+  void refusesAnUpdateBelowACommentedHeaderWithoutEdgeIds(String text) {
+    assertThatThrownBy(() -> deriveBesideIgnoredColumns(Change.UPDATE_WEIGHTS, text))
+        .hasMessageContaining("the table has no edge_id column");
+  }
+
+  @Test
+  @ExpectedFailure("removal below a comment")
+  void skipsACommentThatOnlyResemblesTheNameOfAnIgnoredColumn() {
+    assertThatCode(() -> deriveBesideIgnoredColumns(Change.REMOVE_EDGES, "# Bridge/1"))
+        .as("removal below a comment")
+        .doesNotThrowAnyException();
   }
 
   @Test

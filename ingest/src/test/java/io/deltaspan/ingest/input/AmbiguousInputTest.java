@@ -52,6 +52,8 @@ class AmbiguousInputTest extends LoadFixture {
           length (km)  source  target/50 1 2/70 2 3 ! may be a header ! weight,source,target ! 0:1>2:50
           Roads/from node  km  to node/1 50 2/2 70 3 ! line 2: ! source,weight,target ! 0:1>2:50
           nach,von,km/2 1 50/3 2 70 ! may be a header ! target,source,weight ! 0:1>2:50
+          % toll charge source target/50 1 2/70 2 3 ! may be a header ! weight,source,target ! 0:1>2:50
+          u,v,cost (€),reverse_cost (£)/1,2,5,6 ! may hold the weight ! reverse_weight=reverse_cost ! 0:1>2:5/6
           % toll,source,target/50,1,2/70,2,3 ! may be a header ! weight,source,target ! 0:1>2:50
           """)
   void refusesUntilColumnsDecide(String text, String error, String columns, String firstEdge) {
@@ -66,6 +68,8 @@ class AmbiguousInputTest extends LoadFixture {
         "# Distances from each depot to source vertices/1 2 5/2 3 7",
         "# Format: source target toll/1 2 5/2 3 7",
         "# each line has source target weight/1 2 5/2 3 7",
+        "# Weighted origin-destination matrix/1 2 5/2 3 7",
+        "# source,target,toll/1,2,5/2,3,7",
         "from to travel time/1 2 5/2 3 7",
         "My road network/1,2,5/2,3,7",
         "u,v,km,toll,bridge,lanes/1,2,5,yes,0,1/2,3,7,no,1,2",
@@ -78,6 +82,44 @@ class AmbiguousInputTest extends LoadFixture {
       })
   void loadsOrdinaryFiles(String text) {
     assertThat(loadText(text, null).edges()).containsExactly("0:1>2:5", "1:2>3:7");
+  }
+
+  private Outcome loadWithDefaultWeight(String text, String... columns) {
+    return load(
+        createRequest(upload("a", text.replace('/', '\n')))
+            .withField("default_weight", "9")
+            .withField("columns", columns.length == 0 ? null : List.of(columns)));
+  }
+
+  @Test
+  void readsACommentedHeaderWithoutAWeight() {
+    assertThat(List.of("# source,target,oneway/1,2,0", "# oneway,u,v,id/0 1 2 0"))
+        .flatMap(text -> loadWithDefaultWeight(text).edges())
+        .containsExactly("0:1>2:9/9", "0:1>2:9/9");
+    assertThat(loadWithDefaultWeight("# source target edge_id/1 2 50").edges())
+        .containsExactly("50:1>2:9");
+    assertThat(loadText("# source,target,oneway/1,2,0", null).error()).contains("no weight column");
+  }
+
+  @Test
+  void refusesAnUnknownThirdNameInACommentIfTheWeightIsOptional() {
+    String text = "# source,target,lanes/1,2,4";
+    assertThat(loadWithDefaultWeight(text).error()).contains("line 1: ", "weight=-");
+    assertThat(loadWithDefaultWeight(text, "weight=lanes").edges()).containsExactly("0:1>2:4");
+    assertThat(loadWithDefaultWeight(text, "weight=-").edges()).containsExactly("0:1>2:9");
+  }
+
+  @Test
+  void refusesWeightsInDifferentCurrencies() {
+    LoadRequest request =
+        createRequest(
+            upload("a", "u,v,cost\n1,2,5\n"),
+            upload("b", "u,v,cost (€)\n2,3,6\n"),
+            upload("c", "u,v,cost (£)\n3,4,7\n"));
+    assertThat(List.of(request, request.withField("columns", List.of("weight=cost"))))
+        .allSatisfy(each -> assertThat(load(each).error()).contains("'weight=cost (€)|cost (£)'"));
+    assertThat(load(request.withField("columns", List.of("weight=cost (€)|cost (£)"))).edges())
+        .hasSize(3);
   }
 
   @Test

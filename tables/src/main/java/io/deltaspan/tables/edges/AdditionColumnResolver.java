@@ -40,14 +40,17 @@ public final class AdditionColumnResolver extends DerivationColumnResolver {
     return table.getHeader().isEmpty() ? assignListedRoles(table) : selectByNames(table);
   }
 
-  /** Throws if a file with rows gives their directions in another way than the base's input. */
-  public void validateDirections(FileLayout layout) {
+  @Override
+  public void validateDirections(FileLayout layout, boolean ignoresReverseWeight) {
     if (FIXED_ROLE_DIALECTS.contains(layout.dialect())) {
       return;
     }
     List<ColumnRole> roles = layout.roles();
     // The base's load has fixed what an update means, and that must hold for the added rows too.
-    if (directed && roles.contains(REVERSE_WEIGHT) && !base.hasColumn(REVERSE_WEIGHT)) {
+    if (directed
+        && roles.contains(REVERSE_WEIGHT)
+        && !ignoresReverseWeight
+        && !base.hasColumn(REVERSE_WEIGHT)) {
       throw new InvalidRowException(
           "the base snapshot has no reverse weights; add a row for each direction, or ignore the column with --columns reverse_weight=-");
     }
@@ -72,6 +75,7 @@ public final class AdditionColumnResolver extends DerivationColumnResolver {
     List<ColumnRole> listed = assignListedRoles(table);
     ChangeRoles selection = new ChangeRoles(this, base, table.getHeader(), new ArrayList<>(listed));
     if (!getOption().isOrdered()) {
+      selection.refuseCompetingEndpoints();
       List.of(SOURCE, TARGET, WEIGHT, EDGE_ID).forEach(selection::selectBaseColumn);
       DEFAULT_ROLES.forEach(selection::selectSynonym);
       selection.selectSynonym(

@@ -81,7 +81,8 @@ public record BaseColumns(
     if (!recorded
         || !List.of().equals(namesByRole.get(ColumnRole.WEIGHT))
         || name.isEmpty()
-        || ColumnNames.matchesName(ColumnNames.GENERIC_WEIGHT, name)) {
+        || (ColumnNames.matchesName(ColumnNames.GENERIC_WEIGHT, name)
+            && ColumnNames.findCurrency(name).isEmpty())) {
       return this;
     }
     Map<ColumnRole, List<String>> names = new EnumMap<>(namesByRole);

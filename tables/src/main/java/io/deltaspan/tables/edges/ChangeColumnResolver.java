@@ -49,9 +49,42 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
     return text.matches("(?!x$)\\S+") || base.hasOtherUse(EDGE_ID, text);
   }
 
+  /**
+   * A comment also counts if it may name another key than the edge id: a column that the base
+   * ignored, or any after the weight. Words between spaces may be prose, so they need the ignored
+   * name, and either the weight's name or rows that have the same separator.
+   */
   @Override
-  boolean isIgnoredKey(String name) {
-    return !ColumnRole.normalizeName(name).isEmpty() && base.hasName(IGNORED, name);
+  boolean recognizesComment(List<String> names, Separator separator, Separator rowSeparator) {
+    if (super.recognizesComment(names, separator, rowSeparator)) {
+      return true;
+    }
+    if (names.size() > 1 && names.getFirst().endsWith(":")) {
+      return false;
+    }
+    boolean hasIgnoredName = names.stream().anyMatch(name -> base.hasName(IGNORED, name));
+    return separator == Separator.WHITESPACE
+        ? hasIgnoredName
+            && (separator == rowSeparator || names.stream().anyMatch(this::isWeightName))
+        : hasIgnoredName || (names.size() > 1 && isWeightName(names.getFirst()));
+  }
+
+  private boolean isWeightName(String name) {
+    return ColumnNames.findRole(name) == WEIGHT || base.hasName(WEIGHT, name);
+  }
+
+  @Override
+  public void validateDirections(FileLayout layout, boolean ignoresReverseWeight) {
+    if (directed
+        && layout.hasColumn(REVERSE_WEIGHT)
+        && !ignoresReverseWeight
+        && !base.hasColumn(REVERSE_WEIGHT)
+        && !getOption().isOrdered()
+        && !getOption().isAssigned(REVERSE_WEIGHT)) {
+      throw new InvalidRowException(
+          "the base snapshot has no reverse weights; set them with --columns reverse_weight=NAME, or ignore the column %s with reverse_weight=-"
+              .formatted(InvalidRowException.quoteText(layout.getColumnName(REVERSE_WEIGHT))));
+    }
   }
 
   @Override
@@ -66,13 +99,6 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
       }
       if (usedRoles.contains(REVERSE_WEIGHT) && !roles.contains(REVERSE_WEIGHT)) {
         selection.selectReverseWeight();
-        if (roles.contains(REVERSE_WEIGHT) && directed && !base.hasColumn(REVERSE_WEIGHT)) {
-          throw new InvalidRowException(
-              "the base snapshot has no reverse weights; set them with --columns reverse_weight=NAME, or ignore the column %s with reverse_weight=-"
-                  .formatted(
-                      InvalidRowException.quoteText(
-                          table.getHeader().get(roles.indexOf(REVERSE_WEIGHT)))));
-        }
       }
     }
     selection.requireColumn(

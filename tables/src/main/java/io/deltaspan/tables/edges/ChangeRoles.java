@@ -4,6 +4,8 @@ import static io.deltaspan.tables.edges.ColumnRole.DIRECTION;
 import static io.deltaspan.tables.edges.ColumnRole.EDGE_ID;
 import static io.deltaspan.tables.edges.ColumnRole.IGNORED;
 import static io.deltaspan.tables.edges.ColumnRole.REVERSE_WEIGHT;
+import static io.deltaspan.tables.edges.ColumnRole.SOURCE;
+import static io.deltaspan.tables.edges.ColumnRole.TARGET;
 import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
 import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
@@ -65,9 +67,39 @@ record ChangeRoles(
     if (role == WEIGHT
         && !baseNames.isEmpty()
         && baseNames.stream().noneMatch(each -> resolver.isSameWeight(each, name))) {
-      throw new InvalidRowException(
-          "the weight column is %s, but that of the base snapshot was %s; convert it to that unit and name or, if the unit is the same, pass --columns weight=NAME"
-              .formatted(quoteText(name), quoteText(baseNames.getFirst())));
+      throw createUnitError(role, baseNames.getFirst());
+    }
+  }
+
+  private InvalidRowException createUnitError(ColumnRole role, String baseName) {
+    return new InvalidRowException(
+        "the %s column is %s, but that of the base snapshot was %s; convert it to that unit and name or, if the unit is the same, pass --columns %1$s=NAME"
+            .formatted(role.getName(), quoteText(findName(role)), quoteText(baseName)));
+  }
+
+  /** Throws if the base's weights have a currency symbol, and {@code role} has another. */
+  private void refuseOtherCurrency(ColumnRole role) {
+    List<String> baseNames =
+        base.listNames(WEIGHT).stream()
+            .filter(name -> !ColumnNames.findCurrency(name).isEmpty())
+            .toList();
+    if (!baseNames.isEmpty()
+        && baseNames.stream()
+            .allMatch(name -> ColumnNames.differInCurrency(name, findName(role)))) {
+      throw createUnitError(role, baseNames.getFirst());
+    }
+  }
+
+  /** Throws if the columns source and target, as a graph has them, compete with the base's. */
+  void refuseCompetingEndpoints() {
+    if (header.containsAll(List.of(SOURCE.getName(), TARGET.getName()))) {
+      for (ColumnRole role : ColumnResolver.ENDPOINT_ROLES) {
+        ColumnResolver.requireSingleCandidate(
+            header,
+            role,
+            findUsableColumns(
+                role, name -> name.equals(role.getName()) || base.hasName(role, name)));
+      }
     }
   }
 
@@ -203,5 +235,8 @@ record ChangeRoles(
 
   private void selectColumn(ColumnRole role, List<Integer> candidates) {
     ColumnResolver.assignCandidate(header, roles, role, candidates);
+    if (!candidates.isEmpty() && (role == WEIGHT || role == REVERSE_WEIGHT)) {
+      refuseOtherCurrency(role);
+    }
   }
 }

@@ -124,6 +124,8 @@ final class ColumnNames {
   /** The index of pandas and the row names of R, which have no name of their own. */
   static final Pattern ROW_INDEX = Pattern.compile("((indexlevel|unnamed)[0-9]+|rownames)?");
 
+  private static final Pattern NON_CURRENCY = Pattern.compile("\\P{Sc}+");
+
   private ColumnNames() {}
 
   /** Returns the role for which {@code name} is the name or a synonym. */
@@ -148,9 +150,22 @@ final class ColumnNames {
     return pattern.matcher(normalizeName(name)).matches();
   }
 
+  /** Returns the currency symbols in {@code name}, which its normalized form lacks. */
+  static String findCurrency(String name) {
+    return NON_CURRENCY.matcher(name).replaceAll("");
+  }
+
+  /** A name without a currency symbol agrees with any other. */
+  static boolean differInCurrency(String name, String otherName) {
+    String currency = findCurrency(name);
+    String otherCurrency = findCurrency(otherName);
+    return !currency.isEmpty() && !otherCurrency.isEmpty() && !currency.equals(otherCurrency);
+  }
+
   /** Returns whether {@code name} is the reverse of {@code weightName}, as time_ba of time_ab. */
   static boolean isReverseOf(String name, String weightName) {
     return !weightName.isEmpty()
+        && !differInCurrency(name, weightName)
         && listForwardNames(name).anyMatch(normalizeName(weightName)::equals);
   }
 
@@ -179,18 +194,22 @@ final class ColumnNames {
   static List<Integer> findColumns(List<String> header, String name) {
     List<String> alternatives =
         header.contains(name) ? List.of(name) : List.of(name.split("\\|", -1));
-    List<String> normalized = alternatives.stream().map(ColumnRole::normalizeName).toList();
     List<Integer> similar =
         IntStream.range(0, header.size())
             .filter(
-                index -> {
-                  String column = normalizeName(header.get(index));
-                  return !column.isEmpty() && normalized.contains(column);
-                })
+                index ->
+                    alternatives.stream().anyMatch(each -> isSameName(each, header.get(index))))
             .boxed()
             .toList();
     List<Integer> exact = similar.stream().filter(i -> header.get(i).equals(name)).toList();
     return exact.isEmpty() ? similar : exact;
+  }
+
+  private static boolean isSameName(String name, String otherName) {
+    String normalized = normalizeName(name);
+    return !normalized.isEmpty()
+        && normalized.equals(normalizeName(otherName))
+        && !differInCurrency(name, otherName);
   }
 
   /** Quotes the names at {@code indexes} for a message. */

@@ -80,6 +80,11 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
   /** Returns whether two names are one weight: equal, both generic, or listed as in km|dist_km. */
   public boolean isSameWeight(String name, String otherName) {
     List<String> names = List.of(name, otherName);
+    if (ColumnNames.differInCurrency(name, otherName)) {
+      return option.listNames().stream()
+          .anyMatch(
+              entry -> names.stream().map(ColumnNames::findCurrency).allMatch(entry::contains));
+    }
     return ColumnRole.normalizeName(name).equals(ColumnRole.normalizeName(otherName))
         || names.stream()
             .allMatch(each -> ColumnNames.matchesName(ColumnNames.GENERIC_WEIGHT, each))
@@ -102,9 +107,14 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
     return false;
   }
 
-  /** Returns whether {@code name} may be that of a key which does not hold the edge ids. */
-  boolean isIgnoredKey(String name) {
-    return false;
+  /**
+   * Returns whether a comment is the header, and not prose.
+   *
+   * @param names one for each field of the rows, as {@code separator} splits the comment
+   */
+  boolean recognizesComment(List<String> names, Separator separator, Separator rowSeparator) {
+    return recognizesHeader(names)
+        || (recognizesEndpoints(names) && !ColumnNames.findRoles(names).contains(IGNORED));
   }
 
   static boolean recognizesEndpoints(List<String> fields) {
@@ -331,6 +341,13 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
   /** Gives {@code role} to the one candidate, if there is one. */
   static void assignCandidate(
       List<String> header, List<ColumnRole> roles, ColumnRole role, List<Integer> candidates) {
+    requireSingleCandidate(header, role, candidates);
+    candidates.forEach(index -> roles.set(index, role));
+  }
+
+  /** Throws if {@code role} has several candidates. */
+  static void requireSingleCandidate(
+      List<String> header, ColumnRole role, List<Integer> candidates) {
     if (candidates.size() > 1) {
       throw new InvalidRowException(
           "each of the columns %s could be the %s; choose one with --columns %2$s=NAME%s"
@@ -339,6 +356,5 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
                   role.getName(),
                   DEFAULT_ROLES.contains(role) ? "" : ", or none with " + role.getName() + "=-"));
     }
-    candidates.forEach(index -> roles.set(index, role));
   }
 }

@@ -1,7 +1,9 @@
 package io.deltaspan.tables.edges;
 
+import java.util.List;
+
 /** Assigns the roles in a table of a derivation, whose base had the columns {@link #base}. */
-abstract sealed class DerivationColumnResolver extends ColumnResolver
+public abstract sealed class DerivationColumnResolver extends ColumnResolver
     permits AdditionColumnResolver, ChangeColumnResolver {
   final BaseColumns base;
   final boolean directed;
@@ -12,9 +14,18 @@ abstract sealed class DerivationColumnResolver extends ColumnResolver
     this.directed = directed;
   }
 
+  /**
+   * Throws if a file with rows gives their directions in another way than the base's input.
+   *
+   * @param ignoresReverseWeight whether the reverse_weight column is empty and decides nothing
+   */
+  public abstract void validateDirections(FileLayout layout, boolean ignoresReverseWeight);
+
   @Override
   public boolean isSameWeight(String name, String otherName) {
     return super.isSameWeight(name, otherName)
-        || (base.hasName(ColumnRole.WEIGHT, name) && base.hasName(ColumnRole.WEIGHT, otherName));
+        || (ColumnNames.differInCurrency(name, otherName)
+            ? base.listNames(ColumnRole.WEIGHT).containsAll(List.of(name, otherName))
+            : base.hasName(ColumnRole.WEIGHT, name) && base.hasName(ColumnRole.WEIGHT, otherName));
   }
 }

@@ -118,12 +118,14 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
             .allMatch(WEIGHT::equals)) {
       return false;
     }
-    int weight = named.indexOf(WEIGHT);
+    // A weight of an unknown name may be any word after the target.
+    boolean hasWeightLast =
+        (named.contains(WEIGHT) ? named.indexOf(WEIGHT) : words.size() - 1) > target;
     if (source == roles.indexOf(SOURCE)) {
       return target != roles.indexOf(TARGET);
     }
     // Further words lead, as in "each line has source target weight".
     boolean hasDefaultOrder = Collections.indexOfSubList(roles, List.of(SOURCE, TARGET)) == 0;
-    return !hasDefaultOrder || target != source + 1 || (roles.contains(WEIGHT) && weight < target);
+    return !hasDefaultOrder || target != source + 1 || (roles.contains(WEIGHT) && !hasWeightLast);
   }
 }

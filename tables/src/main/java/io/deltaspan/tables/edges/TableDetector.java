@@ -168,10 +168,27 @@ final class TableDetector {
             row.line(),
             "'0' may be an edge id or the default header of pandas; if it is the header, replace it with 'edge_id', or else add that header above it");
       }
-      headers.refuseContradiction(
-          head.locateErrors(row.line(), () -> columns.assignListedRoles(createTable(start))));
+      List<ColumnRole> roles =
+          head.locateErrors(row.line(), () -> columns.assignListedRoles(createTable(start)));
+      headers.refuseContradiction(roles);
+      if (columns.isWeightOptional() && roles.contains(ColumnRole.WEIGHT)) {
+        refuseUnknownWeightName(row);
+      }
     } else if (row.fields().getFirst().isEmpty() && !createTable(start).sampleColumn(0).isEmpty()) {
       headers.refuseDefaultHeader();
+    }
+  }
+
+  /** Under a header, a column of an unknown name is ignored. Without one, it is the weight. */
+  private void refuseUnknownWeightName(Row firstRow) {
+    Optional<Row> names =
+        findNamesAbove(firstRow, row -> ColumnResolver.recognizesEndpoints(row.fields()));
+    if (names.isPresent()) {
+      HeadLine line = names.get().line();
+      throw head.createError(
+          line,
+          quoteText(line.text())
+              + " may be a header without a weight; name the weight with --columns weight=NAME, or give every edge the default weight with weight=-");
     }
   }
 
@@ -326,15 +343,22 @@ final class TableDetector {
 
   /** Finds column names in a comment above {@code firstRow}, as NumPy and SNAP write them. */
   private Optional<Row> findCommentedHeader(Row firstRow) {
+    return findNamesAbove(
+            firstRow,
+            row -> columns.recognizesComment(row.fields(), row.separator(), firstRow.separator()))
+        .map(row -> new Row(row.line(), firstRow.separator(), row.fields()));
+  }
+
+  /**
+   * Finds the last line above {@code firstRow} with its field count that meets {@code condition}.
+   */
+  private Optional<Row> findNamesAbove(Row firstRow, Predicate<Row> condition) {
     for (HeadLine line : lines.subList(0, firstRow.line().index()).reversed()) {
       for (Separator separator : Separator.DETECTABLE) {
         for (String text : List.of(Lines.stripCommentPrefix(line.text()), line.text())) {
-          List<String> fields = separator.splitLeniently(text);
-          if (fields.size() == firstRow.fields().size()
-              && (columns.recognizesHeader(fields)
-                  || columns.isIgnoredKey(fields.getFirst())
-                  || (fields.size() == 2 && ColumnResolver.recognizesEndpoints(fields)))) {
-            return Optional.of(new Row(line, firstRow.separator(), fields));
+          Row row = new Row(line, separator, separator.splitLeniently(text));
+          if (row.fields().size() == firstRow.fields().size() && condition.test(row)) {
+            return Optional.of(row);
           }
         }
       }
