@@ -121,6 +121,7 @@ class ChangeSchemaTest {
         "# km,link/1,901",
         "# new,osmid/1 901",
         "# new osmid/1 901",
+        "# osmid new/1,9",
         "# osmid new/1 9"
       })
   void refusesAnUpdateBelowACommentedHeaderWithoutEdgeIds(String text) {

@@ -52,7 +52,7 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
   /**
    * A comment also counts if it may name another key than the edge id: a column that the base
    * ignored, or any after the weight. Words between spaces may be prose, so they need the ignored
-   * name, and either the weight's name or rows that have the same separator.
+   * name: first and in its exact spelling, beside the weight's, or above rows with spaces.
    */
   @Override
   boolean recognizesComment(List<String> names, Separator separator, Separator rowSeparator) {
@@ -63,10 +63,12 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
       return false;
     }
     boolean hasIgnoredName = names.stream().anyMatch(name -> base.hasName(IGNORED, name));
-    return separator == Separator.WHITESPACE
-        ? hasIgnoredName
-            && (separator == rowSeparator || names.stream().anyMatch(this::isWeightName))
-        : hasIgnoredName || (names.size() > 1 && isWeightName(names.getFirst()));
+    if (separator != Separator.WHITESPACE) {
+      return hasIgnoredName || (names.size() > 1 && isWeightName(names.getFirst()));
+    }
+    return base.listNames(IGNORED).contains(names.getFirst())
+        || (hasIgnoredName
+            && (separator == rowSeparator || names.stream().anyMatch(this::isWeightName)));
   }
 
   private boolean isWeightName(String name) {
