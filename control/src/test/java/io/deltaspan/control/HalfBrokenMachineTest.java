@@ -110,6 +110,29 @@ class HalfBrokenMachineTest {
   }
 
   @Test
+  void excludesBothHungDisksOfAZone() {
+    List<Integer> indexes = List.of((leader + 1) % CLUSTER_SIZE, (leader + 2) % CLUSTER_SIZE);
+    for (int index : indexes) {
+      cluster.killNode(index);
+      cluster.setZone(index, "a");
+      cluster.startNode(index);
+    }
+    cluster.waitUntilHealthy();
+    for (int index : indexes) {
+      cluster.getNode(index).store().getDiskMonitor().setWriteHook(recovery::join);
+    }
+
+    runQuery();
+
+    List<Integer> nodeIds =
+        indexes.stream().map(index -> cluster.getNode(index).control().getNodeId()).toList();
+    waitUntil(
+        "both nodes are excluded",
+        () -> cluster.getControlPlane().getClusterView().excludedNodeIds().containsAll(nodeIds));
+    assertThat(cluster.getControlPlane().getClusterView().faults()).containsOnlyKeys(nodeIds);
+  }
+
+  @Test
   void excludesNoNodeWhenAllDisksAreSlow() {
     for (int index = 0; index < CLUSTER_SIZE; index++) {
       cluster

@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.protocol.Signal;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -158,10 +159,11 @@ final class HealthMonitor {
         (suspect.part() == Suspects.Part.CONNECTION ? 2 : 1)
             * Math.min(context.endpoint().getTimeoutScale(), MAX_ROUND_FACTOR);
     int inconclusiveCount = 0;
+    Set<String> avoidedReferences = new HashSet<>();
     long deadlineNanos = System.nanoTime() + getConfirmationNanos(suspect.part());
     while (!context.tasks().isClosed() && inconclusiveCount < MAX_INCONCLUSIVE_COUNT) {
       try {
-        Optional<NodeFault> fault = runCheck(suspect);
+        Optional<NodeFault> fault = runCheck(suspect, avoidedReferences);
         LOG.debug("the check of {} found {}", suspect, fault);
         if (fault.isEmpty()) {
           return true;
@@ -180,7 +182,7 @@ final class HealthMonitor {
   }
 
   /** A fault of either end, before or after the check, explains the suspicion. */
-  private Optional<NodeFault> runCheck(Suspects.Suspect suspect) {
+  private Optional<NodeFault> runCheck(Suspects.Suspect suspect, Set<String> avoidedReferences) {
     Member node = findHealthy(suspect.address()).orElse(null);
     Member reporter = findHealthy(suspect.reporterAddress()).orElse(null);
     if (node == null || reporter == null) {
@@ -188,8 +190,8 @@ final class HealthMonitor {
     }
     Optional<NodeFault> fault =
         switch (suspect.part()) {
-          case DISK -> checkDisk(node);
-          case LINK -> checkLink(node);
+          case DISK -> checkDisk(node, avoidedReferences);
+          case LINK -> checkLink(node, avoidedReferences);
           case CONNECTION -> checker.checkConnection(reporter, node);
         };
     return fault.filter(
@@ -197,18 +199,22 @@ final class HealthMonitor {
   }
 
   /** A link can be compared only among three machines. */
-  private Optional<NodeFault> checkLink(Member node) {
+  private Optional<NodeFault> checkLink(Member node, Set<String> avoidedReferences) {
     List<Member> references =
         membership.getMembers().values().stream()
             .filter(member -> member.live() && !member.isFaulty())
             .filter(member -> !member.entry().getMachine().equals(node.entry().getMachine()))
             .toList();
-    return Member.countMachines(references) < 2 ? Optional.empty() : checker.checkLink(node);
+    return Member.countMachines(references) < 2
+        ? Optional.empty()
+        : checker.checkLink(node, avoidedReferences);
   }
 
   /** A full disk is handled by its free space. */
-  private Optional<NodeFault> checkDisk(Member node) {
-    return node.getUsableBytes() == 0 ? Optional.empty() : checker.checkDisk(node);
+  private Optional<NodeFault> checkDisk(Member node, Set<String> avoidedReferences) {
+    return node.getUsableBytes() == 0
+        ? Optional.empty()
+        : checker.checkDisk(node, avoidedReferences);
   }
 
   private void recheckMachine(String machine, Exclusions.Exclusion exclusion) {
@@ -233,8 +239,8 @@ final class HealthMonitor {
         Optional.ofNullable(fault.peerAddress())
             .flatMap(address -> recheckLink(machine, node, address))
             .map(_ -> fault)
-            .or(() -> checkDisk(node))
-            .or(() -> checkLink(node));
+            .or(() -> checkDisk(node, new HashSet<>()))
+            .or(() -> checkLink(node, new HashSet<>()));
     if (latest.isPresent()) {
       membership.recordFault(latest.get());
     } else if (node.liveSinceNanos() - exclusion.timeNanos() > RECHECK_INTERVAL.toNanos()) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -32,9 +33,35 @@ record NodeChecker(LeaderContext context, Membership membership) {
   private static final int LATE_PROBE_LIMIT = 12;
   private static final Duration WITNESS_DELAY = Duration.ofMillis(50);
 
-  Optional<NodeFault> checkDisk(Member node) {
+  Optional<NodeFault> checkDisk(Member node, Set<String> avoidedReferences) {
+    return runComparison(node, 1, avoidedReferences, this::compareDisks);
+  }
+
+  Optional<NodeFault> checkLink(Member node, Set<String> avoidedReferences) {
+    return runComparison(node, 2, avoidedReferences, this::compareLinks);
+  }
+
+  /**
+   * A reference may have the same fault, so an inconclusive check adds to {@code
+   * avoidedReferences}.
+   */
+  private Optional<NodeFault> runComparison(
+      Member node,
+      int minimumCount,
+      Set<String> avoidedReferences,
+      BiFunction<Member, List<String>, Optional<NodeFault>> comparison) {
+    List<String> references = selectReferences(node, minimumCount, avoidedReferences);
+    try {
+      return comparison.apply(node, references);
+    } catch (DeltaspanException failure) {
+      avoidedReferences.addAll(references);
+      throw failure;
+    }
+  }
+
+  private Optional<NodeFault> compareDisks(Member node, List<String> referenceAddresses) {
     List<CompletableFuture<Measurement>> references =
-        selectReferences(node, 1).stream()
+        referenceAddresses.stream()
             .map(reference -> call(reference, HealthProtocol.MEASURE_DISK, true))
             .toList();
     Measurement measurement =
@@ -53,8 +80,7 @@ record NodeChecker(LeaderContext context, Membership membership) {
   }
 
   /** A link is slow if it is so to both references, and the link between those is not. */
-  Optional<NodeFault> checkLink(Member node) {
-    List<String> references = selectReferences(node, 2);
+  private Optional<NodeFault> compareLinks(Member node, List<String> references) {
     Measurement measurement = measureLink(node.getAddress(), references.getFirst());
     if (measurement.isHealthy()) {
       return checkProbes(node);
@@ -100,7 +126,8 @@ record NodeChecker(LeaderContext context, Membership membership) {
    */
   Optional<NodeFault> checkConnection(Member reporter, Member peer) {
     String[] addresses =
-        Stream.concat(Stream.of(peer.getAddress()), selectReferences(reporter, 0).stream())
+        Stream.concat(
+                Stream.of(peer.getAddress()), selectReferences(reporter, 0, Set.of()).stream())
             .distinct()
             .toArray(String[]::new);
     CompletableFuture<Long> answeredAtNanos =
@@ -159,7 +186,8 @@ record NodeChecker(LeaderContext context, Membership membership) {
   }
 
   /** Returns up to two random healthy nodes on other machines, in the node's zone if possible. */
-  private List<String> selectReferences(Member node, int minimumCount) {
+  private List<String> selectReferences(
+      Member node, int minimumCount, Set<String> avoidedReferences) {
     List<Member> members = new ArrayList<>(membership.getMembers().values());
     Collections.shuffle(members);
     Set<Member> responsive = Set.copyOf(membership.listResponsive());
@@ -169,6 +197,7 @@ record NodeChecker(LeaderContext context, Membership membership) {
             .filter(member -> member.live() && !member.isFaulty())
             .sorted(
                 Comparator.comparing((Member member) -> !responsive.contains(member))
+                    .thenComparing(member -> avoidedReferences.contains(member.getAddress()))
                     .thenComparing(
                         member -> !member.entry().getZone().equals(node.entry().getZone())))
             .filter(member -> machines.add(member.entry().getMachine()))
