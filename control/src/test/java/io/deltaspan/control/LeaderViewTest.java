@@ -198,7 +198,6 @@ class LeaderViewTest {
   }
 
   @Test
-  @ExpectedFailure("halving count under the new leader")
   void keepsTheMemoryBackoffOfAJobUnderANewLeader() {
     cluster = TestCluster.start(directory, 1, 0, TIMINGS);
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");

@@ -388,6 +388,7 @@ public final class Catalog implements ReplicatedState {
       case Command.OpenDetails open -> value = jobs.openDetails(open.jobIds(), term, nowMillis);
       case Command.CommitDetails commit -> jobs.commitDetails(commit.blobs());
       case Command.RecordWaits record -> jobs.recordWaits(record.jobId(), record.waits());
+      case Command.RecordBackoff record -> jobs.recordBackoff(record.jobId(), record.backoff());
       case Command.FailJob fail ->
           jobs.abandonJob(fail.jobId(), JobState.FAILED, fail.failure(), nowMillis);
       case Command.CancelJob cancel ->

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.OpenDetails.class, name = "open_details"),
   @JsonSubTypes.Type(value = Command.CommitDetails.class, name = "commit_details"),
   @JsonSubTypes.Type(value = Command.RecordWaits.class, name = "record_waits"),
+  @JsonSubTypes.Type(value = Command.RecordBackoff.class, name = "record_backoff"),
   @JsonSubTypes.Type(value = Command.FailJob.class, name = "fail_job"),
   @JsonSubTypes.Type(value = Command.CancelJob.class, name = "cancel_job"),
   @JsonSubTypes.Type(value = Command.DeleteJob.class, name = "delete_job"),
@@ -97,6 +98,9 @@ public sealed interface Command {
 
   /** Changes nothing unless the job is unfinished. */
   record RecordWaits(String jobId, JobEntry.Waits waits) implements Command {}
+
+  /** Changes nothing unless the job is unfinished. */
+  record RecordBackoff(String jobId, JobEntry.Backoff backoff) implements Command {}
 
   record FailJob(String jobId, JobRecord.Failure failure) implements Command {}
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param stage the only stage, or move of the details, that may commit
  * @param stepAttemptCount stages opened since the last committed one
  * @param waits null until a leader records some for the present step
+ * @param backoff null until an attempt has exhausted a heap; a committed step keeps it
  */
 public record JobEntry(
     JobStatus status,
@@ -31,7 +32,8 @@ public record JobEntry(
     long detailsId,
     @Nullable Stage stage,
     int stepAttemptCount,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Waits waits) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Waits waits,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Backoff backoff) {
 
   /**
    * How much of its time bounds a step has used, from which a new leader continues.
@@ -43,6 +45,16 @@ public record JobEntry(
     public static final Waits NONE = new Waits(0, 0);
   }
 
+  /**
+   * How the job's stages are reduced because attempts have exhausted a heap with the whole budget.
+   *
+   * @param halvingCount how often the work of a stage is halved
+   * @param minWorkerBytes the memory that each worker gets if possible
+   */
+  public record Backoff(int halvingCount, long minWorkerBytes) {
+    public static final Backoff NONE = new Backoff(0, 0);
+  }
+
   JobEntry(
       JobStatus status,
       @Nullable UUID keyDigest,
@@ -50,7 +62,7 @@ public record JobEntry(
       long detailsId,
       @Nullable Stage stage,
       int stepAttemptCount) {
-    this(status, keyDigest, details, detailsId, stage, stepAttemptCount, null);
+    this(status, keyDigest, details, detailsId, stage, stepAttemptCount, null, null);
   }
 
   /** An open stage, which writes the artifact {@code artifactId}. */
@@ -97,11 +109,13 @@ public record JobEntry(
             queued ? nowMillis : status.startedAtMillis(),
             0,
             null);
-    return new JobEntry(running, keyDigest, details, 0, newStage, stepAttemptCount + 1, waits);
+    return new JobEntry(
+        running, keyDigest, details, 0, newStage, stepAttemptCount + 1, waits, backoff);
   }
 
   JobEntry commitStage(CommittedStep step, StagePlan.Output output) {
-    return new JobEntry(status, keyDigest, job().details().addStep(step, output), 0, null, 0);
+    return new JobEntry(
+        status, keyDigest, job().details().addStep(step, output), 0, null, 0, null, backoff);
   }
 
   /** Ends the job; only a complete one keeps its steps. */
@@ -130,11 +144,17 @@ public record JobEntry(
 
   JobEntry changeUser(String user) {
     return new JobEntry(
-        status.withUser(user), null, details, detailsId, stage, stepAttemptCount, waits);
+        status.withUser(user), null, details, detailsId, stage, stepAttemptCount, waits, backoff);
   }
 
   JobEntry recordWaits(Waits newWaits) {
-    return new JobEntry(status, keyDigest, details, detailsId, stage, stepAttemptCount, newWaits);
+    return new JobEntry(
+        status, keyDigest, details, detailsId, stage, stepAttemptCount, newWaits, backoff);
+  }
+
+  JobEntry recordBackoff(Backoff newBackoff) {
+    return new JobEntry(
+        status, keyDigest, details, detailsId, stage, stepAttemptCount, waits, newBackoff);
   }
 
   /** Returns the artifacts of the job's result; a build's artifact belongs to its snapshot. */

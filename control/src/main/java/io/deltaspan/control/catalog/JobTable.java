@@ -167,6 +167,12 @@ final class JobTable {
     }
   }
 
+  void recordBackoff(String jobId, JobEntry.Backoff backoff) {
+    if (jobs.isUnfinished(jobId)) {
+      jobs.putJob(jobs.getJob(jobId).recordBackoff(backoff));
+    }
+  }
+
   /** Moves the job to {@code state} and deletes its partial results, unless it is terminal. */
   JobStatus abandonJob(
       String jobId, JobState state, JobRecord.@Nullable Failure failure, long nowMillis) {

@@ -59,6 +59,12 @@ final class RetryPolicy {
     stallCount = inherited.stallCount();
   }
 
+  /** Starts with the memory that the job's earlier attempts have shown it to need. */
+  void applyBackoff(JobEntry.Backoff backoff) {
+    exclusive = backoff.halvingCount() > 0;
+    minWorkerBytes = backoff.minWorkerBytes();
+  }
+
   /** Returns the step's waits if the catalog's {@code recorded} ones are out of date. */
   Optional<JobEntry.Waits> findNewWaits(JobEntry.Waits recorded) {
     long blockedNanos = !blocked ? getInheritedNanos() : timings.getNanos() - blockedSinceNanos;

@@ -54,8 +54,8 @@ final class Scheduler {
     long servedAtNanos;
     int preemptionCount;
 
-    /** The attempts that exhausted a heap with the whole budget; a committed step keeps it. */
-    int halvingCount;
+    /** Ahead of the catalog's until the next attempt has committed it. */
+    JobEntry.Backoff backoff = JobEntry.Backoff.NONE;
 
     /** Whether the next stage is known to be collective, although the job may have task stages. */
     boolean needsCollective;
@@ -289,6 +289,8 @@ final class Scheduler {
     JobRecord job = entry.job();
     Task task =
         new Task(++lastTurn, job.request(), new RetryPolicy(context.timings(), getWaits(entry)));
+    task.backoff = Objects.requireNonNullElse(entry.backoff(), JobEntry.Backoff.NONE);
+    task.retryPolicy.applyBackoff(task.backoff);
     // A job that has not started may have waited under earlier leaders.
     long waitedMillis =
         job.state() == JobState.QUEUED
@@ -437,7 +439,7 @@ final class Scheduler {
   }
 
   private void startAttempt(JobRecord job, Task task, StepPlanner.Plan plan) {
-    StepAttempt attempt = new StepAttempt(services, job, plan, task.memoryShare, task.halvingCount);
+    StepAttempt attempt = new StepAttempt(services, job, plan, task.memoryShare, task.backoff);
     context
         .tasks()
         .startTask(
@@ -471,6 +473,7 @@ final class Scheduler {
     userTurns.put(Objects.requireNonNull(task.turnKey), ++lastTurn);
     if (failure == null) {
       task.retryPolicy = new RetryPolicy(context.timings(), JobEntry.Waits.NONE);
+      task.retryPolicy.applyBackoff(task.backoff);
       task.preemptionCount = 0;
       context
           .catalog()
@@ -489,8 +492,10 @@ final class Scheduler {
       task.failure = task.retryPolicy.recordFailure(failure, attempt, !hadAllMemory).orElse(null);
       if (hadAllMemory
           && failure.message().contains(DeltaspanException.OUT_OF_MEMORY_MESSAGE)
-          && services.driver().canHalveStage(job, task.halvingCount)) {
-        task.halvingCount++;
+          && services.driver().canHalveStage(job, task.backoff.halvingCount())) {
+        task.backoff =
+            new JobEntry.Backoff(
+                task.backoff.halvingCount() + 1, task.retryPolicy.getDemand().minWorkerBytes());
         task.failure = null;
       }
     }

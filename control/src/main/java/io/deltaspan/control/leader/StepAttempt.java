@@ -73,7 +73,7 @@ final class StepAttempt {
   private final String jobId;
   private final JobRequest request;
   private final double memoryShare;
-  private final int halvingCount;
+  private final JobEntry.Backoff backoff;
   private final long startNanos;
   private volatile StepPlanner.Plan plan;
   private volatile Supplier<Optional<JobRecord.Progress>> progressSource = Optional::empty;
@@ -94,7 +94,7 @@ final class StepAttempt {
       JobRecord job,
       StepPlanner.Plan plan,
       double memoryShare,
-      int halvingCount) {
+      JobEntry.Backoff backoff) {
     this.services = services;
     this.context = services.context();
     this.startNanos = context.getNanos();
@@ -102,7 +102,7 @@ final class StepAttempt {
     this.request = job.request();
     this.plan = plan;
     this.memoryShare = memoryShare;
-    this.halvingCount = halvingCount;
+    this.backoff = backoff;
   }
 
   StepPlanner.Plan getPlan() {
@@ -144,6 +144,7 @@ final class StepAttempt {
   /** Returns the root cause of the attempt's failure, if it fails. */
   Optional<JobRecord.Failure> run() {
     try {
+      commitBackoff();
       if (!resumeTasks()) {
         while (runNewStage()) {
           continuedId = artifactId;
@@ -162,6 +163,14 @@ final class StepAttempt {
     } finally {
       services.fences().removeAttempt(continuedId);
       services.fences().removeAttempt(artifactId);
+    }
+  }
+
+  /** Commits a new backoff, from which a later leader continues. */
+  private void commitBackoff() {
+    if (backoff.halvingCount() > 0
+        && !backoff.equals(context.catalog().getEntry(jobId).backoff())) {
+      context.commitCommand(new Command.RecordBackoff(jobId, backoff));
     }
   }
 
@@ -190,7 +199,7 @@ final class StepAttempt {
     StepAssignment draft =
         createAssignment(
             0,
-            StagePlan.createStep(inputIds).withHalvingCount(halvingCount),
+            StagePlan.createStep(inputIds).withHalvingCount(backoff.halvingCount()),
             inputs.snapshot(),
             findInputJob());
     StagePlan stage =
