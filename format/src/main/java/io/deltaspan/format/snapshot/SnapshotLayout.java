@@ -2,6 +2,7 @@ package io.deltaspan.format.snapshot;
 
 import io.deltaspan.common.Hashing;
 import io.deltaspan.format.WeightFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every worker knows of a snapshot. Its parts are the cells, in order, and then the directory
@@ -12,6 +13,7 @@ import io.deltaspan.format.WeightFormat;
  * @param cellEdgeCounts stored edges of each cell
  * @param directoryOverlayPart 0, or the part of a derived snapshot whose {@link DirectoryShard}
  *     takes precedence over the shards
+ * @param wideCells null if there are none, or the snapshot was loaded before they were recorded
  */
 public record SnapshotLayout(
     boolean directed,
@@ -24,7 +26,15 @@ public record SnapshotLayout(
     int directoryShardCount,
     int[] cellVertexCounts,
     int[] cellEdgeCounts,
-    int directoryOverlayPart) {
+    int directoryOverlayPart,
+    @Nullable WideCells wideCells) {
+
+  /** A derivation subtracts the cells that it replaces, also if its base has not recorded them. */
+  public SnapshotLayout {
+    if (wideCells != null && (wideCells.edgeCount() < 0 || wideCells.arcCount() <= 0)) {
+      wideCells = null;
+    }
+  }
 
   /** Creates the layout of a snapshot without an overlay. */
   public SnapshotLayout(
@@ -49,7 +59,8 @@ public record SnapshotLayout(
         directoryShardCount,
         cellVertexCounts,
         cellEdgeCounts,
-        0);
+        0,
+        null);
   }
 
   public int countCells() {

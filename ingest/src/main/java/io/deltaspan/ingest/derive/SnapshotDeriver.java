@@ -11,6 +11,7 @@ import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ChangeReader;
 import io.deltaspan.ingest.input.ChangeTable;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -67,6 +69,7 @@ public final class SnapshotDeriver {
   private long hubCount;
   private long boundaryVertexCount;
   private long cutEdgeCount;
+  private WideCells wideCells = WideCells.NONE;
   private final long[] vertexCountChanges;
   private final long[] edgeCountChanges;
 
@@ -142,7 +145,12 @@ public final class SnapshotDeriver {
       CellEditor editor = router.takeEditor(cells[position]);
       if (!keepsEncoding || editor.hasAdditions() || join.hasMatches(cells[position])) {
         Cell old = Cell.decodeRows(base.parts().readPart(cells[position]));
-        writeCell(old, editor.buildCell(old, weights.editRows(old, format)), editor);
+        Cell cell = editor.buildCell(old, weights.editRows(old, format));
+        writeCell(old, cell, editor);
+        wideCells =
+            wideCells
+                .add(WideCells.measureCell(cell, base.layout().directed(), format))
+                .subtract(WideCells.measureCell(old, base.layout().directed(), oldFormat));
       }
     }
     SnapshotLayout layout = createLayout(format, notes);
@@ -261,7 +269,9 @@ public final class SnapshotDeriver {
         old.directoryShardCount(),
         vertexCounts,
         edgeCounts,
-        overlayPart);
+        overlayPart,
+        Objects.requireNonNullElse(old.wideCells(), WideCells.NONE)
+            .add(Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM)));
   }
 
   private int[] addCounts(int[] counts, long[] ownChanges) {

@@ -7,6 +7,7 @@ import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexRange;
+import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.ingest.records.RecordFormat.Field;
 import io.deltaspan.ingest.records.RecordStore;
 import io.deltaspan.runtime.Exchange;
@@ -186,6 +187,7 @@ public final class SnapshotBuilder {
     long[] vertexCounts = new long[cellCount];
     long[] edgeCounts = new long[cellCount];
     long boundaryCount = 0;
+    WideCells wideCells = WideCells.NONE;
     EdgeSorter sorter = new EdgeSorter(hasArcCodes);
     InteriorOrder interiorOrder = new InteriorOrder();
     for (int position = 0, count = graph.builders().size(); position < count; position++) {
@@ -199,6 +201,7 @@ public final class SnapshotBuilder {
       vertexCounts[layout.cellIndex()] = layout.ownedCount();
       edgeCounts[layout.cellIndex()] = cell.getEdgeCount();
       boundaryCount += layout.boundaryCount();
+      wideCells = wideCells.add(WideCells.measureCell(cell, directed, weightFormat));
     }
     worker.reportProgress("writing the vertex directory", 0.95);
     int[] cellVertexCounts = sumCounts(vertexCounts);
@@ -216,7 +219,9 @@ public final class SnapshotBuilder {
         cutEdgeCount,
         directory.getShardCount(),
         cellVertexCounts,
-        cellEdgeCounts);
+        cellEdgeCounts,
+        0,
+        Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM));
   }
 
   private int[] sumCounts(long[] counts) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.ingest.derive.StoredSnapshot.Row;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -164,6 +165,18 @@ class SnapshotDeriverTest {
             .collect(Collectors.joining());
     assertThat(base.deriveText(Map.of(UPDATE_WEIGHTS, updates), Map.of(), 1 << 20).readRows())
         .isEqualTo(model.rows);
+  }
+
+  @Test
+  void recordsTheCellsWithWideWeightsThroughDerivations() {
+    StoredSnapshot base =
+        StoredSnapshot.loadText(
+            directory, PATH + "4,5,2147483648\n", 100, 100, Map.of("directed", false));
+    assertThat(base.layout().wideCells()).isEqualTo(new WideCells(4, 8));
+    StoredSnapshot narrow = derive(base, UPDATE_WEIGHTS, "3,2147483647\n");
+    assertThat(narrow.layout().wideCells()).isNull();
+    assertThat(derive(narrow, UPDATE_WEIGHTS, "3,5000000000\n").layout().wideCells())
+        .isEqualTo(base.layout().wideCells());
   }
 
   @Test
