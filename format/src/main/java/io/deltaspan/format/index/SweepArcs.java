@@ -41,12 +41,37 @@ public final class SweepArcs {
     long largestWeight = 0;
     for (int arc = 0; arc < slots.length; arc++) {
       long key = weightWords[arc * wordCount];
-      arcs[2 * arc] = slots[arc];
-      arcs[2 * arc + 1] = (int) Math.min(key, MAX_NARROW_WEIGHT);
+      setClampedArc(arc, slots[arc], key);
       largestWeight = Math.max(largestWeight, key);
     }
     maxWeight = largestWeight;
-    wideWeights = maxWeight > MAX_NARROW_WEIGHT || wordCount > 1 ? weightWords : new long[0];
+    wideWeights = needsWideWeights() ? weightWords : new long[0];
+  }
+
+  /** The caller sets every arc with {@link #setArc} before it shares them. */
+  public SweepArcs(int[] starts, long maxWeight, int wordCount) {
+    this.starts = starts;
+    this.maxWeight = maxWeight;
+    this.wordCount = wordCount;
+    arcs = new int[Math.multiplyExact(2, starts[starts.length - 1])];
+    wideWeights = new long[needsWideWeights() ? Math.multiplyExact(getArcCount(), wordCount) : 0];
+  }
+
+  private boolean needsWideWeights() {
+    return maxWeight > MAX_NARROW_WEIGHT || wordCount > 1;
+  }
+
+  /** Gives {@code arc} the weight with the index {@code weightIndex} in {@code weightWords}. */
+  public void setArc(int arc, int slot, long[] weightWords, int weightIndex) {
+    setClampedArc(arc, slot, weightWords[weightIndex * wordCount]);
+    for (int word = 0; word < wordCount && wideWeights.length > 0; word++) {
+      wideWeights[arc * wordCount + word] = weightWords[weightIndex * wordCount + word];
+    }
+  }
+
+  private void setClampedArc(int arc, int slot, long key) {
+    arcs[2 * arc] = slot;
+    arcs[2 * arc + 1] = (int) Math.min(key, MAX_NARROW_WEIGHT);
   }
 
   public int getArcCount() {

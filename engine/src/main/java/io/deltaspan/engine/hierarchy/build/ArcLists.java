@@ -100,6 +100,12 @@ final class ArcLists {
     maxSize = Math.max(maxSize, ++sizes[vertex]);
   }
 
+  /** Frees the arcs. The lists must not be used afterwards. */
+  void releaseArcs() {
+    neighbors = new int[0];
+    weights = new long[0];
+  }
+
   private void pack(int extraLength) {
     int[] oldStarts = starts.clone();
     int length = assignRanges(sizes) + extraLength;

@@ -262,11 +262,11 @@ public final class CellContractor {
 
   private ContractedCell buildResult() {
     EdgeList core = graph.drainEdges();
-    Arcs inArcs = inRecorder.toArcs(graph.weights);
+    Arcs inArcs = inRecorder.drainArcs(graph.weights);
     return new ContractedCell(
         order.toIntArray(),
         inArcs,
-        graph.directed ? outRecorder.toArcs(graph.weights) : inArcs,
+        graph.directed ? outRecorder.drainArcs(graph.weights) : inArcs,
         Arrays.copyOf(core.sources, core.size),
         Arrays.copyOf(core.targets, core.size),
         graph.weights.decodeWeights(core.weights, core.size),

@@ -216,15 +216,19 @@ public final class IndexBuilder {
     }
   }
 
-  /** Collective: builds all levels above this worker's {@code cells}, whose parts are stored. */
+  /**
+   * Collective: builds all levels above this worker's {@code cells}, whose parts are stored. Clears
+   * the list to free their cores.
+   */
   private IndexOutput contractLevels(List<BuiltPart> cells) {
     int cellCount = snapshot.layout().countCells();
     int arcsPerEdge = directed ? 1 : 2;
-    List<CoreCell> cores = cells.stream().map(BuiltPart::core).toList();
+    List<CoreCell> cores = new ArrayList<>(cells.stream().map(BuiltPart::core).toList());
     long coreEdgeCount = cores.stream().mapToLong(core -> core.sources().length).sum();
     long coreArcCount = Reductions.sumValue(exchange, arcsPerEdge * coreEdgeCount);
     long totalSweepArcCount =
         Reductions.sumValue(exchange, cells.stream().mapToLong(BuiltPart::sweepArcCount).sum());
+    cells.clear();
     LevelPlanner planner =
         new LevelPlanner(
             exchange.getWorkerCount(),
@@ -242,7 +246,7 @@ public final class IndexBuilder {
       levels.add(level);
       totalSweepArcCount += top.sweepArcCount();
       top.groups().forEach(this::storePart);
-      List<CoreCell> members = top.listCores();
+      List<CoreCell> members = new ArrayList<>(top.listCores());
       long arcCount = level.remainingArcCount();
       Optional<BuiltLevel> next =
           planner
@@ -269,7 +273,11 @@ public final class IndexBuilder {
         true);
   }
 
-  /** Collective: merges and contracts each of {@code groups}; {@code cores} are of any members. */
+  /**
+   * Collective: merges and contracts each of {@code groups}; {@code cores} are of any members. A
+   * raster keeps a fifth of its edges in them, so the list is cleared once they are sent, and a
+   * group is freed once it is contracted.
+   */
   private BuiltLevel contractLevel(
       List<CoreCell> cores, CellGroups groups, int level, int firstPart) {
     long[] groupArcCounts = countGroupArcs(cores, groups);
@@ -279,6 +287,7 @@ public final class IndexBuilder {
     int[] rankOfMember = new int[groups.countMembers()];
     Arrays.setAll(rankOfMember, member -> rankOfGroup[groups.findGroup(member)]);
     SortedMap<Integer, CoreCell> members = sendCores(cores, rankOfMember);
+    cores.clear();
     Map<Integer, long[]> addressesByMember = new HashMap<>();
     List<GroupMerger> mergers = new ArrayList<>();
     for (int group :
@@ -297,15 +306,13 @@ public final class IndexBuilder {
         rankOfMember,
         members.values().stream().map(CoreCell::layout).toList(),
         addressesByMember);
-    return summarizeLevel(
-        groups,
-        mergers.stream()
-            .map(
-                merger ->
-                    partBuilder.buildGroup(firstPart + merger.group, merger, addressesByMember))
-            .toList(),
-        firstPart,
-        groupArcCounts);
+    members.clear();
+    List<PartBuilder.Output> outputs = new ArrayList<>();
+    while (!mergers.isEmpty()) {
+      GroupMerger merger = mergers.removeFirst();
+      outputs.add(partBuilder.buildGroup(firstPart + merger.group, merger, addressesByMember));
+    }
+    return summarizeLevel(groups, outputs, firstPart, groupArcCounts);
   }
 
   /** Collective: returns the arcs of each group's members. */

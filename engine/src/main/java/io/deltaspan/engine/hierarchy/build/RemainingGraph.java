@@ -161,6 +161,9 @@ final class RemainingGraph {
         }
       }
     }
+    for (ArcLists lists : directions) {
+      lists.releaseArcs();
+    }
     return fixedEdges;
   }
 

@@ -135,25 +135,26 @@ public final class SweepCompiler {
     return slotCount;
   }
 
+  /** Makes no intermediate copy of the arcs, which are most of a raster cell's memory. */
   private SweepArcs renumberArcs(Arcs arcs, int ownedCoreCount) {
     int[] starts = new int[order.size() + 1];
-    int[] slots = new int[arcs.starts()[contracted.order().length]];
+    for (int position = ownedCoreCount; position < order.size(); position++) {
+      int rank = ranks[order.getInt(position)];
+      starts[position + 1] = starts[position] + arcs.starts()[rank + 1] - arcs.starts()[rank];
+    }
     int wordCount = contracted.wordCount();
-    long[] weights = new long[slots.length * wordCount];
+    long maxWeight = 0;
+    for (int arc = 0; arc < starts[order.size()]; arc++) {
+      maxWeight = Math.max(maxWeight, arcs.weights()[arc * wordCount]);
+    }
+    SweepArcs renumbered = new SweepArcs(starts, maxWeight, wordCount);
     int count = 0;
     for (int position = ownedCoreCount; position < order.size(); position++) {
       int rank = ranks[order.getInt(position)];
       for (int arc = arcs.starts()[rank]; arc < arcs.starts()[rank + 1]; arc++) {
-        slots[count++] = slotOfVertex[arcs.neighbors()[arc]];
+        renumbered.setArc(count++, slotOfVertex[arcs.neighbors()[arc]], arcs.weights(), arc);
       }
-      System.arraycopy(
-          arcs.weights(),
-          arcs.starts()[rank] * wordCount,
-          weights,
-          starts[position] * wordCount,
-          (count - starts[position]) * wordCount);
-      starts[position + 1] = count;
     }
-    return new SweepArcs(starts, slots, weights, wordCount);
+    return renumbered;
   }
 }
