@@ -13,6 +13,7 @@ import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -237,7 +238,10 @@ public final class NodeAgent {
     long latestCount = tombstoneCount;
     boolean changed = latestCount != collectedTombstoneCount;
     Duration interval =
-        collectionRepeated ? getTimings().inventoryInterval() : getTimings().probeTimeout();
+        collectionRepeated
+            ? getTimings().inventoryInterval()
+            : Collections.min(
+                List.of(getTimings().probeTimeout(), getTimings().inventoryInterval()));
     long pauseNanos =
         changed
             ? Math.min(
